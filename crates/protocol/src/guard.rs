@@ -1,0 +1,89 @@
+//! Names for the checks that carry the promises, so that tests can prove that each is needed.
+//!
+//! A guard can be switched off only with the `sabotage` feature in a build with debug assertions.
+//! In any other build [`Guard::holds`] is the constant `true`.
+
+/// A safety check. The numbers are those of the rules in `docs/protocol.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    /// 1: a RAM copy is dropped before the block is granted.
+    BreakBeforeMake,
+    /// 2 (F2): a notice counts only if the directory shows its grant.
+    NoticeNamesGrant,
+    /// 2 (F1): a load that a write overtook installs and grants nothing.
+    LoadStillCurrent,
+    /// 2 (F2): a load installs or grants nothing if another copy appeared meanwhile.
+    LoadStillAbsent,
+    /// 3: shedding a population keeps its release.
+    ReleaseNeverShed,
+    /// 4: a writer hides its own frame first.
+    WriterHidesFrame,
+    /// 5: a recall hides the frame.
+    RecallHidesFrame,
+    /// 6: a loan answers only callers who asked before its request was sent.
+    LoanForEarlierCallers,
+    /// 6: a read never joins a load that began before the last commit.
+    JoinOnlyCurrentLoad,
+    /// 7: a commit waits for the previous holder.
+    CommitAfterRecall,
+    /// 7: a commit waits for the mirror's disk.
+    CommitAfterMirror,
+    /// 7: a commit waits for the primary's disk.
+    CommitAfterOwnDisk,
+    /// 8: a retry is looked up in the receipts.
+    RetryAppliesOnce,
+    /// 9: shipped bytes are checked against the checksum of their grant.
+    ShippedBytesChecked,
+    /// 10: a node's lease runs out.
+    NodeLeaseExpires,
+    /// 11 (F3): a primary answers only under a lease from its mirror.
+    PrimaryNeedsLease,
+    /// 12: a new primary waits out the old term's leases.
+    Fence,
+    /// 13: a reclaim needs the current version.
+    ReclaimNeedsVersion,
+    /// 14: a mirror leaves the map before a write commits without it.
+    DropMirrorInMap,
+    /// 15 (F3): a deposed primary empties its RAM.
+    DeposedEmptiesRam,
+    /// 16: a resync copy never overwrites a live write.
+    CopyYieldsToWrite,
+    /// 16: resync also undoes writes that only the newcomer holds.
+    ResyncUndoesExtras,
+    /// 17: a hand-over ends every session first.
+    HandOverEndsSessions,
+    /// 18: after a restart of both, the disk that is further ahead leads.
+    FurthestDiskLeads,
+    /// 18: a disk that is behind the floor or a node's memory does not lead.
+    BehindDiskRefuses,
+    /// 19: an older map is ignored.
+    MapNeverGoesBack,
+    /// 20: a server whose disk hangs leaves service.
+    HungDiskFails,
+}
+
+#[cfg(all(feature = "sabotage", debug_assertions))]
+thread_local! {
+    static DISABLED: std::cell::Cell<Option<Guard>> = const { std::cell::Cell::new(None) };
+}
+
+impl Guard {
+    /// Whether the check is to be made.
+    #[inline]
+    pub fn holds(self) -> bool {
+        #[cfg(all(feature = "sabotage", debug_assertions))]
+        if DISABLED.get() == Some(self) {
+            return false;
+        }
+        true
+    }
+
+    /// Runs `test` with this guard off on the current thread.
+    #[cfg(all(feature = "sabotage", debug_assertions))]
+    pub fn without<T>(self, test: impl FnOnce() -> T) -> T {
+        let before = DISABLED.replace(Some(self));
+        let result = test();
+        DISABLED.set(before);
+        result
+    }
+}

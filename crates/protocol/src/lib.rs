@@ -1,0 +1,12 @@
+//! onecopy's rules, as state machines that take events and the time.
+//!
+//! They touch no socket, file or clock: the server, the client library and the simulator supply
+//! those through traits, so all three run the same logic. Together the machines keep a block's
+//! cached copies to one at most, and every read linearizable, whatever is delayed or lost.
+
+pub mod copies;
+pub mod disk;
+pub mod guard;
+pub mod node;
+pub mod server;
+pub mod timing;

@@ -1,0 +1,62 @@
+//! What the node machine needs from the buffer cache that it governs.
+
+use std::ops::Deref;
+
+use onecopy_wire::{Block, BlockAddr, Time, Token, Version};
+
+use crate::copies::LeaseKey;
+
+/// What a frame holds, and by what right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// The block.
+    pub addr: BlockAddr,
+    /// Its version.
+    pub version: Version,
+    /// Its checksum.
+    pub checksum: u32,
+    /// The grant.
+    pub token: Token,
+    /// The frame is readable only while this is its shard's lease, and live.
+    pub lease: LeaseKey,
+}
+
+/// A cache of immutable frames, one at most for a block. Other threads may hit it at any time, so
+/// whatever hides a frame has taken effect, for all of them, when it returns.
+pub trait Frames {
+    /// A counted reference to immutable bytes. It outlives its frame, and is then no cached copy.
+    type Page: Clone + Deref<Target = Block>;
+
+    /// Copies bytes into a page that belongs to no frame yet.
+    fn page(&mut self, bytes: &Block) -> Self::Page;
+
+    /// The most frames that it holds. May be zero.
+    fn capacity(&self) -> usize;
+
+    /// How many it holds, readable or hidden.
+    fn occupied(&self) -> usize;
+
+    /// Adds a frame. There is room, and the block has none.
+    fn install(&mut self, frame: Frame, page: Self::Page);
+
+    /// Removes a block's frame, and tells how often it was hit since it was installed.
+    fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Self::Page, u8)>;
+
+    /// A block's frame, readable or hidden. This is no hit.
+    fn get(&self, addr: BlockAddr) -> Option<(Frame, Self::Page)>;
+
+    /// Reads a block, if its frame is readable at `now`.
+    fn hit(&self, addr: BlockAddr, now: Time) -> Option<(Version, Self::Page)>;
+
+    /// How often a block's frame was hit since this was last asked, saturating.
+    fn take_recent_hits(&mut self, addr: BlockAddr) -> u8;
+
+    /// The block to evict next. There is at least one frame.
+    fn victim(&mut self) -> BlockAddr;
+
+    /// The frame at `index`, which is below the capacity. A frame keeps its index while it lives.
+    fn frame_at(&self, index: usize) -> Option<Frame>;
+
+    /// Makes `lease` its shard's lease, live before `until`. Frames of other epochs are hidden.
+    fn set_lease(&mut self, lease: LeaseKey, until: Time);
+}

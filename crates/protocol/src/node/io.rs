@@ -1,0 +1,77 @@
+//! What the node machine takes from its callers, and needs from the process around it.
+
+use onecopy_wire::session::{Failure, Placement, Source, ToServer};
+use onecopy_wire::{ServerId, Time, Version};
+
+use crate::copies::CopyEvent;
+
+/// The caller's name for an operation. Unique among those not yet completed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OpId(pub u64);
+
+/// What a caller wants of a block. Operations on one block take effect in the order submitted,
+/// except that a read which hits does not wait its turn.
+#[derive(Clone, Debug)]
+pub enum Operation<P> {
+    /// Reads it, and caches it if the primary grants that.
+    Read,
+    /// Reads it and leaves its cached copy where it is.
+    Scan,
+    /// Writes it.
+    Write {
+        /// The bytes. `None` discards the block, and is allowed past the volume's end.
+        page: Option<P>,
+        /// Write only if the block is at this version.
+        if_version: Option<Version>,
+        /// Where the new copy should be.
+        placement: Placement,
+    },
+}
+
+/// How an operation ended.
+#[derive(Clone, Debug)]
+pub enum Outcome<P> {
+    /// A read or scan got the block.
+    Read {
+        /// Its bytes.
+        page: P,
+        /// Its version.
+        version: Version,
+        /// The tier that answered.
+        source: Source,
+    },
+    /// The write committed at this version.
+    Written(Version),
+    /// The conditional write did nothing, as the block was at this version.
+    Conflict(Version),
+    /// See [`Failure`].
+    Failed(Failure),
+}
+
+/// The node's outputs. None blocks or calls back.
+pub trait NodeNet<P> {
+    /// Dials a server and says hello with `dial`. Its welcome is reported as `on_connected`, and
+    /// any failure, then or later, as `on_disconnected`.
+    fn connect(&mut self, server: ServerId, dial: u64);
+    /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
+    fn disconnect(&mut self, server: ServerId);
+    /// Sends to a connected server, in order.
+    fn send(&mut self, server: ServerId, message: &ToServer<'_>);
+    /// As `send`, and in order with it, but nobody waits for this: it may be held for up to a few
+    /// milliseconds to ride with the next message.
+    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>);
+    /// Whether so much is waiting to be sent that evicted bytes should be shed.
+    fn is_backed_up(&self, server: ServerId) -> bool;
+    /// Ends an operation. Called once for each, possibly while it is being submitted.
+    fn complete(&mut self, op: OpId, outcome: Outcome<P>);
+    /// Reports a change to a cached copy.
+    fn observe(&mut self, event: CopyEvent);
+}
+
+/// The world, for the length of one event.
+pub struct NodeIo<'a, P> {
+    /// Read after the operation was called or the event's bytes arrived.
+    pub now: Time,
+    /// The network and the callers.
+    pub net: &'a mut dyn NodeNet<P>,
+}

@@ -1,0 +1,55 @@
+//! The choices that an operator or a benchmark can make for a server. None affects a promise.
+
+use serde::{Deserialize, Serialize};
+
+/// What a read does when another node holds the block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Sharing {
+    /// A holder that uses the block lends it. Otherwise it moves, and stays in storage RAM once
+    /// several nodes compete for it.
+    #[default]
+    Adaptive,
+    /// The block moves to the reader.
+    Move,
+    /// The holder lends it.
+    Borrow,
+    /// It is lent from flash.
+    Flash,
+    /// It moves to storage RAM and is lent from there.
+    Ram,
+}
+
+/// How an evicted block reaches storage RAM.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Population {
+    /// The node ships the bytes unless its connection is backed up. Then the server reloads them.
+    #[default]
+    ByLoad,
+    /// The node ships the bytes, or the population is dropped.
+    Ship,
+    /// The server reads them from flash.
+    Reload,
+}
+
+/// A server's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServerSettings {
+    /// See [`Sharing`].
+    pub sharing: Sharing,
+    /// See [`Population`].
+    pub population: Population,
+    /// The most blocks a second that it sends to resync its partners.
+    pub resync_blocks_per_s: u32,
+}
+
+impl Default for ServerSettings {
+    fn default() -> Self {
+        Self {
+            sharing: Sharing::default(),
+            population: Population::default(),
+            resync_blocks_per_s: 8192,
+        }
+    }
+}

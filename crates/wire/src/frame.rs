@@ -1,0 +1,92 @@
+//! Framing, and the handshake that opens every connection to a storage server.
+//!
+//! A frame is a little-endian `u32` length and that many bytes of postcard. The dialler sends a
+//! [`Hello`], and nothing more until it has the [`Greeting`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Member, NodeId};
+
+/// The version of every message format in this crate.
+pub const WIRE_VERSION: u16 = 1;
+/// The longest frame that a storage server or a database node accepts.
+pub const MAX_FRAME: usize = 1 << 20;
+/// The length prefix, in bytes.
+pub const PREFIX: usize = 4;
+
+/// Why bytes from the network are no message. The connection cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// The length prefix is over the limit.
+    #[error("a frame of {0} bytes is over the limit; is the other side a onecopy process?")]
+    Oversized(usize),
+    /// The body is not the message expected.
+    #[error("malformed frame ({0}); is the other side a onecopy process of this version?")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// Appends `message` to `out` as one frame.
+pub fn encode<M: Serialize>(message: &M, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; PREFIX]);
+    postcard::to_io(message, &mut *out).expect("every message serializes into memory");
+    let length = (out.len() - start - PREFIX) as u32;
+    out[start..start + PREFIX].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The body of the first frame in `buffer`, or `None` until all of it is there.
+/// The frame takes up [`PREFIX`] more bytes than its body.
+pub fn body(buffer: &[u8], limit: usize) -> Result<Option<&[u8]>, FrameError> {
+    let Some((prefix, rest)) = buffer.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*prefix) as usize;
+    if length > limit {
+        return Err(FrameError::Oversized(length));
+    }
+    Ok(rest.get(..length))
+}
+
+/// Reads the message in a frame's body.
+pub fn decode<'a, M: Deserialize<'a>>(body: &'a [u8]) -> Result<M, FrameError> {
+    match postcard::take_from_bytes(body)? {
+        (message, []) => Ok(message),
+        _ => Err(postcard::Error::DeserializeBadEncoding.into()),
+    }
+}
+
+/// The first frame of a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The dialler's [`WIRE_VERSION`]. It comes first in every version.
+    pub version: u16,
+    /// The cluster that the dialler means.
+    pub cluster: ClusterId,
+    /// Who dials, which decides the messages that follow.
+    pub caller: Caller,
+}
+
+/// The kinds of process that dial a storage server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// A database node, speaking [`crate::session`].
+    Node {
+        /// The node.
+        node: NodeId,
+        /// Rises with each dial, so that a late one cannot replace a newer connection.
+        dial: u64,
+        /// What operators see it as.
+        label: String,
+    },
+    /// A partner, speaking [`crate::peer`].
+    Server(Member),
+    /// A tool, speaking [`crate::inspect`].
+    Admin,
+}
+
+/// The answer to a [`Hello`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Greeting {
+    /// Why not, for a person to read. It keeps this encoding in every version.
+    Refused(String),
+    /// Who answered.
+    Welcome(Member),
+}

@@ -1,0 +1,22 @@
+//! The names and messages that onecopy's processes share, and how they are framed.
+//!
+//! Nothing here does I/O. Decoding never panics and never trusts a length, and a block travels as a
+//! borrowed slice, so the read path allocates nothing. Any change to a message's encoding raises
+//! [`frame::WIRE_VERSION`].
+
+pub mod block;
+pub mod frame;
+pub mod ids;
+pub mod inspect;
+pub mod map;
+pub mod peer;
+pub mod receipts;
+pub mod session;
+pub mod time;
+
+pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK, checksum};
+pub use ids::{
+    ClusterId, Incarnation, Member, NodeId, ServerId, SessionId, ShardId, Term, Token, Version,
+    VolumeId,
+};
+pub use time::Time;

@@ -1,0 +1,170 @@
+//! What two partner servers say to each other, on one ordered stream.
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::ShardEntry;
+use crate::receipts::{Receipts, WriteId};
+use crate::{BlockAddr, Content, ShardId, Term, Time, Version};
+
+/// A message between partners.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage<'a> {
+    /// The heartbeat, which also asks for leases.
+    Beat(Beat),
+    /// Answers a heartbeat.
+    Leased {
+        /// The heartbeat's time, which is when the leases start.
+        asked: Time,
+        /// The shards that the sender will not take over for one lease.
+        shards: Vec<(ShardId, Term)>,
+    },
+    /// From a shard's primary in this term.
+    ToMirror(ShardId, Term, #[serde(borrow)] ToMirror<'a>),
+    /// To a shard's primary in this term.
+    ToPrimary(ShardId, Term, #[serde(borrow)] ToPrimary<'a>),
+}
+
+/// A server's state, as far as it concerns one partner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// The sender's clock.
+    pub sent: Time,
+    /// How many database nodes it has heard lately.
+    pub nodes_heard: u32,
+    /// Its disk has no room for new writes.
+    pub disk_full: bool,
+    /// It has caught up on all that it can, and is willing to lead.
+    pub fit_to_lead: bool,
+    /// The shards that the two share.
+    pub shards: Vec<ShardBeat>,
+}
+
+/// One shard's part of a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardBeat {
+    /// The newest entry that the sender knows.
+    pub entry: ShardEntry,
+    /// What the sender is to the shard.
+    pub stance: Stance,
+}
+
+/// What a server is to a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// The primary, which wants a lease.
+    Leading {
+        /// Every write up to here has committed.
+        committed: Version,
+    },
+    /// The primary, which has given up its lease so that the mirror can take over at once.
+    Yielded,
+    /// It takes the primary's writes.
+    Following,
+    /// It serves nothing of the shard.
+    Outside {
+        /// How far its disk has got, if that holds a complete copy.
+        position: Option<Version>,
+    },
+}
+
+/// A change to a shard's disk, as it is mirrored and stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// The shard's next write. It moves the position to `version`.
+    Write {
+        /// The block.
+        addr: BlockAddr,
+        /// Its new version.
+        version: Version,
+        /// For the receipt.
+        id: WriteId,
+        /// `None` discards the block, which keeps its version and reads as zeros.
+        #[serde(borrow)]
+        content: Option<Content<'a>>,
+    },
+    /// Sets a block to any version, even a lower one, in a resync or a repair. The position stays.
+    Copy {
+        /// The block.
+        addr: BlockAddr,
+        /// [`Version::ZERO`] makes the block unwritten again.
+        version: Version,
+        /// `None` for a discarded or unwritten block.
+        content: Option<Content<'a>>,
+    },
+    /// Sets the shard's own state.
+    Mark {
+        /// The new position, even if lower.
+        position: Version,
+        /// Whether the disk holds every write up to the position.
+        complete: bool,
+        /// Replaces the receipts, if given.
+        receipts: Option<Receipts>,
+    },
+}
+
+/// From a primary to its mirror.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToMirror<'a> {
+    /// The next record in the shard's history.
+    Append {
+        /// The position that it follows.
+        after: Version,
+        /// Every write up to here has committed.
+        committed: Version,
+        /// A write, or the mark that starts a term.
+        #[serde(borrow)]
+        record: Record<'a>,
+    },
+    /// Asks for a block that the primary's disk has damaged.
+    Fetch(BlockAddr, Version),
+    /// Blocks in the primary's RAM, which the mirror should load once it leads.
+    Warm(Vec<BlockAddr>),
+    /// Starts a resync. Every later write follows on this stream.
+    SyncBegin {
+        /// The entry that shows the primary alone.
+        entry: ShardEntry,
+        /// Tells this attempt's answers from an earlier one's.
+        attempt: u64,
+        /// The primary's position.
+        position: Version,
+        /// The primary's receipts.
+        receipts: Receipts,
+    },
+    /// Asks for a page of the blocks in a region.
+    SyncList {
+        /// The region.
+        region: u16,
+        /// The lowest address wanted.
+        from: BlockAddr,
+    },
+    /// A [`Record::Copy`] of a block that differs.
+    SyncCopy(Record<'a>),
+    /// Nothing differs any more.
+    SyncEnd,
+}
+
+/// From a mirror to its primary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToPrimary<'a> {
+    /// The shard is durable up to here.
+    Durable(Version),
+    /// A record did not follow the mirror's position. It needs a resync.
+    Diverged,
+    /// Answers a fetch, without content if the mirror lacks that version intact.
+    Fetched(BlockAddr, Version, #[serde(borrow)] Option<Content<'a>>),
+    /// A step of this attempt at a resync.
+    Sync(u64, SyncReply),
+}
+
+/// A newcomer's answers in a resync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncReply {
+    /// Its region digests when the attempt began.
+    Digests(Vec<u64>),
+    /// A page of a region, in address order.
+    Listed(Vec<(BlockAddr, Version)>),
+    /// This many more copies are durable.
+    Copied(u32),
+    /// Its disk is durably complete.
+    Complete,
+}

@@ -1,0 +1,83 @@
+//! The results of writes that their nodes have not yet confirmed, so that a retry applies once.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Version};
+
+/// Names a write across its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    /// The writer.
+    pub node: NodeId,
+    /// Rises with each of the node's writes.
+    pub number: u64,
+    /// The node will never again send this shard a write with a lower number.
+    pub confirmed_below: u64,
+}
+
+/// What a shard knows of an earlier attempt at a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    /// None was ordered.
+    None,
+    /// One was ordered at this version.
+    Ordered(Version),
+    /// Its receipt, if it had one, is gone.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Writer {
+    confirmed_below: u64,
+    unconfirmed: Vec<(u64, Version)>,
+    latest: Version,
+}
+
+/// One shard's receipts. Bounded: the writer that has been silent longest is forgotten first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipts {
+    writers: BTreeMap<NodeId, Writer>,
+    /// The highest version among forgotten receipts.
+    forgotten: Version,
+}
+
+impl Receipts {
+    const MAX_WRITERS: usize = 1024;
+    const MAX_UNCONFIRMED: usize = 1024;
+
+    /// Records that `id` was ordered at `version`.
+    pub fn record(&mut self, id: WriteId, version: Version) {
+        let writer = self.writers.entry(id.node).or_default();
+        writer.confirmed_below = writer.confirmed_below.max(id.confirmed_below);
+        writer.unconfirmed.retain(|&(number, _)| number >= id.confirmed_below);
+        writer.unconfirmed.push((id.number, version));
+        writer.latest = version;
+        if writer.unconfirmed.len() > Self::MAX_UNCONFIRMED {
+            self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).1);
+        }
+        if self.writers.len() > Self::MAX_WRITERS {
+            let by_age = self.writers.iter().map(|(&node, writer)| (writer.latest, node));
+            let (latest, node) = by_age.min().expect("there are writers");
+            self.forgotten = self.forgotten.max(latest);
+            self.writers.remove(&node);
+        }
+    }
+
+    /// Looks for an earlier attempt. A retry says which version that attempt must have followed.
+    pub fn find(&self, id: WriteId, retry_after: Option<Version>) -> Attempt {
+        if let Some(writer) = self.writers.get(&id.node) {
+            if let Some(&(_, version)) = writer.unconfirmed.iter().find(|r| r.0 == id.number) {
+                return Attempt::Ordered(version);
+            }
+            if id.number < writer.confirmed_below {
+                return Attempt::Unknown;
+            }
+        }
+        match retry_after {
+            Some(after) if after < self.forgotten => Attempt::Unknown,
+            _ => Attempt::None,
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! What a database node and a storage server say to each other, on one ordered stream.
+
+use serde::{Deserialize, Serialize};
+
+use crate::inspect::{FramePage, Scope};
+use crate::map::ShardEntry;
+use crate::{BlockAddr, Bytes, Content, ServerId, SessionId, ShardId, Term, Time, Token, Version};
+
+/// From a node to a server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToServer<'a> {
+    /// Answered by one [`ToNode::Reply`].
+    Request(#[serde(borrow)] Request<'a>),
+    /// Gives a grant back.
+    Notice(#[serde(borrow)] Notice<'a>),
+    /// Answers a recall that let the holder keep its grant.
+    Lend {
+        /// The block.
+        addr: BlockAddr,
+        /// The grant, which stays with the node.
+        token: Token,
+        /// The frame's bytes.
+        bytes: Bytes<'a>,
+    },
+    /// Asks to extend the lease of each of the node's sessions.
+    Renew {
+        /// When the node asked, which is when the leases start.
+        asked: Time,
+    },
+    /// The node has hidden every frame of this session.
+    Left(ShardId, SessionId),
+    /// The highest version that the node has seen of a shard, to expose a disk that was set back.
+    Witness(ShardId, Version),
+    /// The node gets no answer from this partner of the server.
+    CannotReach(ServerId),
+    /// Answers [`ToNode::Inspect`].
+    Inspected(u64, FramePage),
+}
+
+/// A read, write or reclaim. A node has at most one in flight for a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request<'a> {
+    /// New for each attempt.
+    pub id: u64,
+    /// The block.
+    pub addr: BlockAddr,
+    /// The term in which the node believes that this server leads the block's shard.
+    pub term: Term,
+    /// The revision of the volumes that the node knows.
+    pub volumes_revision: u64,
+    /// What to do.
+    #[serde(borrow)]
+    pub action: Action<'a>,
+}
+
+/// What a request asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action<'a> {
+    /// The bytes, and a grant if the server sees fit.
+    Read,
+    /// The bytes, as a loan.
+    Scan,
+    /// A new grant for a hidden frame of this version.
+    Reclaim(Version),
+    /// A new version.
+    Write(#[serde(borrow)] Write<'a>),
+}
+
+/// A write, or a retry of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write<'a> {
+    /// See [`crate::receipts::WriteId`].
+    pub number: u64,
+    /// See [`crate::receipts::WriteId`].
+    pub confirmed_below: u64,
+    /// In a retry, a version that the shard had reached before the first attempt.
+    pub retry_after: Option<Version>,
+    /// Write only if the block is at this version.
+    pub if_version: Option<Version>,
+    /// Where the new copy should be.
+    pub placement: Placement,
+    /// `None` discards the block.
+    #[serde(borrow)]
+    pub content: Option<Content<'a>>,
+}
+
+/// Where a write leaves the block's one cached copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// In the writer's cache.
+    #[default]
+    Keep,
+    /// In storage RAM: the write is also an eviction.
+    Evict,
+    /// Nowhere.
+    Uncached,
+}
+
+/// Says that a frame is gone. It counts only if the directory still shows its grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice<'a> {
+    /// The block.
+    pub addr: BlockAddr,
+    /// The grant given back.
+    pub token: Token,
+    /// Why.
+    pub reason: Reason,
+    /// How often the frame was hit while held, saturating.
+    pub hits: u8,
+    /// The frame's bytes, unless they were shed or not wanted.
+    #[serde(borrow)]
+    pub bytes: Option<Bytes<'a>>,
+}
+
+/// Why a node gives a grant back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// It needed the room. The block should land in storage RAM.
+    Evicted,
+    /// The server asked.
+    Recalled,
+    /// It has no use for the grant, and nothing to populate.
+    Unwanted,
+}
+
+/// From a server to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode<'a> {
+    /// Ends a request.
+    Reply {
+        /// The request.
+        id: u64,
+        /// Its block.
+        addr: BlockAddr,
+        /// Lets the node cache the block.
+        grant: Option<Grant>,
+        /// The result.
+        #[serde(borrow)]
+        reply: Reply<'a>,
+    },
+    /// Another node needs a block that this one holds.
+    Recall {
+        /// The block.
+        addr: BlockAddr,
+        /// The grant meant.
+        token: Token,
+        /// What the server needs.
+        demand: Demand,
+    },
+    /// Answers [`ToServer::Renew`].
+    Renewed {
+        /// Echoed.
+        asked: Time,
+        /// The leases that could be extended.
+        leases: Vec<(ShardId, Lease)>,
+    },
+    /// The session is over, or must end now. The node hides its frames and says that it left.
+    Ended(ShardId, SessionId),
+    /// A tool asks, through this server, what the node's frames hold.
+    Inspect(u64, Scope),
+}
+
+/// The time for which a session's frames are readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The session. A new one ends the node's previous session for the shard.
+    pub session: SessionId,
+    /// Counted from when the node sent the message that this answers.
+    pub micros: u32,
+}
+
+/// The right to hold a block's one cached copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Names the copy.
+    pub token: Token,
+    /// The session that it belongs to, renewed.
+    pub lease: Lease,
+}
+
+/// The result of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    /// A committed version of the block.
+    Block {
+        /// Which.
+        version: Version,
+        /// Where it came from.
+        source: Source,
+        /// Its bytes.
+        #[serde(borrow)]
+        content: Content<'a>,
+    },
+    /// The write committed at this version.
+    Written(Version),
+    /// The conditional write did nothing, as the block was at this version.
+    Conflict(Version),
+    /// The reclaim is decided. Without a grant, the frame is to be freed.
+    Reclaimed,
+    /// This server does not lead the shard in that term. Its entry may be newer than the node's.
+    NotPrimary(ShardEntry),
+    /// Not now. Send it again shortly.
+    Busy,
+    /// The request failed for good.
+    Failed(Failure),
+}
+
+/// The tier that answered a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// The node's own cache.
+    Local,
+    /// Storage RAM.
+    Ram,
+    /// Another node's cache.
+    Peer,
+    /// A slow tier.
+    Flash,
+}
+
+/// What a recall asks of the holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Demand {
+    /// Hide the frame. Its bytes are about to be overwritten.
+    Drop,
+    /// Hide the frame and send its bytes.
+    Surrender,
+    /// Send the bytes and keep the frame.
+    Lend,
+    /// Lend if the frame is in use, otherwise surrender.
+    Share,
+}
+
+/// Why an operation failed. Except where it says so, a failed write changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// No such volume.
+    #[error("the volume does not exist any more; see `onecopy volume list`")]
+    UnknownVolume,
+    /// Past the volume's end.
+    #[error("the block is out of range: the volume has {blocks} blocks, numbered from 0")]
+    OutOfRange {
+        /// The volume's size.
+        blocks: u64,
+    },
+    /// A disk has no room.
+    #[error("a storage server's disk is full; free space on it, see `onecopy status`")]
+    DiskFull,
+    /// No mirror has the block intact.
+    #[error("the block fails its checksum on every in-sync mirror; write it again from a backup")]
+    Corrupt,
+    /// The bytes changed on the way.
+    #[error(
+        "the block was damaged between the node and the server; check their memory and network"
+    )]
+    DamagedInTransit,
+    /// The only disk left for the shard has lost acknowledged writes.
+    #[error(
+        "the shard's disk is missing acknowledged writes and refuses to serve; see `onecopy status`"
+    )]
+    DiskBehind,
+    /// No primary answered in time.
+    #[error("no server for this block answered in time; see `onecopy status`")]
+    Unavailable,
+    /// The write may have been applied, or may be later, once at most.
+    #[error("the write's outcome is unknown; read the block to learn it, and see `onecopy status`")]
+    OutcomeUnknown,
+}
