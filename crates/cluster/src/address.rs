@@ -1,0 +1,87 @@
+//! Where a process can be dialled.
+
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+/// A host name or an IP address, and a port. A name is looked up at every dial.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address(String);
+
+impl Address {
+    /// The address as it was written.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Looks the host up, which may block. IPv4 is preferred, since that is where others listen.
+    pub fn resolve(&self) -> io::Result<SocketAddr> {
+        let found = self.0.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+        found.ok_or_else(|| io::Error::other(format!("{self} has no IP address")))
+    }
+
+    /// Where the owner of this address listens: on it if it is loopback, else on every interface.
+    pub fn listen_on(&self) -> SocketAddr {
+        let (host, port) = split(&self.0).expect("checked when it was parsed");
+        match self.0.parse::<SocketAddr>() {
+            Ok(literal) if literal.ip().is_loopback() => literal,
+            Ok(SocketAddr::V6(_)) => (std::net::Ipv6Addr::UNSPECIFIED, port).into(),
+            // Many machines map their own name to loopback, so no other name is looked up.
+            _ if host.eq_ignore_ascii_case("localhost") => (Ipv4Addr::LOCALHOST, port).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        }
+    }
+}
+
+fn split(text: &str) -> Option<(&str, u16)> {
+    let (host, port) = text.rsplit_once(':')?;
+    Some((host, port.parse().ok().filter(|&port| port != 0)?))
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let is_name = |host: &str| {
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+        };
+        match split(text) {
+            Some((host, _)) if is_name(host) || text.parse::<SocketAddr>().is_ok() => {
+                Ok(Self(text.to_owned()))
+            }
+            _ => Err(format!("'{text}' is no address; write HOST:PORT, such as 10.0.0.5:7400")),
+        }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl ToSocketAddrs for Address {
+    type Iter = std::iter::Once<SocketAddr>;
+
+    fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+        self.resolve().map(std::iter::once)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

@@ -1,0 +1,227 @@
+//! The cluster file: who is where, and the servers' settings.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use onecopy_protocol::map_rules::{self, PlacementError};
+use onecopy_protocol::server::{Population, ServerSettings, Sharing};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::units::{cluster_id_text, size_text, time_text};
+use crate::{Address, replace_file};
+
+/// Why a cluster file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum FileError {
+    #[error(
+        "cannot read the cluster file {path}: {cause}; `onecopy up` or `onecopy init` makes one"
+    )]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write the cluster file {path}: {cause}")]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("in the cluster file {path}: {cause}")]
+    In { path: PathBuf, cause: Box<FileError> },
+    #[error("{0}")]
+    Syntax(Box<toml::de::Error>),
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
+    #[error("a cluster needs 1, 3 or 5 coordinators, and has {0}")]
+    CoordinatorCount(usize),
+    #[error("two coordinators have id {0}; give each its own")]
+    DuplicateCoordinator(u32),
+    #[error("two processes have the address {0}; give each its own port")]
+    DuplicateAddress(Address),
+    #[error("server {0} has no `domain`, but others do; give every server one, or none")]
+    MissingDomain(ServerId),
+    #[error("`{key}` is {bytes} bytes, less than one block; write it with a unit, like \"64MiB\"")]
+    UnderOneBlock { key: &'static str, bytes: u64 },
+    #[error("the cluster file has no server {0}; check --id")]
+    NoSuchServer(ServerId),
+    #[error("the cluster file has no coordinator {0}; check --id")]
+    NoSuchCoordinator(u32),
+}
+
+/// A coordinator's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorEntry {
+    /// Its `--id`.
+    pub id: u32,
+    /// Where to dial it.
+    pub address: Address,
+}
+
+/// A storage server's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerEntry {
+    /// Its `--id`.
+    pub id: ServerId,
+    /// Where to dial it.
+    pub address: Address,
+    /// What it may fail together with, such as a rack. Without one, it fails alone.
+    pub domain: Option<String>,
+}
+
+/// Everything that the processes of a cluster are told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// Keeps processes and data directories of different clusters apart.
+    #[serde(with = "cluster_id_text")]
+    pub id: ClusterId,
+    /// Each server's cache RAM, in bytes.
+    #[serde(default = "default_ram", with = "size_text")]
+    pub ram: u64,
+    /// The least time that a read from flash takes. Zero leaves the device as it is.
+    #[serde(default, with = "time_text")]
+    pub flash_latency: Duration,
+    /// How long a process polls for more work before it sleeps.
+    #[serde(default = "default_poll", with = "time_text")]
+    pub poll: Duration,
+    /// See [`Sharing`].
+    #[serde(default)]
+    pub sharing: Sharing,
+    /// See [`Population`].
+    #[serde(default)]
+    pub population: Population,
+    /// The most bytes a second that a server sends to resync its partners.
+    #[serde(default = "default_resync_rate", with = "size_text")]
+    pub resync_rate: u64,
+    /// The coordinators.
+    #[serde(default, rename = "coordinator")]
+    pub coordinators: Vec<CoordinatorEntry>,
+    /// The storage servers.
+    #[serde(default, rename = "server")]
+    pub servers: Vec<ServerEntry>,
+}
+
+fn default_ram() -> u64 {
+    256 * bytesize::MIB
+}
+
+fn default_poll() -> Duration {
+    Duration::from_micros(50)
+}
+
+fn default_resync_rate() -> u64 {
+    u64::from(ServerSettings::default().resync_blocks_per_s) * BLOCK_SIZE as u64
+}
+
+impl ClusterFile {
+    /// A new cluster with a random id and default settings. Ids count from 0 in the order given.
+    pub fn new(
+        coordinators: impl IntoIterator<Item = Address>,
+        servers: impl IntoIterator<Item = Address>,
+    ) -> Self {
+        let coordinator = |(id, address)| CoordinatorEntry { id, address };
+        let server = |(id, address)| ServerEntry { id: ServerId(id), address, domain: None };
+        Self {
+            id: ClusterId(rand::random()),
+            ram: default_ram(),
+            flash_latency: Duration::ZERO,
+            poll: default_poll(),
+            sharing: Sharing::default(),
+            population: Population::default(),
+            resync_rate: default_resync_rate(),
+            coordinators: (0..).zip(coordinators).map(coordinator).collect(),
+            servers: (0..).zip(servers).map(server).collect(),
+        }
+    }
+
+    /// Reads and validates the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path)
+            .map_err(|cause| FileError::Read { path: path.into(), cause })?;
+        Self::parse(&text).map_err(|cause| FileError::In { path: path.into(), cause: cause.into() })
+    }
+
+    /// Reads and validates a file's text.
+    pub fn parse(text: &str) -> Result<Self, FileError> {
+        let file: Self = toml::from_str(text).map_err(|error| FileError::Syntax(error.into()))?;
+        file.validate()?;
+        Ok(file)
+    }
+
+    /// The file's text, with every setting spelt out.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    /// Validates it, then replaces the file at `path` in one durable step.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
+        let path = path.as_ref();
+        self.validate()?;
+        replace_file(path, self.to_toml().as_bytes())
+            .map_err(|cause| FileError::Write { path: path.into(), cause })
+    }
+
+    /// Checks that it describes a cluster that can run.
+    pub fn validate(&self) -> Result<(), FileError> {
+        if ![1, 3, 5].contains(&self.coordinators.len()) {
+            return Err(FileError::CoordinatorCount(self.coordinators.len()));
+        }
+        if let Some(id) = repeated(self.coordinators.iter().map(|entry| entry.id)) {
+            return Err(FileError::DuplicateCoordinator(id));
+        }
+        let addresses = self.coordinators.iter().map(|entry| &entry.address);
+        if let Some(address) = repeated(addresses.chain(self.servers.iter().map(|it| &it.address)))
+        {
+            return Err(FileError::DuplicateAddress(address.clone()));
+        }
+        for (key, bytes) in [("ram", self.ram), ("resync_rate", self.resync_rate)] {
+            if bytes < BLOCK_SIZE as u64 {
+                return Err(FileError::UnderOneBlock { key, bytes });
+            }
+        }
+        Ok(map_rules::check_servers(&self.failure_domains()?)?)
+    }
+
+    /// The map that a new cluster of these servers starts with.
+    pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
+        Ok(map_rules::initial_map(&self.failure_domains()?)?)
+    }
+
+    /// The entry of server `id`.
+    pub fn server(&self, id: ServerId) -> Result<&ServerEntry, FileError> {
+        self.servers.iter().find(|entry| entry.id == id).ok_or(FileError::NoSuchServer(id))
+    }
+
+    /// The entry of coordinator `id`.
+    pub fn coordinator(&self, id: u32) -> Result<&CoordinatorEntry, FileError> {
+        let entry = self.coordinators.iter().find(|entry| entry.id == id);
+        entry.ok_or(FileError::NoSuchCoordinator(id))
+    }
+
+    /// The settings that a server's state machine takes.
+    pub fn server_settings(&self) -> ServerSettings {
+        let blocks = self.resync_rate / BLOCK_SIZE as u64;
+        ServerSettings {
+            sharing: self.sharing,
+            population: self.population,
+            resync_blocks_per_s: u32::try_from(blocks).unwrap_or(u32::MAX),
+        }
+    }
+
+    fn failure_domains(&self) -> Result<Vec<(ServerId, String)>, FileError> {
+        let any_named = self.servers.iter().any(|entry| entry.domain.is_some());
+        let domain_of = |entry: &ServerEntry| match &entry.domain {
+            // "Rack1" and "rack1" taken as two domains would put both copies in one rack.
+            Some(domain) => Ok((entry.id, domain.trim().to_lowercase())),
+            None if any_named => Err(FileError::MissingDomain(entry.id)),
+            None => Ok((entry.id, entry.id.to_string())),
+        };
+        self.servers.iter().map(domain_of).collect()
+    }
+}
+
+fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    let mut seen = BTreeSet::new();
+    items.find(|item| !seen.insert(*item))
+}

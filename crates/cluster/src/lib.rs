@@ -1,0 +1,21 @@
+//! What every process needs to find its cluster and to follow the map.
+//!
+//! [`ClusterFile`] says who is where, [`DataDir`] keeps a directory to one process of one cluster,
+//! [`Control`] makes an operator's calls, and [`MapLink`] follows the map in the background. Only
+//! committed parts of the map ever come out of this crate, and no call waits without a limit.
+
+mod address;
+mod control;
+mod data_dir;
+mod file;
+mod link;
+pub mod units;
+
+pub use onecopy_protocol::map_rules::{LossReport, Refusal};
+
+pub use self::address::Address;
+pub use self::control::{Control, ControlError, CoordinatorState, CoordinatorStatus};
+pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
+pub use self::file::{ClusterFile, CoordinatorEntry, FileError, ServerEntry};
+pub use self::link::{Interest, MapLink};
+pub use self::units::{format_size, parse_size, parse_time};

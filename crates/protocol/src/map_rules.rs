@@ -1,0 +1,198 @@
+//! How the cluster map changes: pure transitions that the coordinators and the simulator share.
+//!
+//! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
+
+mod loss;
+mod placement;
+mod volumes;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
+use onecopy_wire::{Member, ServerId, Term};
+use serde::{Deserialize, Serialize};
+
+pub use self::loss::{LossReport, NOBODY};
+pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
+pub use self::volumes::{VolumeEdit, check_volume_name};
+use crate::guard::Guard;
+
+/// How many results are kept for operators who lost their answer and ask again.
+const RECEIPTS: usize = 1024;
+
+/// What an operator can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Changes the volume called `name`.
+    Volume {
+        /// The volume.
+        name: String,
+        /// The change.
+        edit: VolumeEdit,
+    },
+    /// Takes a stopped server out of every in-sync set, and refuses its incarnations from then on.
+    DeclareLost {
+        /// The server.
+        server: ServerId,
+        /// Whether shards that only it held go on from the partner's outdated disk.
+        accept_loss: bool,
+    },
+    /// Lets a server lead the shards that only it held, though its disk is old or empty.
+    AcceptDiskLoss(ServerId),
+}
+
+/// An action that applies at most once, however often it is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// Drawn at random, and the same in every retry.
+    pub id: u64,
+    /// What [`MapState::basis`] was when the sender looked.
+    pub basis: u64,
+    /// What to do.
+    pub action: Action,
+}
+
+/// What an order did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The volume as the order left it, or as it was when deleted.
+    Volume(Volume),
+    /// What became of a server's shards.
+    Loss(LossReport),
+}
+
+/// Why an order changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Refusal {
+    #[error("the map changed meanwhile; try again")]
+    Stale,
+    #[error("volume '{0}' already exists; choose another name, or delete it first")]
+    VolumeExists(String),
+    #[error("there is no volume '{0}'; `onecopy volume list` shows them all")]
+    NoSuchVolume(String),
+    #[error(
+        "'{0}' cannot name a volume; use 1 to 64 letters, digits, '-', '_' or '.', \
+         starting with a letter or a digit"
+    )]
+    BadName(String),
+    #[error("a volume cannot have {0} blocks; choose a size from 8 KiB to 8 PiB")]
+    BadSize(u64),
+    #[error(
+        "volume '{0}' cannot grow until its last shrink has finished; \
+         resize it to its present size to finish that"
+    )]
+    StillShrinking(String),
+    #[error("the cluster has as many volumes as it can hold; delete some")]
+    TooManyVolumes,
+    #[error("every volume id has been used; copy the data to a new cluster")]
+    OutOfVolumeIds,
+    #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
+    NoSuchServer(ServerId),
+}
+
+/// The map, and what the coordinators must remember to change it safely.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapState {
+    map: ClusterMap,
+    lost: BTreeSet<Member>,
+    receipts: VecDeque<(u64, Outcome)>,
+}
+
+impl MapState {
+    /// Starts from `map`, usually [`initial_map`].
+    pub fn new(map: ClusterMap) -> Self {
+        Self { map, ..Self::default() }
+    }
+
+    /// The current map.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// Applies a server's proposal if it may. Returns the entry if watchers must hear of it.
+    pub fn propose(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry> {
+        let entry = self.map.shards.get_mut(proposal.shard.0 as usize)?;
+        if entry.revision != proposal.revision {
+            return None;
+        }
+        let (primary, mirror, position) = match proposal.change {
+            Change::Members { primary, mirror, position } => (primary, mirror, position),
+            Change::Floor(floor) => {
+                entry.floor = entry.floor.max(floor);
+                return None;
+            }
+        };
+        let admitted =
+            |member: Member| entry.home.contains(&member.server) && !self.lost.contains(&member);
+        let mirror_fits = mirror.is_none_or(|it| admitted(it) && it.server != primary.server);
+        if !admitted(primary) || !mirror_fits {
+            return None;
+        }
+        if entry.primary != Some(primary) {
+            let behind = Guard::BehindDiskRefuses.holds() && position < entry.floor;
+            if behind || entry.term >= Term::MAX {
+                return None;
+            }
+        }
+        set_members(entry, primary, mirror, unix_seconds);
+        Some(*entry)
+    }
+
+    /// A number that rises whenever the part of the map that `action` concerns changes.
+    pub fn basis(&self, action: &Action) -> u64 {
+        match action {
+            Action::Volume { .. } => self.map.volumes.revision,
+            Action::DeclareLost { server, .. } | Action::AcceptDiskLoss(server) => {
+                let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
+                homed.map(|entry| entry.revision).sum()
+            }
+        }
+    }
+
+    /// Carries out an operator's order. Returns its outcome, and what watchers must hear of.
+    pub fn execute(
+        &mut self,
+        order: &Order,
+        unix_seconds: u64,
+    ) -> Result<(Outcome, MapUpdate), Refusal> {
+        let mut update = MapUpdate::default();
+        if let Some((_, outcome)) = self.receipts.iter().find(|(id, _)| *id == order.id) {
+            return Ok((outcome.clone(), update));
+        }
+        if order.basis != self.basis(&order.action) {
+            return Err(Refusal::Stale);
+        }
+        let outcome = match order.action {
+            Action::Volume { ref name, edit } => {
+                let volume = volumes::apply(&mut self.map.volumes, name, edit)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::DeclareLost { server, accept_loss } => {
+                Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
+            }
+            Action::AcceptDiskLoss(server) => {
+                Outcome::Loss(self.accept_disk_loss(server, unix_seconds, &mut update)?)
+            }
+        };
+        if self.receipts.len() == RECEIPTS {
+            self.receipts.pop_front();
+        }
+        self.receipts.push_back((order.id, outcome.clone()));
+        Ok((outcome, update))
+    }
+}
+
+fn set_members(entry: &mut ShardEntry, primary: Member, mirror: Option<Member>, unix_seconds: u64) {
+    if entry.primary != Some(primary) {
+        entry.term.0 += 1;
+    }
+    entry.revision += 1;
+    entry.primary = Some(primary);
+    entry.mirror = mirror;
+    entry.unprotected_since = match mirror {
+        Some(_) => None,
+        None => entry.unprotected_since.or(Some(unix_seconds)),
+    };
+}

@@ -1,0 +1,86 @@
+//! What an operator can do about a server or a disk that will not come back.
+
+use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
+use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{MapState, Refusal, set_members};
+
+/// An incarnation that no process has. It stands in the map for whichever run leads next.
+pub const NOBODY: Incarnation = Incarnation(u64::MAX);
+
+/// The shards whose in-sync set has a given server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossReport {
+    /// Those whose other member holds every acknowledged write.
+    pub survived: Vec<ShardId>,
+    /// Those that have no other member, so that acknowledged writes go with its disk.
+    pub at_risk: Vec<ShardId>,
+}
+
+impl LossReport {
+    /// What losing `server` would mean. Changes nothing.
+    pub fn of(map: &ClusterMap, server: ServerId) -> Result<Self, Refusal> {
+        if !map.shards.iter().any(|entry| entry.home.contains(&server)) {
+            return Err(Refusal::NoSuchServer(server));
+        }
+        let mut report = Self::default();
+        for entry in &map.shards {
+            if entry.in_sync().any(|member| member.server == server) {
+                match entry.mirror {
+                    Some(_) => report.survived.push(entry.shard),
+                    None => report.at_risk.push(entry.shard),
+                }
+            }
+        }
+        Ok(report)
+    }
+}
+
+impl MapState {
+    pub(super) fn declare_lost(
+        &mut self,
+        server: ServerId,
+        accept_loss: bool,
+        unix_seconds: u64,
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let report = LossReport::of(&self.map, server)?;
+        for shard in report.survived.iter().chain(&report.at_risk) {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            self.lost.extend(entry.in_sync().filter(|member| member.server == server));
+            let survivor = entry.in_sync().find(|member| member.server != server);
+            match survivor {
+                Some(survivor) => set_members(entry, survivor, None, unix_seconds),
+                None if accept_loss => start_over(entry, entry.partner_of(server), unix_seconds),
+                None => continue,
+            }
+            update.shards.push(*entry);
+        }
+        Ok(report)
+    }
+
+    pub(super) fn accept_disk_loss(
+        &mut self,
+        server: ServerId,
+        unix_seconds: u64,
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let report = LossReport::of(&self.map, server)?;
+        for shard in &report.at_risk {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            start_over(entry, server, unix_seconds);
+            update.shards.push(*entry);
+        }
+        Ok(report)
+    }
+}
+
+/// Opens a term in which `server` may lead with whatever its disk holds.
+fn start_over(entry: &mut ShardEntry, server: ServerId, unix_seconds: u64) {
+    // The term must rise even if the same placeholder is already there.
+    entry.primary = None;
+    set_members(entry, Member { server, incarnation: NOBODY }, None, unix_seconds);
+    entry.floor = Version::ZERO;
+    entry.loss_accepted_below = entry.term;
+}

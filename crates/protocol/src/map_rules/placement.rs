@@ -1,0 +1,113 @@
+//! Which two servers store each shard.
+//!
+//! Servers are paired again and again, and each pairing makes two shards, one led by either side.
+//! Every server ends with exactly [`SHARDS_LED`] pairings, unless one failure domain has over half
+//! of the servers: then the rest must take more.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_wire::block::mix;
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{ServerId, ShardId, Term, Version};
+
+/// How many shards each server leads, and so how many partners it has at most.
+pub const SHARDS_LED: usize = 8;
+
+/// Why some servers cannot form a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum PlacementError {
+    #[error("a cluster needs at least 2 servers, since every block is mirrored, and has {0}")]
+    TooFewServers(usize),
+    #[error("two servers have id {0}; give each its own")]
+    DuplicateServer(ServerId),
+    #[error("all servers are in one failure domain; a block's two copies need two domains")]
+    OneDomain,
+}
+
+struct Seat {
+    server: ServerId,
+    domain: usize,
+    /// Indexes of the seats that it is paired with, once for each pairing.
+    partners: Vec<usize>,
+}
+
+/// The map of a new cluster, from each server's id and failure domain. Their order does not matter.
+pub fn initial_map<D: Ord>(servers: &[(ServerId, D)]) -> Result<ClusterMap, PlacementError> {
+    let mut seats = seats(servers)?;
+    // How many pairings each domain still needs.
+    let mut wanted = vec![0; seats.len()];
+    for seat in &seats {
+        wanted[seat.domain] += SHARDS_LED;
+    }
+    let mut shards = Vec::new();
+    while let Some(first) = neediest(&seats, &wanted) {
+        let second = best_partner(&seats, first).expect("there is another domain");
+        for (leader, mirror) in [(first, second), (second, first)] {
+            if seats[leader].partners.len() < SHARDS_LED {
+                wanted[seats[leader].domain] -= 1;
+            }
+            seats[leader].partners.push(mirror);
+            let home = [seats[leader].server, seats[mirror].server];
+            shards.push(unformed(ShardId(shards.len() as u32), home));
+        }
+    }
+    Ok(ClusterMap { shards, ..ClusterMap::default() })
+}
+
+/// Checks that [`initial_map`] can place shards on these servers, without the work of doing it.
+pub fn check_servers<D: Ord>(servers: &[(ServerId, D)]) -> Result<(), PlacementError> {
+    seats(servers).map(drop)
+}
+
+fn seats<D: Ord>(servers: &[(ServerId, D)]) -> Result<Vec<Seat>, PlacementError> {
+    if servers.len() < 2 {
+        return Err(PlacementError::TooFewServers(servers.len()));
+    }
+    let domains: BTreeSet<&D> = servers.iter().map(|(_, domain)| domain).collect();
+    let numbers: BTreeMap<&D, usize> = domains.into_iter().zip(0..).collect();
+    let mut seats = BTreeMap::new();
+    for (server, domain) in servers {
+        let seat = Seat { server: *server, domain: numbers[domain], partners: Vec::new() };
+        if seats.insert(server, seat).is_some() {
+            return Err(PlacementError::DuplicateServer(*server));
+        }
+    }
+    if numbers.len() < 2 {
+        return Err(PlacementError::OneDomain);
+    }
+    Ok(seats.into_values().collect())
+}
+
+/// The domain that needs the most goes first, or it would be left with only itself to pair with.
+fn neediest(seats: &[Seat], wanted: &[usize]) -> Option<usize> {
+    (0..seats.len())
+        .filter(|&index| seats[index].partners.len() < SHARDS_LED)
+        .min_by_key(|&index| (Reverse(wanted[seats[index].domain]), seats[index].partners.len()))
+}
+
+fn best_partner(seats: &[Seat], first: usize) -> Option<usize> {
+    let seat = &seats[first];
+    (0..seats.len()).filter(|&index| seats[index].domain != seat.domain).min_by_key(|&index| {
+        let load = seats[index].partners.len();
+        let overload = (load + 1).saturating_sub(SHARDS_LED);
+        let shared = seat.partners.iter().filter(|&&partner| partner == index).count();
+        // Scattering the ties keeps neighbouring ids from forming closed groups.
+        (overload, shared, load, mix((first as u64) << 32 | index as u64))
+    })
+}
+
+fn unformed(shard: ShardId, home: [ServerId; 2]) -> ShardEntry {
+    ShardEntry {
+        shard,
+        revision: 0,
+        term: Term(0),
+        home,
+        primary: None,
+        mirror: None,
+        floor: Version::ZERO,
+        loss_accepted_below: Term(0),
+        unprotected_since: None,
+    }
+}
