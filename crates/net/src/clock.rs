@@ -1,0 +1,17 @@
+//! The clock that leases are counted on.
+
+use onecopy_wire::Time;
+use rustix::time::{ClockId, Timespec, clock_gettime};
+
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+/// Reads `CLOCK_BOOTTIME`. It counts suspended time, and all processes of a machine share it.
+#[inline]
+pub fn now() -> Time {
+    let time = clock_gettime(ClockId::Boottime);
+    Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+pub(crate) fn timespec(time: Time) -> Timespec {
+    Timespec { tv_sec: (time.0 / NANOS_PER_SECOND) as _, tv_nsec: (time.0 % NANOS_PER_SECOND) as _ }
+}

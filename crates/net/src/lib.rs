@@ -1,0 +1,36 @@
+//! The clock, sockets and event loop that storage servers, database nodes and tools share.
+//!
+//! Nothing that an event loop calls here blocks, except [`Poller::wait`]. Every buffer is bounded,
+//! an idle link holds none, and a steady flow of messages allocates nothing. A loop looks like this:
+//!
+//! ```no_run
+//! # use onecopy_net::{Inbox, LinkEvent, Links, Poller, clock};
+//! # fn main() -> std::io::Result<()> {
+//! let mut poller = Poller::new(std::time::Duration::from_micros(200))?;
+//! let mut links = Links::<()>::new(&poller);
+//! let mut inbox = Inbox::default();
+//! loop {
+//!     links.begin_round(poller.wait(links.deadline())?);
+//!     while let Some((link, _tag, event)) = links.next_event(&mut inbox) {
+//!         if let LinkEvent::Frame(body) = event {
+//!             links.send(link, &body.len());
+//!             poller.stay_awake(clock::now());
+//!         }
+//!     }
+//!     links.flush(clock::now());
+//! }
+//! # }
+//! ```
+
+pub mod admin;
+pub mod clock;
+pub mod copy_log;
+mod error;
+mod handshake;
+mod links;
+mod poller;
+pub mod socket;
+
+pub use error::NetError;
+pub use links::{HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
+pub use poller::{Poller, Ready, Waker};

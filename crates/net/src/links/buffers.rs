@@ -1,0 +1,158 @@
+//! The memory behind links. A link borrows a buffer only while bytes wait in it, so an idle link
+//! holds none and busy ones keep reusing the few that are in the CPU's cache.
+
+use std::mem;
+use std::net::TcpStream;
+use std::ops::Range;
+
+use onecopy_wire::frame::{self, FrameError, MAX_FRAME, PREFIX};
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendFlags};
+use serde::Serialize;
+
+use super::LinkId;
+use crate::NetError;
+
+/// The most bytes that one turn takes from a socket.
+const RECEIVE_BYTES: usize = 256 << 10;
+/// The most memory kept in spare buffers.
+const SPARE_BYTES: usize = 8 << 20;
+/// A buffer that has grown past this is freed after use.
+const LARGEST_SPARE: usize = 1 << 20;
+
+/// Buffers that no link uses now, the most recently used last.
+#[derive(Default)]
+pub(super) struct Spares {
+    buffers: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Spares {
+    fn lend(&mut self, to: &mut Vec<u8>) {
+        if to.capacity() == 0 {
+            *to = self.buffers.pop().unwrap_or_default();
+            self.bytes -= to.capacity();
+        }
+    }
+
+    fn take_back(&mut self, from: &mut Vec<u8>) {
+        let mut buffer = mem::take(from);
+        let size = buffer.capacity();
+        if (1..=LARGEST_SPARE).contains(&size) && self.bytes + size <= SPARE_BYTES {
+            buffer.clear();
+            self.bytes += size;
+            self.buffers.push(buffer);
+        }
+    }
+}
+
+/// The frames that a link has yet to hand to the kernel.
+#[derive(Default)]
+pub(super) struct Outbox {
+    bytes: Vec<u8>,
+    sent: usize,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.sent
+    }
+
+    pub fn push(&mut self, message: &impl Serialize, spares: &mut Spares) {
+        spares.lend(&mut self.bytes);
+        frame::encode(message, &mut self.bytes);
+    }
+
+    /// Makes one send, of as much as the socket takes.
+    pub fn send(&mut self, socket: &TcpStream, spares: &mut Spares) -> Result<(), Errno> {
+        if self.len() == 0 {
+            return Ok(());
+        }
+        match net::send(socket, &self.bytes[self.sent..], SendFlags::NOSIGNAL) {
+            Ok(count) => self.sent += count,
+            Err(Errno::AGAIN | Errno::INTR) => {}
+            Err(errno) => return Err(errno),
+        }
+        if self.len() == 0 {
+            spares.take_back(&mut self.bytes);
+            self.sent = 0;
+        } else if self.sent >= self.len() {
+            self.bytes.drain(..mem::take(&mut self.sent));
+        }
+        Ok(())
+    }
+}
+
+/// The buffer in which one loop decodes the frames of all its links, one link's turn at a time.
+///
+/// It is apart from [`super::Links`] so that a message can be borrowed while answers are sent.
+pub struct Inbox {
+    bytes: Box<[u8]>,
+    unread: Range<usize>,
+    /// Whose bytes these are, and how many more frames it may deliver.
+    pub(super) turn: Option<(LinkId, usize)>,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        let bytes = vec![0; PREFIX + MAX_FRAME + RECEIVE_BYTES].into();
+        Self { bytes, unread: 0..0, turn: None }
+    }
+}
+
+impl Inbox {
+    /// Takes what a link's last turn `left` and, if that holds no whole frame, one read's worth.
+    pub(super) fn fill(
+        &mut self,
+        socket: &TcpStream,
+        left: &mut Vec<u8>,
+        limit: usize,
+        spares: &mut Spares,
+    ) -> Result<(), NetError> {
+        self.unread = 0..0;
+        let (start, mut end) = (left.len(), left.len());
+        if frame::body(left, limit)?.is_none() {
+            let room = &mut self.bytes[start..start + RECEIVE_BYTES];
+            match net::recv(socket, room, RecvFlags::empty()) {
+                Ok((0, _)) => return Err(NetError::HungUp),
+                Ok((count, _)) => end += count,
+                Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+        if let Some(prefix) = left.first_chunk::<PREFIX>() {
+            // A long frame gathers in `left`, or a trickle would be copied to and fro for each byte.
+            self.bytes[..PREFIX].copy_from_slice(prefix);
+            if frame::body(&self.bytes[..end], limit)?.is_none() {
+                left.extend_from_slice(&self.bytes[start..end]);
+                return Ok(());
+            }
+        }
+        self.bytes[..start].copy_from_slice(left);
+        spares.take_back(left);
+        self.unread = 0..end;
+        Ok(())
+    }
+
+    /// Steps over the next frame, if all of it is here, and tells where its body is.
+    pub(super) fn next_frame(&mut self, limit: usize) -> Result<Option<Range<usize>>, FrameError> {
+        let Some(body) = frame::body(&self.bytes[self.unread.clone()], limit)? else {
+            return Ok(None);
+        };
+        let start = self.unread.start + PREFIX;
+        self.unread.start = start + body.len();
+        Ok(Some(start..self.unread.start))
+    }
+
+    pub(super) fn body(&self, at: Range<usize>) -> &[u8] {
+        &self.bytes[at]
+    }
+
+    /// Hands what was not read back to the link.
+    pub(super) fn leave(&mut self, left: &mut Vec<u8>, spares: &mut Spares) {
+        if !self.unread.is_empty() {
+            spares.lend(left);
+            left.extend_from_slice(&self.bytes[mem::take(&mut self.unread)]);
+        }
+    }
+}

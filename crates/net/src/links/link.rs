@@ -1,0 +1,113 @@
+//! One connection's state.
+
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+
+use onecopy_wire::frame::{self, MAX_FRAME};
+use onecopy_wire::{ClusterId, ServerId, Time};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+
+use super::LinkId;
+use super::buffers::Outbox;
+use crate::{NetError, handshake};
+
+/// A caller with this much unsent is not read from until it has taken some.
+const PAUSE_BYTES: usize = 256 << 10;
+/// A caller with this much unsent has stalled. Only answers to earlier requests get it there.
+const CALLER_STALL_BYTES: usize = 32 << 20;
+/// The same for links that are always read from.
+const STALL_BYTES: usize = 256 << 20;
+
+pub(super) enum Phase {
+    /// Dialled, by this host name.
+    Resolving(String, ServerId),
+    /// Dialled, with the hello queued or sent.
+    AwaitingGreeting(ServerId),
+    /// Accepted by a server of this cluster.
+    AwaitingHello(ClusterId),
+    Open,
+    /// Ended, and its owner has yet to hear of it.
+    Failed(NetError),
+}
+
+pub(super) struct Link<T> {
+    pub id: LinkId,
+    pub tag: T,
+    pub phase: Phase,
+    pub socket: Option<TcpStream>,
+    /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
+    /// other end never is, so two processes cannot wait for each other.
+    pub is_caller: bool,
+    pub outbox: Outbox,
+    /// Received, and left over from its last turn.
+    pub left: Vec<u8>,
+    /// When its outbox must be sent.
+    pub send_by: Time,
+    /// The socket did not take all of the outbox.
+    pub blocked: bool,
+    /// It is in the queue for a turn.
+    pub queued: bool,
+    watched_for: EventFlags,
+}
+
+impl<T> Link<T> {
+    pub fn new(id: LinkId, tag: T, phase: Phase) -> Self {
+        Self {
+            id,
+            tag,
+            phase,
+            socket: None,
+            is_caller: false,
+            outbox: Outbox::default(),
+            left: Vec::new(),
+            send_by: Time::NEVER,
+            blocked: false,
+            queued: false,
+            watched_for: EventFlags::IN,
+        }
+    }
+
+    pub fn attach(&mut self, socket: TcpStream, epoll: &OwnedFd) -> Result<(), Errno> {
+        epoll::add(epoll, &socket, EventData::new_u64(self.id.0), self.watched_for)?;
+        self.socket = Some(socket);
+        Ok(())
+    }
+
+    /// Closes the socket.
+    pub fn detach(&mut self, epoll: &OwnedFd) {
+        if let Some(socket) = self.socket.take() {
+            // Closing alone leaves it watched while a child being spawned shares it.
+            let _ = epoll::delete(epoll, &socket);
+        }
+    }
+
+    pub fn frame_limit(&self) -> usize {
+        if matches!(self.phase, Phase::Open) { MAX_FRAME } else { handshake::MAX_FRAME }
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_caller && self.outbox.len() >= PAUSE_BYTES
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.outbox.len() > if self.is_caller { CALLER_STALL_BYTES } else { STALL_BYTES }
+    }
+
+    /// Whether it needs a turn even if no more bytes arrive.
+    pub fn has_frames_left(&self) -> bool {
+        !self.is_paused() && !matches!(frame::body(&self.left, self.frame_limit()), Ok(None))
+    }
+
+    /// Tells the poller what the link now waits for, if that has changed.
+    pub fn update_watch(&mut self, epoll: &OwnedFd) -> Result<(), Errno> {
+        let mut wanted = EventFlags::empty();
+        wanted.set(EventFlags::IN, !self.is_paused());
+        wanted.set(EventFlags::OUT, self.blocked);
+        if let Some(socket) = self.socket.as_ref().filter(|_| wanted != self.watched_for) {
+            epoll::modify(epoll, socket, EventData::new_u64(self.id.0), wanted)?;
+            self.watched_for = wanted;
+        }
+        Ok(())
+    }
+}

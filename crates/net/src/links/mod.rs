@@ -1,0 +1,147 @@
+//! All the connections of one event loop, from dial or accept to close.
+//!
+//! Work goes in rounds. Each link that has something to say gets one bounded turn in a round, and
+//! what the round produced for a link leaves in one send. A link reports its end once, and reports
+//! nothing after that or after its owner closed it.
+
+mod buffers;
+mod link;
+mod open;
+mod receive;
+mod resolver;
+mod send;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub use buffers::Inbox;
+use buffers::Spares;
+use link::{Link, Phase};
+use onecopy_wire::frame::Caller;
+use onecopy_wire::{Member, Time};
+use resolver::Resolver;
+use slab::Slab;
+
+use crate::{NetError, Poller, Waker};
+
+/// How long a link may take from its dial or accept to the end of its handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Names a link. Never reused, and a later link has a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl LinkId {
+    const SLOT_BITS: u32 = 20;
+
+    fn slot(self) -> usize {
+        (self.0 & ((1 << Self::SLOT_BITS) - 1)) as usize
+    }
+}
+
+/// What happened on a link.
+#[derive(Debug)]
+pub enum LinkEvent<'a> {
+    /// The server that was dialled let us in. Messages may be sent from now.
+    Connected(Member),
+    /// An accepted link said a valid hello. Answer with [`Links::welcome`] or [`Links::refuse`].
+    Hello(Caller),
+    /// The body of a frame, for [`onecopy_wire::frame::decode`].
+    Frame(&'a [u8]),
+    /// The link is gone, whether or not it was ever open.
+    Closed(NetError),
+}
+
+/// The links of one loop, each with a tag that tells its owner what it is for.
+pub struct Links<T> {
+    table: Table<T>,
+    opened: u64,
+    waker: Waker,
+    resolver: Resolver,
+    spares: Spares,
+    /// The links that get a turn in this round.
+    turns: VecDeque<LinkId>,
+    /// The links that get one in the next, without waiting for their sockets.
+    next_turns: Vec<LinkId>,
+    failed: VecDeque<LinkId>,
+    /// The links to send on at the next flush.
+    unsent: Vec<LinkId>,
+    /// When lazy sends are due, and when handshakes run out. Both are in order of time.
+    held: VecDeque<(Time, LinkId)>,
+    handshakes: VecDeque<(Time, LinkId)>,
+}
+
+struct Table<T>(Slab<Link<T>>);
+
+impl<T> Table<T> {
+    fn get(&self, id: LinkId) -> Option<&Link<T>> {
+        self.0.get(id.slot()).filter(|link| link.id == id)
+    }
+
+    /// The link, unless it has failed or is closed.
+    fn live(&mut self, id: LinkId) -> Option<&mut Link<T>> {
+        let link = self.0.get_mut(id.slot())?;
+        (link.id == id && !matches!(link.phase, Phase::Failed(_))).then_some(link)
+    }
+
+    fn remove(&mut self, id: LinkId) -> Option<Link<T>> {
+        self.get(id)?;
+        Some(self.0.remove(id.slot()))
+    }
+}
+
+impl<T: Copy> Links<T> {
+    /// No links yet. `poller` will wait for them.
+    pub fn new(poller: &Poller) -> Self {
+        Self {
+            table: Table(Slab::new()),
+            opened: 0,
+            waker: poller.waker(),
+            resolver: Resolver::new(),
+            spares: Spares::default(),
+            turns: VecDeque::new(),
+            next_turns: Vec::new(),
+            failed: VecDeque::new(),
+            unsent: Vec::new(),
+            held: VecDeque::new(),
+            handshakes: VecDeque::new(),
+        }
+    }
+
+    /// How many links there are, in any phase.
+    pub fn count(&self) -> usize {
+        self.table.0.len()
+    }
+
+    /// The address of a link's other end.
+    pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
+        self.table.get(id)?.socket.as_ref()?.peer_addr().ok()
+    }
+
+    /// When the next round must start even if no socket is ready.
+    pub fn deadline(&self) -> Time {
+        if !(self.next_turns.is_empty() && self.failed.is_empty() && self.unsent.is_empty()) {
+            return Time::ZERO;
+        }
+        let first = |queue: &VecDeque<(Time, LinkId)>| queue.front().map_or(Time::NEVER, |d| d.0);
+        first(&self.held).min(first(&self.handshakes))
+    }
+
+    /// Sends what the socket takes at once, and closes the link. It reports nothing more.
+    pub fn close(&mut self, id: LinkId) {
+        self.transmit(id);
+        if let Some(mut link) = self.table.remove(id) {
+            link.detach(self.waker.epoll());
+        }
+    }
+
+    /// Closes a link's socket, and queues the news for its owner.
+    fn fail(&mut self, id: LinkId, error: NetError) {
+        if let Some(link) = self.table.live(id) {
+            link.detach(self.waker.epoll());
+            link.phase = Phase::Failed(error);
+            self.failed.push_back(id);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Dials, accepts and handshakes.
+
+use std::net::{SocketAddr, TcpStream};
+
+use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_wire::{ClusterId, Member, ServerId};
+
+use super::link::{Link, Phase};
+use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
+use crate::{NetError, clock, handshake, socket};
+
+impl<T: Copy> Links<T> {
+    /// Dials `server` at `host:port` and says hello. The outcome is [`LinkEvent::Connected`] or
+    /// [`LinkEvent::Closed`], within [`HANDSHAKE_TIMEOUT`].
+    pub fn dial(
+        &mut self,
+        address: &str,
+        cluster: ClusterId,
+        server: ServerId,
+        caller: Caller,
+        tag: T,
+    ) -> LinkId {
+        let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
+        self.send(id, &handshake::hello(cluster, caller));
+        let started = match address.parse() {
+            Ok(address) => self.connect(id, server, address),
+            Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),
+        };
+        if let Err(error) = started {
+            self.fail(id, error);
+        }
+        id
+    }
+
+    /// Takes a socket accepted by a server of `cluster`. The outcome is [`LinkEvent::Hello`] or
+    /// [`LinkEvent::Closed`]. A caller whose hello is wrong is told why.
+    pub fn accept(&mut self, socket: TcpStream, cluster: ClusterId, tag: T) -> LinkId {
+        let id = self.add(tag, Phase::AwaitingHello(cluster));
+        let attached = socket.set_nonblocking(true).map_err(NetError::from);
+        if let Err(error) = attached.and_then(|()| self.attach(id, socket)) {
+            self.fail(id, error);
+        }
+        id
+    }
+
+    /// Lets a caller in, and gives its link a new tag.
+    pub fn welcome(&mut self, id: LinkId, me: Member, tag: T) {
+        if let Some(link) = self.table.0.get_mut(id.slot()).filter(|link| link.id == id) {
+            link.tag = tag;
+            self.send(id, &Greeting::Welcome(me));
+        }
+    }
+
+    /// Tells a caller why it is turned down, and closes its link.
+    pub fn refuse(&mut self, id: LinkId, reason: &str) {
+        self.send(id, &Greeting::Refused(reason.to_owned()));
+        self.close(id);
+    }
+
+    fn add(&mut self, tag: T, phase: Phase) -> LinkId {
+        let entry = self.table.0.vacant_entry();
+        self.opened += 1;
+        let id = LinkId(self.opened << LinkId::SLOT_BITS | entry.key() as u64);
+        assert_eq!(id.slot(), entry.key(), "owners keep the number of links far lower");
+        entry.insert(Link::new(id, tag, phase));
+        self.handshakes.push_back((clock::now() + HANDSHAKE_TIMEOUT, id));
+        id
+    }
+
+    fn attach(&mut self, id: LinkId, socket: TcpStream) -> Result<(), NetError> {
+        Ok(self.table.0[id.slot()].attach(socket, self.waker.epoll())?)
+    }
+
+    fn connect(&mut self, id: LinkId, server: ServerId, to: SocketAddr) -> Result<(), NetError> {
+        self.attach(id, socket::dial(to)?)?;
+        self.table.0[id.slot()].phase = Phase::AwaitingGreeting(server);
+        self.transmit(id);
+        Ok(())
+    }
+
+    /// Goes on with the dials whose host names have been looked up.
+    pub(super) fn connect_resolved(&mut self) {
+        while let Some((name, found)) = self.resolver.next_found() {
+            let waiting = self.table.0.iter().filter_map(|(_, link)| match &link.phase {
+                Phase::Resolving(wanted, server) if *wanted == name => Some((link.id, *server)),
+                _ => None,
+            });
+            let waiting: Vec<_> = waiting.collect();
+            for (id, server) in waiting {
+                let started = match &found {
+                    Ok(address) => self.connect(id, server, *address),
+                    Err(error) => Err(std::io::Error::other(error.to_string()).into()),
+                };
+                if let Err(error) = started {
+                    self.fail(id, error);
+                }
+            }
+        }
+    }
+
+    /// Reads a link's first frame.
+    pub(super) fn shake_hands(
+        link: &mut Link<T>,
+        body: &[u8],
+    ) -> Result<LinkEvent<'static>, NetError> {
+        let event = match link.phase {
+            Phase::AwaitingHello(cluster) => {
+                let caller = handshake::read_hello(body, cluster)?;
+                link.is_caller = !matches!(caller, Caller::Server(_));
+                LinkEvent::Hello(caller)
+            }
+            Phase::AwaitingGreeting(wanted) => match handshake::read_greeting(body)? {
+                member if member.server == wanted => LinkEvent::Connected(member),
+                member => return Err(NetError::WrongServer { wanted, actual: member.server }),
+            },
+            _ => unreachable!("only a link in its handshake has a socket and is not open"),
+        };
+        link.phase = Phase::Open;
+        Ok(event)
+    }
+
+    /// Fails a link over what it sent. A caller that waits for a greeting is told why.
+    pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
+        let phase = self.table.get(id).map(|link| &link.phase);
+        if error.is_mismatch() && matches!(phase, Some(Phase::AwaitingHello(_))) {
+            self.send(id, &Greeting::Refused(error.to_string()));
+            self.transmit(id);
+        }
+        self.fail(id, error);
+    }
+
+    pub(super) fn expire_handshakes(&mut self) {
+        while let Some(&(deadline, id)) = self.handshakes.front() {
+            if self.table.live(id).is_some_and(|link| !matches!(link.phase, Phase::Open)) {
+                if clock::now() < deadline {
+                    break;
+                }
+                self.fail(id, NetError::TimedOut);
+            }
+            self.handshakes.pop_front();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Gives each link its turn, and turns what it received into events.
+
+use std::ops::Range;
+
+use super::link::Phase;
+use super::{Inbox, LinkEvent, LinkId, Links};
+use crate::{NetError, Ready};
+
+/// The most frames that a link delivers in one turn.
+const TURN_FRAMES: usize = 128;
+
+/// An event that does not borrow the inbox yet.
+enum Step {
+    Frame(Range<usize>),
+    Handshake(LinkEvent<'static>),
+}
+
+impl<T: Copy> Links<T> {
+    /// Starts a round with what the poller found. Keys that are no link's are ignored.
+    pub fn begin_round(&mut self, ready: &[Ready]) {
+        self.connect_resolved();
+        for ready in ready {
+            let id = LinkId(ready.key);
+            if ready.writable {
+                self.transmit(id);
+            }
+            if let Some(link) = self.table.live(id).filter(|link| ready.readable && !link.queued) {
+                link.queued = true;
+                self.turns.push_back(id);
+            }
+        }
+        self.turns.extend(self.next_turns.drain(..));
+    }
+
+    /// The round's next event, with its link and that link's tag. Call it until it gives `None`,
+    /// always with the same inbox. A clock read after it returns is later than the bytes' arrival.
+    pub fn next_event<'a>(&mut self, inbox: &'a mut Inbox) -> Option<(LinkId, T, LinkEvent<'a>)> {
+        loop {
+            if let Some((id, _)) = inbox.turn {
+                match self.step(id, inbox) {
+                    Ok(Some((tag, Step::Handshake(event)))) => return Some((id, tag, event)),
+                    Ok(Some((tag, Step::Frame(at)))) => {
+                        return Some((id, tag, LinkEvent::Frame(inbox.body(at))));
+                    }
+                    Ok(None) => self.end_turn(id, inbox),
+                    Err(error) => self.reject(id, error),
+                }
+            } else if let Some(id) = self.failed.pop_front() {
+                if let Some(link) = self.table.remove(id)
+                    && let Phase::Failed(error) = link.phase
+                {
+                    return Some((id, link.tag, LinkEvent::Closed(error)));
+                }
+            } else {
+                let id = self.turns.pop_front()?;
+                if let Err(error) = self.begin_turn(id, inbox) {
+                    self.reject(id, error);
+                }
+            }
+        }
+    }
+
+    fn begin_turn(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<(), NetError> {
+        let Some(link) = self.table.live(id) else { return Ok(()) };
+        link.queued = false;
+        let limit = link.frame_limit();
+        if let Some(socket) = &link.socket {
+            inbox.fill(socket, &mut link.left, limit, &mut self.spares)?;
+            inbox.turn = Some((id, TURN_FRAMES));
+        }
+        Ok(())
+    }
+
+    /// The turn's next frame, or `None` when the turn is over.
+    fn step(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<Option<(T, Step)>, NetError> {
+        let Some(link) = self.table.live(id) else { return Ok(None) };
+        match &mut inbox.turn {
+            Some((_, allowed @ 1..)) if !link.is_paused() => *allowed -= 1,
+            _ => return Ok(None),
+        }
+        let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
+        let step = match link.phase {
+            Phase::Open => Step::Frame(at),
+            _ => Step::Handshake(Self::shake_hands(link, inbox.body(at))?),
+        };
+        Ok(Some((link.tag, step)))
+    }
+
+    fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
+        inbox.turn = None;
+        let Some(link) = self.table.live(id) else { return };
+        inbox.leave(&mut link.left, &mut self.spares);
+        if link.is_caller && link.outbox.len() > 0 {
+            // Other links' turns rarely add to a caller's answers, so these need not wait for them.
+            self.transmit(id);
+        } else {
+            self.queue_if_frames_left(id);
+        }
+    }
+
+    pub(super) fn queue_if_frames_left(&mut self, id: LinkId) {
+        if let Some(link) = self.table.live(id).filter(|l| !l.queued && l.has_frames_left()) {
+            link.queued = true;
+            self.next_turns.push(id);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Gathers each link's messages, and sends them together.
+
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use serde::Serialize;
+
+use super::{LinkId, Links};
+use crate::{NetError, clock};
+
+/// The longest that a lazy message waits for company.
+const LAZY_DELAY: Duration = Duration::from_millis(2);
+/// Lazy messages wait no more once they come to this much.
+const LAZY_BYTES: usize = 64 << 10;
+
+impl<T: Copy> Links<T> {
+    /// Queues a message for the next [`Self::flush`]. On a link that is gone, it is dropped.
+    pub fn send(&mut self, id: LinkId, message: &impl Serialize) {
+        self.queue(id, message, false);
+    }
+
+    /// As [`Self::send`] and in order with it, but the message may wait 2 ms for another.
+    pub fn send_lazily(&mut self, id: LinkId, message: &impl Serialize) {
+        self.queue(id, message, true);
+    }
+
+    /// How many bytes wait because the link's socket is full. Zero while it keeps up.
+    pub fn backlog(&self, id: LinkId) -> usize {
+        self.table.get(id).filter(|link| link.blocked).map_or(0, |link| link.outbox.len())
+    }
+
+    /// Makes one send on each link that has messages due, and fails overdue handshakes. It may be
+    /// called at any time; with [`Time::NEVER`], every lazy message is due.
+    pub fn flush(&mut self, now: Time) {
+        while let Some(&(due, id)) = self.held.front() {
+            if self.table.live(id).is_some_and(|link| link.send_by == due) {
+                if now < due {
+                    break;
+                }
+                self.transmit(id);
+            }
+            self.held.pop_front();
+        }
+        for index in 0..self.unsent.len() {
+            let id = self.unsent[index];
+            if self.table.live(id).is_some_and(|link| link.send_by == Time::ZERO) {
+                self.transmit(id);
+            }
+        }
+        self.unsent.clear();
+        self.expire_handshakes();
+    }
+
+    fn queue(&mut self, id: LinkId, message: &impl Serialize, lazily: bool) {
+        let Some(link) = self.table.live(id) else { return };
+        link.outbox.push(message, &mut self.spares);
+        if link.is_stalled() {
+            let waiting = link.outbox.len();
+            self.fail(id, NetError::Stalled(waiting));
+        } else if link.blocked && !link.is_paused() {
+            // The poller reports when the socket has room.
+        } else if lazily && link.outbox.len() < LAZY_BYTES {
+            if link.send_by == Time::NEVER {
+                link.send_by = clock::now() + LAZY_DELAY;
+                self.held.push_back((link.send_by, id));
+            }
+        } else if link.send_by != Time::ZERO {
+            link.send_by = Time::ZERO;
+            self.unsent.push(id);
+        }
+    }
+
+    /// Hands the kernel as much of a link's outbox as it takes.
+    pub(super) fn transmit(&mut self, id: LinkId) {
+        let Some(link) = self.table.live(id) else { return };
+        link.send_by = Time::NEVER;
+        let Some(socket) = &link.socket else { return };
+        let sent = link.outbox.send(socket, &mut self.spares);
+        link.blocked = link.outbox.len() > 0;
+        match sent.and_then(|()| link.update_watch(self.waker.epoll())) {
+            Ok(()) => self.queue_if_frames_left(id),
+            Err(errno) => self.fail(id, errno.into()),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Waits for sockets, a deadline or another thread.
+//!
+//! Waking a sleeping core takes longer than a whole RAM hit. So for a bounded time after real work
+//! the poller spins, giving way to any other runnable thread, and only then sleeps.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::Errno;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use crate::clock;
+
+/// The most sources that one wait reports. The kernel rotates through the rest.
+const MAX_READY: usize = 256;
+/// The key of the poller's own timer and bell, which it never reports.
+const OWN_KEY: u64 = u64::MAX;
+const NO_TIME: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+
+const AWAKE: u8 = 0;
+const ASLEEP: u8 = 1;
+const WOKEN: u8 = 2;
+
+/// A source that can make progress. It is reported again for as long as that holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Ready {
+    /// The key that it is watched under.
+    pub key: u64,
+    pub(crate) readable: bool,
+    pub(crate) writable: bool,
+}
+
+struct Shared {
+    epoll: OwnedFd,
+    bell: OwnedFd,
+    state: AtomicU8,
+}
+
+/// Ends a [`Poller::wait`] from any thread.
+#[derive(Clone)]
+pub struct Waker(Arc<Shared>);
+
+impl Waker {
+    /// Ends the current wait, or else the next. It makes a system call only if the poller sleeps.
+    pub fn wake(&self) {
+        if self.0.state.swap(WOKEN, Ordering::AcqRel) == ASLEEP {
+            // Fails only after 2^64 rings.
+            let _ = rustix::io::write(&self.0.bell, &1u64.to_ne_bytes());
+        }
+    }
+
+    pub(crate) fn epoll(&self) -> &OwnedFd {
+        &self.0.epoll
+    }
+}
+
+/// One event loop's wait.
+pub struct Poller {
+    shared: Arc<Shared>,
+    timer: OwnedFd,
+    timer_set_for: Time,
+    spin: Duration,
+    spin_until: Time,
+    events: Vec<epoll::Event>,
+    ready: Vec<Ready>,
+}
+
+impl Poller {
+    /// A poller that spins for `spin` after each [`Self::stay_awake`].
+    pub fn new(spin: Duration) -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // Unlike a timeout on the wait, a timer has no slack and stays set across many sleeps.
+        let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        for source in [&bell, &timer] {
+            // Edge-triggered, so neither is ever read.
+            epoll::add(
+                &epoll,
+                source,
+                EventData::new_u64(OWN_KEY),
+                EventFlags::IN | EventFlags::ET,
+            )?;
+        }
+        Ok(Self {
+            shared: Arc::new(Shared { epoll, bell, state: AtomicU8::new(AWAKE) }),
+            timer,
+            timer_set_for: Time::ZERO,
+            spin,
+            spin_until: Time::ZERO,
+            events: Vec::with_capacity(MAX_READY),
+            ready: Vec::with_capacity(MAX_READY),
+        })
+    }
+
+    /// A handle for other threads.
+    pub fn waker(&self) -> Waker {
+        Waker(self.shared.clone())
+    }
+
+    /// Reports `source` under `key` while it is readable. No link has such a key.
+    pub fn watch(&self, source: impl AsFd, key: u16) -> io::Result<()> {
+        Ok(epoll::add(&self.shared.epoll, source, EventData::new_u64(key.into()), EventFlags::IN)?)
+    }
+
+    /// Undoes [`Self::watch`].
+    pub fn unwatch(&self, source: impl AsFd) -> io::Result<()> {
+        Ok(epoll::delete(&self.shared.epoll, source)?)
+    }
+
+    /// Notes real work, after which more is likely. Heartbeats and timers should not call this, so
+    /// that an idle process sleeps.
+    pub fn stay_awake(&mut self, now: Time) {
+        self.spin_until = now + self.spin;
+    }
+
+    /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
+    pub fn wait(&mut self, deadline: Time) -> io::Result<&[Ready]> {
+        self.ready.clear();
+        self.collect(Some(&NO_TIME))?;
+        while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
+            let now = clock::now();
+            if now >= deadline {
+                break;
+            } else if now < self.spin_until {
+                std::thread::yield_now();
+                self.collect(Some(&NO_TIME))?;
+            } else {
+                self.sleep(deadline)?;
+            }
+        }
+        // Acquires what every waker so far wrote before it called.
+        self.shared.state.swap(AWAKE, Ordering::AcqRel);
+        Ok(&self.ready)
+    }
+
+    fn sleep(&mut self, deadline: Time) -> io::Result<()> {
+        if deadline != self.timer_set_for {
+            let once = Itimerspec { it_interval: NO_TIME, it_value: clock::timespec(deadline) };
+            time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+            self.timer_set_for = deadline;
+        }
+        if self.change_state(AWAKE, ASLEEP) {
+            self.collect(None)?;
+            self.change_state(ASLEEP, AWAKE);
+        }
+        Ok(())
+    }
+
+    fn change_state(&self, from: u8, to: u8) -> bool {
+        self.shared.state.compare_exchange(from, to, Ordering::AcqRel, Ordering::Acquire).is_ok()
+    }
+
+    fn collect(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {
+        match epoll::wait(&self.shared.epoll, spare_capacity(&mut self.events), timeout) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        // An error or a hang-up shows itself to whichever call comes next.
+        let ended = EventFlags::ERR | EventFlags::HUP;
+        let ready = self.events.drain(..).map(|epoll::Event { flags, data, .. }| Ready {
+            key: data.u64(),
+            readable: flags.intersects(EventFlags::IN | ended),
+            writable: flags.intersects(EventFlags::OUT | ended),
+        });
+        self.ready.extend(ready.filter(|ready| ready.key != OWN_KEY));
+        Ok(())
+    }
+}

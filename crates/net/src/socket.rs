@@ -1,0 +1,61 @@
+//! TCP sockets, set up for short waits.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::NetError;
+
+/// Room for every node of a large cluster to dial at once. The kernel may cap it.
+const BACKLOG: i32 = 4096;
+/// A silent connection is probed this often, so that a vanished caller's place is freed.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+
+/// Looks up `host:port`, which may block. IPv4 comes first, as servers listen on `0.0.0.0`.
+pub fn resolve(address: &str) -> Result<SocketAddr, NetError> {
+    let unresolved = |cause| NetError::Unresolved { address: address.to_owned(), cause };
+    let found = address.to_socket_addrs().map_err(|error| unresolved(error.to_string()))?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unresolved("no address".to_owned()))
+}
+
+/// Listens without blocking. Accepted sockets inherit the options.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = open(address)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+    net::bind(&socket, &address)?;
+    net::listen(&socket, BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Lets this process open as many files as its hard limit allows, and returns that number.
+pub fn raise_open_files_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Starts to connect. The first send reports how that went.
+pub(crate) fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = open(address)?;
+    match net::connect(&socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+fn open(address: SocketAddr) -> io::Result<OwnedFd> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    sockopt::set_tcp_nodelay(&socket, true)?;
+    // On dials too: one may be given the port of a stopped server, which must still get it back.
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    Ok(socket)
+}
