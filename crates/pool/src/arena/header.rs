@@ -1,0 +1,142 @@
+//! The one cache line that a hit reads and writes.
+
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use onecopy_wire::{Block, BlockAddr, Version};
+
+use super::{Arena, Link};
+
+/// What a frame's buffer tells readers. It does not change while any of them has it pinned.
+#[derive(Clone, Copy)]
+pub(crate) struct Label {
+    pub addr: BlockAddr,
+    pub version: Version,
+    pub shard: u32,
+    pub epoch: u32,
+    /// The frame's index in its pool.
+    pub frame: u32,
+}
+
+// The state is one word, so that one compare-and-swap checks that the frame is still there, pins
+// it and counts the hit.
+const PINS: u64 = (1 << 44) - 1;
+/// Hits may pin the buffer.
+const OPEN: u64 = 1 << 44;
+/// The buffer was labelled since it was last filled.
+const LABELLED: u64 = 1 << 45;
+/// It was hit since the replacement policy last looked.
+const REFERENCED: u64 = 1 << 46;
+/// Where the two saturating 8-bit counts of hits start.
+const ALL_HITS: u32 = 48;
+const RECENT_HITS: u32 = 56;
+
+fn count(state: u64, shift: u32) -> u8 {
+    (state >> shift) as u8
+}
+
+fn with_hit(state: u64) -> u64 {
+    let step = |shift| u64::from(count(state, shift) < u8::MAX) << shift;
+    (state | REFERENCED) + step(ALL_HITS) + step(RECENT_HITS)
+}
+
+/// A buffer's state and label.
+#[repr(align(64))]
+pub(crate) struct Header {
+    state: AtomicU64,
+    addr: AtomicU64,
+    version: AtomicU64,
+    shard: AtomicU32,
+    epoch: AtomicU32,
+    frame: AtomicU32,
+    /// The next in its hash bucket or, when free, in its free list.
+    pub next: Link,
+    pub(super) bytes: *mut Block,
+    pub(super) arena: *const Arena,
+}
+
+const _: () = assert!(size_of::<Header>() == 64);
+
+// SAFETY: the two raw pointers never change, and only a `Page` follows them.
+unsafe impl Send for Header {}
+// SAFETY: as above; every other field is atomic.
+unsafe impl Sync for Header {}
+
+impl Header {
+    pub(super) fn new(arena: *const Arena, bytes: *mut Block) -> Self {
+        Self {
+            state: 0.into(),
+            addr: 0.into(),
+            version: 0.into(),
+            shard: 0.into(),
+            epoch: 0.into(),
+            frame: 0.into(),
+            next: Link::default(),
+            bytes,
+            arena,
+        }
+    }
+
+    /// Only the owner, or a reader who holds a pin, can rely on it.
+    #[inline]
+    pub(crate) fn label(&self) -> Label {
+        Label {
+            addr: BlockAddr(self.addr.load(Relaxed)),
+            version: Version(self.version.load(Relaxed)),
+            shard: self.shard.load(Relaxed),
+            epoch: self.epoch.load(Relaxed),
+            frame: self.frame.load(Relaxed),
+        }
+    }
+
+    /// Whether a holder may open it: no reader can still be looking at an earlier label.
+    pub(crate) fn may_open(&self) -> bool {
+        let state = self.state.load(Acquire);
+        state & LABELLED == 0 || state & (OPEN | PINS) == 1
+    }
+
+    /// Labels it and lets hits pin it. The frame holds a pin until after [`Self::close`].
+    pub(crate) fn open(&self, label: Label) {
+        self.addr.store(label.addr.0, Relaxed);
+        self.version.store(label.version.0, Relaxed);
+        self.shard.store(label.shard, Relaxed);
+        self.epoch.store(label.epoch, Relaxed);
+        self.frame.store(label.frame, Relaxed);
+        let _ = self.state.fetch_update(Release, Relaxed, |s| Some(s & PINS | OPEN | LABELLED));
+    }
+
+    /// Stops hits, and tells how many there were.
+    pub(crate) fn close(&self) -> u8 {
+        count(self.state.fetch_and(!OPEN, SeqCst), ALL_HITS)
+    }
+
+    pub(crate) fn take_recent_hits(&self) -> u8 {
+        count(self.state.fetch_and(!(0xff << RECENT_HITS), Relaxed), RECENT_HITS)
+    }
+
+    pub(crate) fn take_referenced(&self) -> bool {
+        self.state.load(Relaxed) & REFERENCED != 0
+            && self.state.fetch_and(!REFERENCED, Relaxed) & REFERENCED != 0
+    }
+
+    #[inline]
+    pub(super) fn pin_if_open(&self) -> bool {
+        let pinned = |state| (state & OPEN != 0).then(|| with_hit(state) + 1);
+        self.state.fetch_update(SeqCst, SeqCst, pinned).is_ok()
+    }
+
+    pub(super) fn pin_first(&self) {
+        self.state.store(1, Release);
+    }
+
+    #[inline]
+    pub(super) fn pin_again(&self) {
+        self.state.fetch_add(1, Relaxed);
+    }
+
+    /// Tells whether that was the last pin.
+    #[inline]
+    pub(super) fn unpin(&self) -> bool {
+        self.state.fetch_sub(1, AcqRel) & PINS == 1
+    }
+}

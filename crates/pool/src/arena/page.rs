@@ -1,0 +1,82 @@
+//! The counted reference to a buffer.
+
+use std::fmt;
+use std::ops::Deref;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use onecopy_wire::Block;
+
+use super::Header;
+
+/// A pin on one block's immutable bytes. Cloning it copies nothing, and it may outlive its pool.
+pub struct Page(NonNull<Header>);
+
+// SAFETY: a page gives only shared access to bytes that do not change, and its count is atomic.
+unsafe impl Send for Page {}
+// SAFETY: as above.
+unsafe impl Sync for Page {}
+
+impl Page {
+    /// # Safety
+    /// The buffer must be free and on no list, and hold one count of its arena.
+    pub(super) unsafe fn fill(header: NonNull<Header>, bytes: &Block) -> Self {
+        let page = Self(header);
+        // SAFETY: the buffer is mapped, and nobody can pin it until it is opened.
+        unsafe { page.header().bytes.copy_from_nonoverlapping(bytes, 1) };
+        page.header().pin_first();
+        page
+    }
+
+    /// Pins whichever frame is open at `header` just now, and counts a hit on it.
+    #[inline]
+    pub(crate) fn hit(header: &Header) -> Option<Self> {
+        header.pin_if_open().then(|| Self(header.into()))
+    }
+
+    #[inline]
+    pub(crate) fn header(&self) -> &Header {
+        // SAFETY: a pinned buffer keeps its arena alive.
+        unsafe { self.0.as_ref() }
+    }
+
+    #[cold]
+    fn free(&mut self) {
+        // SAFETY: this takes over the count that the buffer has held since it was filled.
+        let arena = unsafe { Arc::from_raw(self.header().arena) };
+        arena.push_freed(self.header());
+    }
+}
+
+impl Deref for Page {
+    type Target = Block;
+
+    #[inline]
+    fn deref(&self) -> &Block {
+        // SAFETY: the bytes were written before the first pin, and are not again until the last.
+        unsafe { &*self.header().bytes }
+    }
+}
+
+impl Clone for Page {
+    #[inline]
+    fn clone(&self) -> Self {
+        self.header().pin_again();
+        Self(self.0)
+    }
+}
+
+impl Drop for Page {
+    #[inline]
+    fn drop(&mut self) {
+        if self.header().unpin() {
+            self.free();
+        }
+    }
+}
+
+impl fmt::Debug for Page {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Page(..)")
+    }
+}

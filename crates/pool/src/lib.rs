@@ -1,0 +1,18 @@
+//! A database node's buffer pool: one owner changes it, and any thread hits it without a lock.
+//!
+//! It keeps these true:
+//! - A [`Page`]'s bytes never change, and stay valid for as long as it is held.
+//! - Once the owner has removed a frame or ended its lease, no hit that starts later returns it.
+//! - No pin holds up the owner. A pinned frame is evicted like any other, and its page lives on.
+//! - It reads no clock and does no I/O, so the same calls always give the same results.
+//!
+//! All `unsafe` code is in the `arena` module.
+
+mod arena;
+mod index;
+mod leases;
+mod pool;
+mod rotation;
+
+pub use arena::Page;
+pub use pool::{Pool, Reader};

@@ -1,0 +1,44 @@
+//! The order in which frames come up for eviction.
+//!
+//! It is CLOCK's circle as a linked list. Recalls free frames anywhere, and in an array the block
+//! that refills one could lie just ahead of the hand, and be evicted at once.
+
+#[derive(Clone, Copy)]
+struct Neighbours {
+    older: u32,
+    newer: u32,
+}
+
+/// A queue of frame indexes, from which any can be removed.
+pub(crate) struct Rotation {
+    /// One for each frame, and a last one that closes the circle.
+    links: Vec<Neighbours>,
+    end: u32,
+}
+
+impl Rotation {
+    pub(crate) fn new(frames: u32) -> Self {
+        let links = vec![Neighbours { older: frames, newer: frames }; frames as usize + 1];
+        Self { links, end: frames }
+    }
+
+    pub(crate) fn oldest(&self) -> u32 {
+        self.links[self.end as usize].newer
+    }
+
+    pub(crate) fn push_newest(&mut self, frame: u32) {
+        let older = self.links[self.end as usize].older;
+        self.join(older, frame);
+        self.join(frame, self.end);
+    }
+
+    pub(crate) fn remove(&mut self, frame: u32) {
+        let Neighbours { older, newer } = self.links[frame as usize];
+        self.join(older, newer);
+    }
+
+    fn join(&mut self, older: u32, newer: u32) {
+        self.links[older as usize].newer = newer;
+        self.links[newer as usize].older = older;
+    }
+}
