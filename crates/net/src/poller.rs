@@ -4,7 +4,7 @@
 //! the poller spins, giving way to any other runnable thread, and only then sleeps.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
@@ -28,7 +28,7 @@ const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
 const WOKEN: u8 = 2;
 
-/// A source that can make progress. It is reported again for as long as that holds.
+/// A source that can make progress.
 #[derive(Clone, Copy, Debug)]
 pub struct Ready {
     /// The key that it is watched under.
@@ -79,15 +79,8 @@ impl Poller {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         // Unlike a timeout on the wait, a timer has no slack and stays set across many sleeps.
         let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
-        for source in [&bell, &timer] {
-            // Edge-triggered, so neither is ever read.
-            epoll::add(
-                &epoll,
-                source,
-                EventData::new_u64(OWN_KEY),
-                EventFlags::IN | EventFlags::ET,
-            )?;
-        }
+        watch_edges(&epoll, &bell, OWN_KEY)?;
+        watch_edges(&epoll, &timer, OWN_KEY)?;
         Ok(Self {
             shared: Arc::new(Shared { epoll, bell, state: AtomicU8::new(AWAKE) }),
             timer,
@@ -104,14 +97,10 @@ impl Poller {
         Waker(self.shared.clone())
     }
 
-    /// Reports `source` under `key` while it is readable. No link has such a key.
+    /// Reports `source` under `key` once each time that something arrives on it. No link has such
+    /// a key.
     pub fn watch(&self, source: impl AsFd, key: u16) -> io::Result<()> {
-        Ok(epoll::add(&self.shared.epoll, source, EventData::new_u64(key.into()), EventFlags::IN)?)
-    }
-
-    /// Undoes [`Self::watch`].
-    pub fn unwatch(&self, source: impl AsFd) -> io::Result<()> {
-        Ok(epoll::delete(&self.shared.epoll, source)?)
+        Ok(watch_edges(&self.shared.epoll, source, key.into())?)
     }
 
     /// Notes real work, after which more is likely. Heartbeats and timers should not call this, so
@@ -172,4 +161,16 @@ impl Poller {
         self.ready.extend(ready.filter(|ready| ready.key != OWN_KEY));
         Ok(())
     }
+}
+
+/// Readable while a source is ready, so that a thread can sleep without holding the poller.
+impl AsFd for Waker {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.epoll.as_fd()
+    }
+}
+
+/// Edge-triggered, so the source need never be read.
+fn watch_edges(epoll: &OwnedFd, source: impl AsFd, key: u64) -> Result<(), Errno> {
+    epoll::add(epoll, source, EventData::new_u64(key), EventFlags::IN | EventFlags::ET)
 }

@@ -12,7 +12,7 @@ mod resolver;
 mod send;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 pub use buffers::Inbox;
@@ -133,6 +133,16 @@ impl<T: Copy> Links<T> {
         self.transmit(id);
         if let Some(mut link) = self.table.remove(id) {
             link.detach(self.waker.epoll());
+        }
+    }
+
+    /// Sends what the socket takes at once, and then the end of the stream. The link goes on
+    /// receiving until the other side has read it all and hung up, so no reset loses those bytes.
+    pub fn finish(&mut self, id: LinkId) {
+        self.transmit(id);
+        let socket = self.table.live(id).and_then(|link| link.socket.as_ref());
+        if let Some(Err(error)) = socket.map(|socket| socket.shutdown(Shutdown::Write)) {
+            self.fail(id, error.into());
         }
     }
 
