@@ -1,0 +1,71 @@
+//! Why a call failed.
+
+use std::io;
+
+use onecopy_cluster::ControlError;
+use onecopy_wire::session::Failure;
+use onecopy_wire::{BLOCK_SIZE, Version};
+
+/// The result of a call.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why a call failed. A failed write changed nothing, unless [`Error::is_outcome_unknown`].
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// No volume has this name.
+    #[error("there is no volume {0:?}; see `onecopy volume list`, or create it")]
+    UnknownVolume(String),
+    /// The bytes to write are not one block.
+    #[error("a block is exactly {BLOCK_SIZE} bytes, and this is {0}")]
+    WrongLength(usize),
+    /// A conditional write did nothing.
+    #[error("the block has changed, and is now at version {current}; read it and try again")]
+    Conflict {
+        /// The version that it met.
+        current: Version,
+    },
+    /// The block is out of range, its volume is gone, or storage cannot serve it.
+    #[error("block {block}: {cause}")]
+    Failed {
+        /// The block's number.
+        block: u64,
+        /// What went wrong.
+        cause: Failure,
+    },
+    /// A [`crate::Queue`] holds as many operations as its depth allows.
+    #[error("the queue is full; collect a completion first")]
+    QueueFull,
+    /// A volume was used with a queue of another client.
+    #[error("the volume was opened through another client than the queue")]
+    ForeignVolume,
+    /// The client was closed.
+    #[error("the client is closed; connect again")]
+    Closed,
+    /// A setting is out of bounds.
+    #[error("`{name}` must be {allowed}")]
+    InvalidOption {
+        /// The setting.
+        name: &'static str,
+        /// What it may be.
+        allowed: &'static str,
+    },
+    /// The coordinators did not answer.
+    #[error(transparent)]
+    Coordinators(#[from] ControlError),
+    /// The operating system refused a resource.
+    #[error("cannot {action}: {cause}")]
+    System {
+        /// What was tried.
+        action: &'static str,
+        /// What the system said.
+        cause: io::Error,
+    },
+}
+
+impl Error {
+    /// Whether the write may have been applied, or may be later, once at most.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Failed { cause: Failure::OutcomeUnknown, .. })
+    }
+}

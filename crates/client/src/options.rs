@@ -1,0 +1,52 @@
+//! What an application chooses when it connects.
+
+use std::time::Duration;
+
+use onecopy_protocol::node::NodeSettings;
+use onecopy_protocol::server::Population;
+
+/// Which thread reads and writes the sockets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Driver {
+    /// A caller that waits does it, and the background thread only when none does.
+    #[default]
+    Caller,
+    /// Always the background thread.
+    Background,
+}
+
+/// A node's settings. Start from the default: `Options { cache: 1 << 30, ..Options::default() }`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// The size of the buffer cache in bytes. Zero caches nothing.
+    pub cache: u64,
+    /// What operators see this node as. At most 256 bytes.
+    pub label: String,
+    /// How long an operation is retried before it fails.
+    pub timeout: Duration,
+    /// How long to wait for the coordinators, when connecting or looking a volume up.
+    pub connect_timeout: Duration,
+    /// How evicted blocks reach storage RAM. `None` follows the cluster file.
+    pub population: Option<Population>,
+    /// How long a waiting thread polls before it sleeps. `None` follows the cluster file.
+    pub poll: Option<Duration>,
+    /// How many blocking and async operations may be in flight. Further ones wait their turn.
+    pub max_in_flight: usize,
+    /// See [`Driver`].
+    pub driver: Driver,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            cache: 64 << 20,
+            label: format!("pid {}", std::process::id()),
+            timeout: NodeSettings::default().timeout,
+            connect_timeout: Duration::from_secs(10),
+            population: None,
+            poll: None,
+            max_in_flight: 1024,
+            driver: Driver::default(),
+        }
+    }
+}
