@@ -1,0 +1,221 @@
+//! Everything that a run left behind, from all its hosts, on one clock.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use onecopy_net::copy_log::{self, Owner};
+use onecopy_wire::{BlockAddr, Time};
+use rustc_hash::FxHashSet;
+
+use crate::clocks::Clock;
+use crate::one_copy::{self, Span};
+use crate::record::{self, Entry, Header, Outcome, Subject};
+use crate::{Error, Fault, Sample, faults};
+
+/// One operation. It certainly ran between `call` and `done` on the reference clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// Not after it was called.
+    pub call: Time,
+    /// Not before it returned.
+    pub done: Time,
+    /// Its block.
+    pub block: u32,
+    /// Indexes [`Evidence::nodes`].
+    pub node: u32,
+    /// Its result.
+    pub outcome: Outcome,
+}
+
+/// The records and copy logs of one run.
+#[derive(Debug)]
+pub struct Evidence {
+    /// Sorted by block.
+    pub events: Vec<Event>,
+    /// Sorted by start.
+    pub faults: Vec<Fault>,
+    /// The name in each record.
+    pub nodes: Vec<String>,
+    /// When the first operation was called. Reports count from here.
+    pub origin: Time,
+    pub(crate) subject: Subject,
+    /// The writers whose records end early.
+    pub(crate) cut_off: FxHashSet<u32>,
+    /// Sorted by block, then by start.
+    pub(crate) spans: Vec<Span>,
+    /// The owner of each copy log.
+    pub(crate) holders: Vec<Owner>,
+}
+
+impl Evidence {
+    /// Reads one directory for each host, and a list of the faults that no record holds.
+    pub fn load(dirs: &[PathBuf], fault_list: Option<&Path>) -> Result<Self, Error> {
+        let hosts: Vec<_> = dirs.iter().map(|dir| Host::read(dir)).collect::<Result<_, _>>()?;
+        let subject = only_subject(&hosts)?;
+        let reference = hosts.iter().find(|host| host.is_reference);
+        let anchor = reference.unwrap_or(&hosts[0]).records[0].header.clone();
+        let mut evidence = Self {
+            events: Vec::new(),
+            faults: fault_list.map_or(Ok(Vec::new()), |path| faults::read_file(path, &anchor))?,
+            nodes: Vec::new(),
+            origin: Time::ZERO,
+            subject,
+            cut_off: FxHashSet::default(),
+            spans: Vec::new(),
+            holders: Vec::new(),
+        };
+        for host in hosts {
+            let clock = host.clock(&anchor)?;
+            evidence.add_copies(&host, &clock)?;
+            evidence.add_records(host, &clock);
+        }
+        evidence.events.sort_unstable_by_key(|event| event.block);
+        evidence.spans.sort_unstable_by_key(|span| (span.addr, span.from));
+        evidence.faults.sort_by_key(|fault| fault.start);
+        let calls = evidence.events.iter().map(|event| event.call);
+        evidence.origin = calls.min().ok_or(Error::NoOperations)?;
+        Ok(evidence)
+    }
+
+    /// The operations, block by block.
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = &[Event]> {
+        self.events.chunk_by(|a, b| a.block == b.block)
+    }
+
+    pub(crate) fn addr(&self, block: u32) -> BlockAddr {
+        BlockAddr::new(self.subject.volume, block.into())
+    }
+
+    /// Seconds into the run.
+    pub fn seconds(&self, time: Time) -> f64 {
+        (time - self.origin).as_secs_f64()
+    }
+
+    pub(crate) fn describe(&self, event: &Event) -> String {
+        let (call, done) = (self.seconds(event.call), self.seconds(event.done));
+        let (node, outcome) = (&self.nodes[event.node as usize], event.outcome);
+        format!("{call:.6}..{done:.6} s, block {}: {node} {outcome}", event.block)
+    }
+
+    pub(crate) fn describe_span(&self, span: &Span) -> String {
+        let (from, until) = (self.seconds(span.from), self.seconds(span.until));
+        let holder = match self.holders[span.holder as usize] {
+            Owner::Server(member) => format!("server {} ({})", member.server, member.incarnation),
+            Owner::Node(node) => format!("node {node}"),
+        };
+        let Span { addr, version, token, .. } = span;
+        format!("{from:.6}..{until:.6} s, {addr:?}: {holder} held {version} as copy {token}")
+    }
+
+    fn add_records(&mut self, host: Host, clock: &Clock) {
+        for Record { header, events, finished } in host.records {
+            let node = self.nodes.len() as u32;
+            self.events.extend(events.into_iter().map(|event| Event {
+                call: clock.earliest(event.call),
+                done: clock.latest(event.done),
+                node,
+                ..event
+            }));
+            if !finished && header.subject.is_some() {
+                self.cut_off.insert(header.writer);
+            }
+            self.nodes.push(header.name);
+        }
+        self.faults.extend(host.faults.into_iter().map(|fault| Fault {
+            start: clock.latest(fault.start),
+            end: clock.latest(fault.end),
+            ..fault
+        }));
+    }
+
+    fn add_copies(&mut self, host: &Host, clock: &Clock) -> Result<(), Error> {
+        for log in copy_log::read_dir(&host.dir).map_err(Error::io(&host.dir))? {
+            // Process ids are reused, so only a kill that follows the log's start is its own.
+            let began = log.events.first().map_or(Time::ZERO, |&(time, _)| time);
+            let kills = host.kills.iter().filter(|&&(pid, at)| pid == log.pid && at >= began);
+            let killed = kills.map(|&(_, at)| at).min().unwrap_or(Time::NEVER);
+            let spans = one_copy::spans(log.events, self.holders.len() as u32, killed);
+            self.spans.extend(spans.into_iter().filter_map(|span| span.certain(clock)));
+            self.holders.push(log.owner);
+        }
+        Ok(())
+    }
+}
+
+struct Record {
+    header: Header,
+    events: Vec<Event>,
+    finished: bool,
+}
+
+/// The records in one directory, on their own clock. There is at least one.
+#[derive(Default)]
+struct Host {
+    dir: PathBuf,
+    records: Vec<Record>,
+    samples: Vec<Sample>,
+    is_reference: bool,
+    faults: Vec<Fault>,
+    kills: Vec<(u32, Time)>,
+}
+
+impl Host {
+    fn read(dir: &Path) -> Result<Self, Error> {
+        let mut host = Self { dir: dir.to_owned(), ..Self::default() };
+        for entry in fs::read_dir(dir).map_err(Error::io(dir))? {
+            let path = entry.map_err(Error::io(dir))?.path();
+            if path.extension().is_some_and(|extension| extension == record::EXTENSION) {
+                host.read_record(&path)?;
+            }
+        }
+        let boots: FxHashSet<_> = host.records.iter().map(|record| &record.header.boot).collect();
+        match boots.len() {
+            0 => Err(Error::invalid(dir, "it holds no record; name the --dir of `chaos record`")),
+            1 => Ok(host),
+            _ => Err(Error::invalid(dir, "it mixes hosts or boots; give each its own directory")),
+        }
+    }
+
+    fn read_record(&mut self, path: &Path) -> Result<(), Error> {
+        let (mut events, mut finished) = (Vec::new(), false);
+        let header = record::read(path, |entry| match entry {
+            Entry::Done { block, call, nanos, outcome } => {
+                let done = Time(call.0.saturating_add(nanos));
+                events.push(Event { call, done, block, node: 0, outcome });
+            }
+            Entry::Clock(sample) => self.samples.push(sample),
+            Entry::Reference => self.is_reference = true,
+            Entry::Fault(fault) => self.faults.push(fault),
+            Entry::Killed { pid, at } => self.kills.push((pid, at)),
+            Entry::Finished => finished = true,
+            Entry::Padding => {}
+        })?;
+        self.records.push(Record { header, events, finished });
+        Ok(())
+    }
+
+    /// How this host's clock relates to the one that wrote `anchor`.
+    fn clock(&self, anchor: &Header) -> Result<Clock, Error> {
+        if self.samples.is_empty() && self.records[0].header.boot != anchor.boot {
+            let problem = "its clock was not measured; record with --clock-from on every host \
+                           but one, and with --serve-clock on that one";
+            return Err(Error::invalid(&self.dir, problem));
+        }
+        Clock::measured(self.samples.clone()).ok_or_else(|| {
+            Error::invalid(&self.dir, "its clock or the reference jumped; record again")
+        })
+    }
+}
+
+fn only_subject(hosts: &[Host]) -> Result<Subject, Error> {
+    let mut subject = None;
+    for host in hosts {
+        for named in host.records.iter().filter_map(|record| record.header.subject) {
+            if *subject.get_or_insert(named) != named {
+                let problem = "its records are of another volume; check each run by itself";
+                return Err(Error::invalid(&host.dir, problem));
+            }
+        }
+    }
+    subject.ok_or(Error::NoOperations)
+}

@@ -1,0 +1,158 @@
+//! How long reads and writes took to resume after each fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use serde::Serialize;
+
+use crate::record::{Outcome, Via};
+use crate::{Event, Evidence, Excused, Fault, Verdict};
+
+/// Reads and writes must succeed this soon after a server fails.
+pub const RESUME_LIMIT: Duration = Duration::from_secs(5);
+
+/// Times over all faults of one kind, in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Spread {
+    /// The middle one, or the higher of two.
+    pub median: f64,
+    /// The longest.
+    pub worst: f64,
+}
+
+impl Spread {
+    fn of(times: impl Iterator<Item = Duration>) -> Self {
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        let seconds = |index: usize| times[index].as_secs_f64();
+        Self { median: seconds(times.len() / 2), worst: seconds(times.len() - 1) }
+    }
+}
+
+/// What one kind of fault cost.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Resumption {
+    /// See [`Fault::kind`].
+    pub kind: String,
+    /// How many there were.
+    pub faults: usize,
+    /// Until storage answered reads again.
+    pub reads: Spread,
+    /// Until writes were acknowledged again.
+    pub writes: Spread,
+    /// The longest wait while the cluster healed, from the fault's end to the next fault.
+    pub healing: Spread,
+}
+
+/// What one fault cost. Each array has reads first, then writes.
+struct Cost {
+    resumed: [Duration; 2],
+    healing: Duration,
+}
+
+/// The operations that reached storage, in order of their calls.
+struct Timeline<'a> {
+    evidence: &'a Evidence,
+    events: Vec<&'a Event>,
+    longest: Duration,
+}
+
+/// Checks that nobody waited longer than [`RESUME_LIMIT`], and sums up each kind of fault.
+pub(crate) fn check(evidence: &Evidence) -> (Verdict, Vec<Resumption>) {
+    let mut verdict = Verdict::on("P6 failover");
+    let timeline = Timeline::of(evidence);
+    let mut by_kind: BTreeMap<&str, Vec<Cost>> = BTreeMap::new();
+    for (index, fault) in evidence.faults.iter().enumerate() {
+        let next = evidence.faults.get(index + 1).map_or(Time::NEVER, |next| next.start);
+        let (kind, target, at) = (&fault.kind, &fault.target, evidence.seconds(fault.start));
+        let name = format!("{kind} {target} at {at:.3} s");
+        let Some(cost) = timeline.cost(fault, next) else {
+            verdict.not_checked = Some(format!("some shard was not read and written after {name}"));
+            continue;
+        };
+        if let [reads, writes] = cost.resumed
+            && reads.max(writes) > RESUME_LIMIT
+        {
+            verdict.violated(|| format!("{name}: reads took {reads:.2?}, writes {writes:.2?}"));
+        }
+        by_kind.entry(kind).or_default().push(cost);
+    }
+    for event in timeline.events.iter().filter(|event| timeline.wait(event) > RESUME_LIMIT) {
+        verdict.violated(|| format!("too long a wait: {}", evidence.describe(event)));
+    }
+    verdict.examined = format!("{} faults, and every wait", evidence.faults.len());
+    let sum_up = |(kind, costs): (&str, Vec<Cost>)| Resumption {
+        kind: kind.to_owned(),
+        faults: costs.len(),
+        reads: Spread::of(costs.iter().map(|cost| cost.resumed[0])),
+        writes: Spread::of(costs.iter().map(|cost| cost.resumed[1])),
+        healing: Spread::of(costs.iter().map(|cost| cost.healing)),
+    };
+    (verdict, by_kind.into_iter().map(sum_up).collect())
+}
+
+impl<'a> Timeline<'a> {
+    fn of(evidence: &'a Evidence) -> Self {
+        let is_hit = |event: &Event| matches!(event.outcome, Outcome::Read { via: Via::Cache, .. });
+        let mut events: Vec<_> = evidence.events.iter().filter(|event| !is_hit(event)).collect();
+        events.sort_unstable_by_key(|event| event.call);
+        let longest = events.iter().map(|event| event.done - event.call).max().unwrap_or_default();
+        Self { evidence, events, longest }
+    }
+
+    fn called_from(&self, time: Time) -> impl Iterator<Item = &'a Event> {
+        self.events[self.events.partition_point(|event| event.call < time)..].iter().copied()
+    }
+
+    /// How long `event` waited, leaving out the time until the end of a fault that excuses it.
+    fn wait(&self, event: &Event) -> Duration {
+        let excusing = self.evidence.faults.iter().filter(|fault| {
+            fault.start <= event.done && event.call <= fault.end && self.excuses(fault, event)
+        });
+        event.done - excusing.map(|fault| fault.end).max().unwrap_or(event.call)
+    }
+
+    fn excuses(&self, fault: &Fault, event: &Event) -> bool {
+        fault.excused.covers(&self.evidence.nodes[event.node as usize])
+    }
+
+    /// Service has resumed when every shard has answered a new request, and no request of the
+    /// fault's time still waits. A fault that leaves no server counts from its end.
+    fn cost(&self, fault: &Fault, next: Time) -> Option<Cost> {
+        let from = if fault.excused == Excused::Everybody { fault.end } else { fault.start };
+        let mut cost = Cost { resumed: self.first_answers(from)?, healing: Duration::ZERO };
+        let earliest = Time(from.0.saturating_sub(self.longest.as_nanos() as u64));
+        for event in self.called_from(earliest).take_while(|event| event.call < next) {
+            let wait = self.wait(event).min(event.done - from);
+            let is_healing = event.call > fault.end
+                || (fault.excused != Excused::Everybody && self.excuses(fault, event));
+            let longest = match is_healing {
+                true => &mut cost.healing,
+                false => &mut cost.resumed[usize::from(event.outcome.is_write())],
+            };
+            *longest = wait.max(*longest);
+        }
+        Some(cost)
+    }
+
+    /// How long after `from` the slowest shard first answered a read, and a write, called since.
+    fn first_answers(&self, from: Time) -> Option<[Duration; 2]> {
+        let shards = self.evidence.subject.shards as usize;
+        let mut first = [vec![Time::NEVER; shards], vec![Time::NEVER; shards]];
+        let latest = |times: &[Time]| times.iter().copied().max().unwrap_or(from);
+        let mut complete = Time::NEVER;
+        for event in self.called_from(from).filter(|event| !event.outcome.is_error()) {
+            if event.call >= complete {
+                break;
+            }
+            let shard = self.evidence.addr(event.block).shard(shards).0 as usize;
+            let slot = &mut first[usize::from(event.outcome.is_write())][shard];
+            if event.done < *slot {
+                *slot = event.done;
+                complete = latest(&first[0]).max(latest(&first[1]));
+            }
+        }
+        (complete < Time::NEVER).then(|| first.map(|times| latest(&times) - from))
+    }
+}
