@@ -1,0 +1,114 @@
+//! Who is there: every server's own account of itself, its shards and its database nodes.
+//!
+//! It needs no coordinator, as servers pass on the committed map entries of their shards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_cluster::{ClusterFile, ServerEntry};
+use onecopy_net::NetError;
+use onecopy_net::admin::ServerClient;
+use onecopy_wire::inspect::{Answer, Query, ServerStatus, ShardStatus};
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{Member, NodeId, ServerId, ShardId};
+
+use crate::parallel;
+
+/// Why a server gave no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Silence {
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error("{0}")]
+    Declined(String),
+}
+
+impl From<Answer> for Silence {
+    fn from(unwanted: Answer) -> Self {
+        match unwanted {
+            Answer::Unavailable(reason) => Self::Declined(reason),
+            _ => Self::Declined("it answered another question".into()),
+        }
+    }
+}
+
+/// A database node, as the servers know it.
+#[derive(Debug, Default)]
+pub struct KnownNode {
+    pub label: String,
+    /// The servers that can pass a question on to it.
+    pub routes: Vec<ServerId>,
+}
+
+#[derive(Debug)]
+pub struct Census {
+    pub servers: BTreeMap<ServerId, Result<ServerStatus, Silence>>,
+    pub nodes: BTreeMap<NodeId, KnownNode>,
+    /// The newest entry that anyone knows of each shard.
+    pub map: ClusterMap,
+}
+
+impl Census {
+    pub fn take(file: &ClusterFile, patience: Duration) -> Self {
+        let ask = |entry: &ServerEntry| match dial(file, entry, patience)?.ask(&Query::Status)? {
+            Answer::Status(status) => Ok(*status),
+            other => Err(other.into()),
+        };
+        let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
+        Self::of(file.initial_map().unwrap_or_default(), answers.into_iter().collect())
+    }
+
+    pub fn of(map: ClusterMap, servers: BTreeMap<ServerId, Result<ServerStatus, Silence>>) -> Self {
+        let mut census = Self { servers, nodes: BTreeMap::new(), map };
+        let mut entries = Vec::new();
+        for status in census.servers.values().flatten() {
+            entries.extend(status.shards.iter().map(|shard| shard.entry));
+            for node in &status.nodes {
+                let known = census.nodes.entry(node.node).or_default();
+                known.label.clone_from(&node.label);
+                known.routes.extend(node.connected.then_some(status.member.server));
+            }
+        }
+        census.learn(entries);
+        census
+    }
+
+    /// Keeps those entries that are newer than its own.
+    pub fn learn(&mut self, entries: impl IntoIterator<Item = ShardEntry>) {
+        for entry in entries {
+            let known = self.map.shards.get_mut(entry.shard.0 as usize);
+            if let Some(known) = known.filter(|known| known.revision < entry.revision) {
+                *known = entry;
+            }
+        }
+    }
+
+    /// The servers that answered.
+    pub fn present(&self) -> impl Iterator<Item = &ServerStatus> {
+        self.servers.values().flatten()
+    }
+
+    /// What `member` says of `shard`, if that very process answered.
+    pub fn account(&self, member: Option<Member>, shard: ShardId) -> Option<&ShardStatus> {
+        let status = self.servers.get(&member?.server)?.as_ref().ok()?;
+        let account = status.shards.iter().find(|account| account.entry.shard == shard);
+        account.filter(|_| Some(status.member) == member)
+    }
+
+    /// The primary and the mirror of a shard, if it has both and both answered.
+    pub fn pair(&self, entry: &ShardEntry) -> Option<[ServerId; 2]> {
+        let answered = |member| self.account(member, entry.shard).and(member);
+        Some([answered(entry.primary)?.server, answered(entry.mirror)?.server])
+    }
+}
+
+/// Connects to a server, and makes sure that it is the one meant.
+pub fn dial(
+    file: &ClusterFile,
+    server: &ServerEntry,
+    patience: Duration,
+) -> Result<ServerClient, NetError> {
+    let client = ServerClient::connect_within(server.address.as_str(), file.id, patience)?;
+    let (wanted, actual) = (server.id, client.member().server);
+    if wanted == actual { Ok(client) } else { Err(NetError::WrongServer { wanted, actual }) }
+}

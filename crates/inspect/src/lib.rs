@@ -1,0 +1,22 @@
+//! Looks into a running cluster: its health ([`status`]), one block's cached copy ([`locate`]), and
+//! every cached copy ([`audit`]).
+//!
+//! Copies are found in the frames and slots themselves, and the directory is only checked against
+//! them. Nothing here changes the cluster or pauses it, no call waits without a limit, and a process
+//! that does not answer is named instead of being taken for empty.
+
+mod audit;
+mod census;
+mod findings;
+mod locate;
+mod parallel;
+mod plan;
+mod scanner;
+mod status;
+mod warnings;
+
+pub use self::audit::{Audit, audit};
+pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
+pub use self::scanner::Unreachable;
+pub use self::status::{Resync, ServerReport, ServerState, Shards, Status, Verdict, status};
+pub use self::warnings::{Warning, name_some};

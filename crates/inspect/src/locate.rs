@@ -1,0 +1,108 @@
+//! Finds one block: its servers, its version and its cached copy.
+
+use std::collections::BTreeSet;
+
+use onecopy_cluster::ClusterFile;
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
+use serde::Serialize;
+
+use crate::findings::{Cache, Trial};
+use crate::plan::Reach;
+use crate::scanner::{Scanner, Unreachable};
+
+/// How often to look while a block keeps moving under the scan.
+const LOOKS: usize = 50;
+
+/// Where a block is. The field names are those of `where --json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Location {
+    /// Its shard.
+    pub shard: ShardId,
+    /// The server that leads the shard.
+    pub primary: Option<ServerId>,
+    /// The in-sync mirror, if there is one.
+    pub mirror: Option<ServerId>,
+    /// The committed version, if the primary can say. Zero if the block was never written.
+    pub version: Option<Version>,
+    /// Its readable copies. More than one is a broken promise.
+    pub copies: Vec<CachedCopy>,
+    /// The processes that did not answer, and so may hold a copy.
+    pub unreachable: Vec<Unreachable>,
+}
+
+/// A readable copy.
+#[derive(Clone, Debug, Serialize)]
+pub struct CachedCopy {
+    /// The kind of cache.
+    pub tier: Tier,
+    /// The process that holds it.
+    pub node: Holder,
+    /// A database node's description of itself. Untrusted text.
+    pub label: Option<String>,
+    /// The version held.
+    pub version: Version,
+}
+
+/// A kind of cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tier {
+    /// A database node's frames.
+    Database,
+    /// A storage server's RAM.
+    Ram,
+}
+
+/// The id of a process that holds a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum Holder {
+    /// A server's.
+    Server(ServerId),
+    /// A database node's, in hexadecimal.
+    Database(String),
+}
+
+/// Asks every server's RAM and every database node for the block.
+pub fn locate(file: &ClusterFile, addr: BlockAddr) -> Location {
+    let mut scanner = Scanner::new(file);
+    let plan = scanner.every_cache(&Reach::Blocks(BTreeSet::from([addr])));
+    let mut scan = scanner.scan(&plan);
+    // A block that was met twice on its way is looked for again. Real duplicates stay.
+    for _ in 1..LOOKS {
+        let mut trial = Trial::new(&scan);
+        if trial.open.is_empty() {
+            break;
+        }
+        scan = scanner.scan(&plan);
+        trial.recheck(&scan, std::time::Duration::ZERO);
+        if !trial.proved.is_empty() {
+            break;
+        }
+    }
+    let committed = scan.committed.get(&addr).copied();
+    let committed = committed.or_else(|| Some(scanner.committed(vec![addr]).pop()?.1));
+    let copies = scan.copies().map(|(copy, row)| match copy.cache {
+        Cache::Ram(server) => CachedCopy {
+            tier: Tier::Ram,
+            node: Holder::Server(server),
+            label: None,
+            version: row.version,
+        },
+        Cache::Node(node) => CachedCopy {
+            tier: Tier::Database,
+            node: Holder::Database(node.to_string()),
+            label: Some(scanner.census.nodes[&node].label.clone()),
+            version: row.version,
+        },
+    });
+    let entry = scanner.census.map.locate(addr);
+    Location {
+        shard: entry.shard,
+        primary: entry.primary.map(|member| member.server),
+        mirror: entry.mirror.map(|member| member.server),
+        version: committed.map(|(_, version)| version),
+        copies: copies.collect(),
+        unreachable: scanner.unreachable(),
+    }
+}

@@ -1,0 +1,175 @@
+//! What needs an operator's attention, why, and what to do about it.
+
+use std::fmt::Display;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use onecopy_cluster::CoordinatorState;
+use serde::Serialize;
+
+use crate::{ServerState, Status};
+
+/// How many processes a warning names before it only counts them.
+const NAMED: usize = 8;
+
+/// Something that needs attention. Processes with the same trouble share one warning.
+#[derive(Clone, Debug, Serialize)]
+pub struct Warning {
+    /// Stable, for programs and for looking it up in docs/operations.md.
+    pub code: &'static str,
+    /// What is wrong.
+    pub cause: String,
+    /// The next step.
+    pub remedy: &'static str,
+}
+
+/// A state, and the code, cause and remedy of its warning.
+type Trouble<State> = (State, &'static str, &'static str, &'static str);
+
+const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
+    (
+        ServerState::Behind,
+        "disk-behind",
+        "the disk lacks acknowledged writes that no other server has",
+        "start it on its newest disk; if that is gone, see `onecopy accept-loss --help`",
+    ),
+    (
+        ServerState::DiskHung,
+        "disk-hung",
+        "the disk has stopped answering",
+        "check the device; after replacing it, start the server on an empty directory",
+    ),
+    (
+        ServerState::DiskFull,
+        "disk-full",
+        "the disk is full, so writes fail",
+        "free space on its file system, or delete or shrink a volume",
+    ),
+    (
+        ServerState::Down,
+        "server-down",
+        "not running",
+        "start it with `onecopy server --id K --data DIR`; an empty DIR is refilled",
+    ),
+    (
+        ServerState::Silent,
+        "server-silent",
+        "no answer",
+        "check its host and the network; if the process is frozen, resume or restart it",
+    ),
+    (
+        ServerState::Mismatch,
+        "server-mismatch",
+        "something else answers at the address",
+        "check the cluster file, and that every process runs the same release",
+    ),
+    (
+        ServerState::Waiting,
+        "server-waiting",
+        "waiting for a partner or for the coordinators",
+        "start those; if a partner will never return, see `onecopy declare-lost --help`",
+    ),
+];
+
+const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
+    (
+        CoordinatorState::Unreachable,
+        "coordinator-down",
+        "no answer",
+        "start it with `onecopy coordinator --id K --data DIR`; an empty DIR is refilled",
+    ),
+    (
+        CoordinatorState::Recovering,
+        "coordinator-recovering",
+        "restarted, and has no vote until it has caught up",
+        "wait; if there is no leader, start every coordinator",
+    ),
+];
+
+/// Every warning, the worst first.
+pub fn warnings(status: &Status) -> Vec<Warning> {
+    let servers = status.servers.iter().map(|it| (it.id.0, it.state, it.problem.as_deref()));
+    let coordinators =
+        status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
+    let mut all = Vec::from_iter(not_serving(status).into_iter().chain(unprotected(status)));
+    all.extend(no_leader(status));
+    all.extend(troubled("server", &Vec::from_iter(servers), &SERVER_TROUBLES));
+    all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
+    all.extend(shrinking(status));
+    all
+}
+
+fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
+    let (count, total) = (shards.not_serving.len(), shards.total);
+    (count > 0).then(|| Warning {
+        code: "not-serving",
+        cause: format!("{count} of {total} shards have no primary in full service"),
+        remedy: "a start, takeover or hand-back needs up to 5 s; after that, see the other warnings",
+    })
+}
+
+fn unprotected(Status { shards, resyncs, .. }: &Status) -> Option<Warning> {
+    let (count, total) = (shards.unprotected.len(), shards.total);
+    let since = shards.unprotected_since.map_or_else(String::new, since);
+    (count > 0).then(|| Warning {
+        code: "unprotected",
+        cause: format!("{count} of {total} shards lack a second copy{since}"),
+        remedy: if resyncs.is_empty() {
+            "bring the missing servers back, and stop no other until then"
+        } else {
+            "stop no server until the resync has finished"
+        },
+    })
+}
+
+fn since(unix_seconds: u64) -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    // A coordinator's clock may be ahead of ours.
+    let then = unix_seconds.min(now);
+    let date = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(then));
+    format!(", since {date} ({} ago)", humantime::format_duration(Duration::from_secs(now - then)))
+}
+
+fn no_leader(status: &Status) -> Option<Warning> {
+    (!status.has_leader()).then(|| Warning {
+        code: "no-leader",
+        cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
+        remedy: "start the missing coordinators; shards in service go on meanwhile",
+    })
+}
+
+fn shrinking(status: &Status) -> Option<Warning> {
+    let volumes = status.volumes.iter().flatten().filter(|volume| volume.shrinking);
+    let names = name_some("volume", volumes.map(|volume| &volume.name))?;
+    Some(Warning {
+        code: "shrink-unfinished",
+        cause: format!("{names}: blocks past the end are not all discarded"),
+        remedy: "if no `onecopy volume resize` is running, run it again with the same size",
+    })
+}
+
+fn troubled<State: PartialEq>(
+    noun: &str,
+    processes: &[(u32, State, Option<&str>)],
+    troubles: &[Trouble<State>],
+) -> Vec<Warning> {
+    let warn = |(state, code, cause, remedy): &Trouble<State>| {
+        let hit = processes.iter().filter(|(_, its_state, _)| its_state == state);
+        let names = name_some(noun, hit.clone().map(|(id, ..)| id))?;
+        let detail = hit.filter_map(|(.., problem)| *problem).next();
+        let detail = detail.map_or_else(String::new, |it| format!(" ({})", it.escape_debug()));
+        Some(Warning { code, cause: format!("{names}: {cause}{detail}"), remedy })
+    };
+    troubles.iter().filter_map(warn).collect()
+}
+
+/// Such as "server 3" or "servers 1, 2 and 40 more". `None` if there are none.
+pub fn name_some(noun: &str, names: impl IntoIterator<Item = impl Display>) -> Option<String> {
+    let mut names = names.into_iter();
+    let first = Vec::from_iter(names.by_ref().take(NAMED).map(|name| name.to_string()));
+    match (first.len(), names.count()) {
+        (0, _) => None,
+        (1, _) => Some(format!("{noun} {}", first[0])),
+        (_, 0) => Some(format!("{noun}s {}", first.join(", "))),
+        (_, more) => Some(format!("{noun}s {} and {more} more", first.join(", "))),
+    }
+}

@@ -1,0 +1,135 @@
+//! A local cluster's directory: its lock, its cluster file and its ports.
+
+use std::fs::{self, File, TryLockError};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
+
+use onecopy_cluster::{Address, ClusterFile, DataDir, DataDirError, Role};
+
+use crate::{LaunchError, Port};
+
+const COORDINATORS: usize = 3;
+const DEFAULT_SERVERS: u32 = 3;
+
+/// What to start. A setting left out keeps its value in an existing cluster, or is the default.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spec {
+    /// How many storage servers. An existing cluster must have as many.
+    pub servers: Option<u32>,
+    /// Each server's cache RAM, in bytes.
+    pub ram: Option<u64>,
+    /// The least time that a read from flash takes.
+    pub flash_latency: Option<Duration>,
+}
+
+/// A directory that this process alone may launch from.
+#[derive(Debug)]
+pub struct Directory {
+    path: PathBuf,
+    pub file: ClusterFile,
+    _ports: Vec<Port>,
+    _lock: File,
+}
+
+impl Directory {
+    /// Makes or reopens `path`. The cluster file changes only if all else succeeded.
+    pub fn open(path: &Path, spec: &Spec) -> Result<Self, LaunchError> {
+        let path = path::absolute(path).map_err(LaunchError::at(path))?;
+        let lock = lock(&path)?;
+        let existing = file_path(&path).exists().then(|| ClusterFile::load(file_path(&path)));
+        let existing = existing.transpose()?;
+        let (mut file, ports) = match existing.clone() {
+            Some(file) => reopen(&path, file, spec)?,
+            None => create(&path, spec)?,
+        };
+        file.ram = spec.ram.unwrap_or(file.ram);
+        file.flash_latency = spec.flash_latency.unwrap_or(file.flash_latency);
+        // Saving would drop the comments of a file that was edited by hand.
+        if existing.as_ref() != Some(&file) {
+            file.save(file_path(&path))?;
+        }
+        Ok(Self { path, file, _ports: ports, _lock: lock })
+    }
+
+    pub fn file_path(&self) -> PathBuf {
+        file_path(&self.path)
+    }
+
+    pub fn data_dir(&self, role: Role) -> PathBuf {
+        data_dir(&self.path, role)
+    }
+}
+
+/// Every process of a cluster, coordinators first.
+pub fn roles(file: &ClusterFile) -> Vec<Role> {
+    let coordinators = file.coordinators.iter().map(|entry| Role::Coordinator(entry.id));
+    coordinators.chain(file.servers.iter().map(|entry| Role::Server(entry.id))).collect()
+}
+
+fn file_path(dir: &Path) -> PathBuf {
+    dir.join("cluster.toml")
+}
+
+fn data_dir(dir: &Path, role: Role) -> PathBuf {
+    dir.join(role.to_string().replace(' ', "-"))
+}
+
+fn lock(dir: &Path) -> Result<File, LaunchError> {
+    fs::create_dir_all(dir).map_err(LaunchError::at(dir))?;
+    let lock = File::open(dir).map_err(LaunchError::at(dir))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(LaunchError::InUse(dir.into())),
+        Err(TryLockError::Error(cause)) => Err(LaunchError::at(dir)(cause)),
+    }
+}
+
+fn create(dir: &Path, spec: &Spec) -> Result<(ClusterFile, Vec<Port>), LaunchError> {
+    let servers = spec.servers.unwrap_or(DEFAULT_SERVERS) as usize;
+    let ports = Port::claim_any(COORDINATORS + servers).map_err(LaunchError::Ports)?;
+    let addresses = ports.iter().map(|port| Address::from(port.address()));
+    let file = ClusterFile::new(addresses.clone().take(COORDINATORS), addresses.skip(COORDINATORS));
+    if roles(&file).into_iter().any(|role| data_dir(dir, role).exists()) {
+        return Err(LaunchError::NoClusterFile(dir.into()));
+    }
+    Ok((file, ports))
+}
+
+/// Keeps each port that is still free, and replaces the others.
+fn reopen(
+    dir: &Path,
+    mut file: ClusterFile,
+    spec: &Spec,
+) -> Result<(ClusterFile, Vec<Port>), LaunchError> {
+    let found = file.servers.len();
+    if let Some(wanted) = spec.servers.filter(|&wanted| wanted as usize != found) {
+        return Err(LaunchError::OtherSize { dir: dir.into(), found, wanted });
+    }
+    let (cluster, roles) = (file.id, roles(&file));
+    let addresses = file.coordinators.iter_mut().map(|entry| &mut entry.address);
+    let addresses = addresses.chain(file.servers.iter_mut().map(|entry| &mut entry.address));
+    let (mut ports, mut taken) = (Vec::new(), Vec::new());
+    for (role, address) in roles.into_iter().zip(addresses) {
+        let local = address.as_str().parse::<SocketAddr>().ok();
+        let Some(local) = local.filter(|local| local.ip() == Ipv4Addr::LOCALHOST) else {
+            return Err(LaunchError::NotLocal { role, address: address.to_string() });
+        };
+        match Port::claim(local.port()) {
+            Ok(port) => ports.push(port),
+            Err(_) => match DataDir::open(data_dir(dir, role), cluster, role) {
+                Ok(_) => taken.push(address),
+                Err(DataDirError::InUse { path }) => {
+                    return Err(LaunchError::StillRunning { role, path });
+                }
+                Err(other) => return Err(other.into()),
+            },
+        }
+    }
+    let fresh = Port::claim_any(taken.len()).map_err(LaunchError::Ports)?;
+    for (address, port) in taken.into_iter().zip(fresh) {
+        *address = port.address().into();
+        ports.push(port);
+    }
+    Ok((file, ports))
+}
