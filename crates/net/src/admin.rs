@@ -56,7 +56,9 @@ impl ServerClient {
             // Otherwise a late answer could pass for that of the next query.
             let _ = self.stream.shutdown(std::net::Shutdown::Both);
         }
-        Ok(frame::decode(&answer?)?)
+        let answer = answer?;
+        handshake::check_not_dismissed(&answer)?;
+        Ok(frame::decode(&answer)?)
     }
 }
 

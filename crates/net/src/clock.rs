@@ -1,5 +1,7 @@
 //! The clock that leases are counted on.
 
+use std::time::Duration;
+
 use onecopy_wire::Time;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
@@ -10,6 +12,12 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::Boottime);
     Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+/// The CPU time that all threads of this process have used.
+pub fn cpu_used() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 pub(crate) fn timespec(time: Time) -> Timespec {

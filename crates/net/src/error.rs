@@ -31,6 +31,9 @@ pub enum NetError {
     /// The server turned the dial down, for this reason.
     #[error("the server refused the connection: {0}")]
     Refused(String),
+    /// The other side closed an open link, for this reason.
+    #[error("the other side closed the connection: {}", .0.escape_debug())]
+    Dismissed(String),
     /// The dialler speaks another version.
     #[error(
         "the caller speaks wire version {0} and the server {WIRE_VERSION}; \

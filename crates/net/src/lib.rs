@@ -13,7 +13,7 @@
 //!     links.begin_round(poller.wait(links.deadline())?);
 //!     while let Some((link, _tag, event)) = links.next_event(&mut inbox) {
 //!         if let LinkEvent::Frame(body) = event {
-//!             links.send(link, &body.len());
+//!             links.send(link, &Some(body));
 //!             poller.stay_awake(clock::now());
 //!         }
 //!     }

@@ -111,17 +111,25 @@ impl Poller {
 
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
     pub fn wait(&mut self, deadline: Time) -> io::Result<&[Ready]> {
+        self.wait_exactly(Time::NEVER, deadline)
+    }
+
+    /// As [`Self::wait`] for the earlier of two deadlines. A sleep ends tens of microseconds late,
+    /// so the last stretch before `exact` is spent spinning.
+    pub fn wait_exactly(&mut self, exact: Time, rough: Time) -> io::Result<&[Ready]> {
+        let deadline = exact.min(rough);
+        let spin_from = Time(exact.0.saturating_sub(self.spin.as_nanos() as u64));
         self.ready.clear();
         self.collect(Some(&NO_TIME))?;
         while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
             let now = clock::now();
             if now >= deadline {
                 break;
-            } else if now < self.spin_until {
+            } else if now < self.spin_until || now >= spin_from {
                 std::thread::yield_now();
                 self.collect(Some(&NO_TIME))?;
             } else {
-                self.sleep(deadline)?;
+                self.sleep(spin_from.min(rough))?;
             }
         }
         // Acquires what every waker so far wrote before it called.

@@ -23,15 +23,25 @@ pub fn resolve(address: &str) -> Result<SocketAddr, NetError> {
     found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unresolved("no address".to_owned()))
 }
 
-/// Listens without blocking. Accepted sockets inherit the options.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = open(address)?;
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
-    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
-    net::bind(&socket, &address)?;
-    net::listen(&socket, BACKLOG)?;
-    Ok(socket.into())
+/// A port that is ours but still closed, so that a dial fails at once instead of waiting.
+pub struct Port(OwnedFd);
+
+impl Port {
+    /// Fails if another process listens on `address`.
+    pub fn claim(address: SocketAddr) -> io::Result<Self> {
+        let socket = open(address)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+        net::bind(&socket, &address)?;
+        Ok(Self(socket))
+    }
+
+    /// Listens without blocking. Accepted sockets inherit the options.
+    pub fn listen(self) -> io::Result<TcpListener> {
+        net::listen(&self.0, BACKLOG)?;
+        Ok(self.0.into())
+    }
 }
 
 /// Lets this process open as many files as its hard limit allows, and returns that number.

@@ -12,6 +12,8 @@ use super::LinkId;
 use super::buffers::Outbox;
 use crate::{NetError, handshake};
 
+/// The most frames that a link delivers in one turn.
+const TURN_FRAMES: usize = 128;
 /// A caller with this much unsent is not read from until it has taken some.
 const PAUSE_BYTES: usize = 256 << 10;
 /// A caller with this much unsent has stalled. Only answers to earlier requests get it there.
@@ -39,6 +41,9 @@ pub(super) struct Link<T> {
     /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
     /// other end never is, so two processes cannot wait for each other.
     pub is_caller: bool,
+    /// It was accepted, and has had no greeting yet.
+    pub awaits_greeting: bool,
+    pub turn_frames: usize,
     pub outbox: Outbox,
     /// Received, and left over from its last turn.
     pub left: Vec<u8>,
@@ -56,6 +61,8 @@ impl<T> Link<T> {
         Self {
             id,
             tag,
+            awaits_greeting: matches!(phase, Phase::AwaitingHello(_)),
+            turn_frames: TURN_FRAMES,
             phase,
             socket: None,
             is_caller: false,

@@ -109,9 +109,12 @@ impl<T: Copy> Links<T> {
         }
     }
 
-    /// How many links there are, in any phase.
-    pub fn count(&self) -> usize {
-        self.table.0.len()
+    /// The links that have `tag`, in any phase.
+    pub fn tagged(&self, tag: T) -> impl Iterator<Item = LinkId> + use<'_, T>
+    where
+        T: PartialEq,
+    {
+        self.table.0.iter().filter(move |(_, link)| link.tag == tag).map(|(_, link)| link.id)
     }
 
     /// The address of a link's other end.

@@ -46,15 +46,23 @@ impl<T: Copy> Links<T> {
     /// Lets a caller in, and gives its link a new tag.
     pub fn welcome(&mut self, id: LinkId, me: Member, tag: T) {
         if let Some(link) = self.table.0.get_mut(id.slot()).filter(|link| link.id == id) {
-            link.tag = tag;
+            (link.tag, link.awaits_greeting) = (tag, false);
             self.send(id, &Greeting::Welcome(me));
         }
     }
 
-    /// Tells a caller why it is turned down, and closes its link.
+    /// Tells the other side why, and closes the link.
     pub fn refuse(&mut self, id: LinkId, reason: &str) {
-        self.send(id, &Greeting::Refused(reason.to_owned()));
+        self.explain(id, reason);
         self.close(id);
+    }
+
+    fn explain(&mut self, id: LinkId, reason: &str) {
+        match self.table.live(id).map(|link| link.awaits_greeting) {
+            Some(true) => self.send(id, &Greeting::Refused(reason.to_owned())),
+            Some(false) => self.send(id, &handshake::dismissal(reason)),
+            None => {}
+        }
     }
 
     fn add(&mut self, tag: T, phase: Phase) -> LinkId {
@@ -107,6 +115,10 @@ impl<T: Copy> Links<T> {
             Phase::AwaitingHello(cluster) => {
                 let caller = handshake::read_hello(body, cluster)?;
                 link.is_caller = !matches!(caller, Caller::Server(_));
+                if caller == Caller::Admin {
+                    // One query may scan a whole page of blocks.
+                    link.turn_frames = 1;
+                }
                 LinkEvent::Hello(caller)
             }
             Phase::AwaitingGreeting(wanted) => match handshake::read_greeting(body)? {
@@ -119,11 +131,11 @@ impl<T: Copy> Links<T> {
         Ok(event)
     }
 
-    /// Fails a link over what it sent. A caller that waits for a greeting is told why.
+    /// Fails a link over what it sent. If that was wrong, the other side is told why.
     pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
-        let phase = self.table.get(id).map(|link| &link.phase);
-        if error.is_mismatch() && matches!(phase, Some(Phase::AwaitingHello(_))) {
-            self.send(id, &Greeting::Refused(error.to_string()));
+        use NetError::{Frame, WrongCluster, WrongVersion};
+        if matches!(error, Frame(_) | WrongVersion(_) | WrongCluster { .. }) {
+            self.explain(id, &error.to_string());
             self.transmit(id);
         }
         self.fail(id, error);

@@ -4,10 +4,7 @@ use std::ops::Range;
 
 use super::link::Phase;
 use super::{Inbox, LinkEvent, LinkId, Links};
-use crate::{NetError, Ready};
-
-/// The most frames that a link delivers in one turn.
-const TURN_FRAMES: usize = 128;
+use crate::{NetError, Ready, handshake};
 
 /// An event that does not borrow the inbox yet.
 enum Step {
@@ -66,7 +63,7 @@ impl<T: Copy> Links<T> {
         let limit = link.frame_limit();
         if let Some(socket) = &link.socket {
             inbox.fill(socket, &mut link.left, limit, &mut self.spares)?;
-            inbox.turn = Some((id, TURN_FRAMES));
+            inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
     }
@@ -80,7 +77,10 @@ impl<T: Copy> Links<T> {
         }
         let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
         let step = match link.phase {
-            Phase::Open => Step::Frame(at),
+            Phase::Open => {
+                handshake::check_not_dismissed(inbox.body(at.clone()))?;
+                Step::Frame(at)
+            }
             _ => Step::Handshake(Self::shake_hands(link, inbox.body(at))?),
         };
         Ok(Some((link.tag, step)))

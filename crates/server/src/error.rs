@@ -1,0 +1,31 @@
+//! Why a server cannot start or go on.
+
+use std::io;
+use std::net::SocketAddr;
+
+use onecopy_cluster::{DataDirError, FileError, format_size};
+use onecopy_store::StoreError;
+
+/// Why a server cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum ServerError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    #[error(
+        "cannot listen on {address}: {cause}; \
+         stop what uses that port, or give this server another in the cluster file"
+    )]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error(
+        "cannot set aside {} of cache RAM: {cause}; lower `ram` in the cluster file",
+        format_size(*bytes)
+    )]
+    Ram { bytes: u64, cause: io::Error },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}

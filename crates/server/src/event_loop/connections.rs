@@ -1,0 +1,96 @@
+//! Links that open and end.
+
+use std::fmt::Display;
+
+use onecopy_net::{LinkId, NetError};
+use onecopy_protocol::server::ConnId;
+use onecopy_wire::frame::Caller;
+use onecopy_wire::{Member, NodeId, ServerId};
+
+use super::EventLoop;
+use crate::network::{Network, Remote};
+
+impl EventLoop {
+    pub(super) fn accept(&mut self) {
+        if let Err(error) = self.gate.accept(&mut self.machine.net.links) {
+            self.complain(format_args!("cannot accept a connection: {error}"));
+        }
+    }
+
+    pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
+        match caller {
+            Caller::Node { node, dial, label } => self.admit_node(link, node, dial, &label),
+            Caller::Server(partner) => self.admit_partner(link, partner),
+            Caller::Admin => self.admit_tool(link),
+        }
+    }
+
+    fn admit_node(&mut self, link: LinkId, node: NodeId, dial: u64, label: &str) {
+        if let Err(full) = self.gate.room_for_node(&self.machine.net.links) {
+            return self.refuse(link, &full);
+        }
+        // The greeting goes first, as the machine may have something to say at once.
+        self.machine.net.links.welcome(link, self.me, Remote::Node);
+        let conn = ConnId(link.0);
+        if !self.machine.apply(|server, io| server.on_node_up(io, conn, node, dial, label)) {
+            self.machine.net.links.refuse(link, "this node has dialled again since");
+        }
+    }
+
+    fn admit_partner(&mut self, link: LinkId, partner: Member) {
+        if let Err(unwelcome) = self.machine.net.partners.check_caller(partner.server, link) {
+            return self.refuse(link, &unwelcome);
+        }
+        self.machine.net.links.welcome(link, self.me, Remote::Partner(partner.server));
+        self.on_partner_up(link, partner);
+    }
+
+    fn admit_tool(&mut self, link: LinkId) {
+        match self.gate.room_for_tool(&self.machine.net.links) {
+            Ok(()) => self.machine.net.links.welcome(link, self.me, Remote::Tool),
+            Err(full) => self.refuse(link, &full),
+        }
+    }
+
+    pub(super) fn refuse(&mut self, link: LinkId, reason: &dyn Display) {
+        if let Some(address) = self.machine.net.links.remote_address(link) {
+            self.complain(format_args!("refused {address}: {reason}"));
+        }
+        self.machine.net.links.refuse(link, &reason.to_string());
+    }
+
+    pub(super) fn on_partner_up(&mut self, link: LinkId, partner: Member) {
+        tracing::info!("linked to server {}", partner.server);
+        let Network { partners, links, .. } = &mut self.machine.net;
+        partners.adopt(partner.server, link, links);
+        self.machine.apply(|server, io| server.on_peer_up(io, partner));
+    }
+
+    pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
+        if error.is_mismatch() || matches!(error, NetError::Stalled(_)) {
+            self.complain(format_args!("the connection with {remote} ended: {error}"));
+        }
+        self.forget(link, remote, error);
+    }
+
+    /// Tells all who knew of a link that it is closed.
+    pub(super) fn forget(&mut self, link: LinkId, remote: Remote, cause: &dyn Display) {
+        match remote {
+            Remote::Stranger => {}
+            Remote::Node => {
+                self.relays.node_left(link, &mut self.machine.net.links);
+                self.machine.apply(|server, io| server.on_node_down(io, ConnId(link.0)));
+            }
+            Remote::Partner(partner) => self.lose_partner(partner, cause),
+            Remote::Tool => self.relays.withdraw(link, &mut self.machine.net.links),
+        }
+    }
+
+    pub(super) fn lose_partner(&mut self, partner: ServerId, cause: &dyn Display) {
+        let Network { partners, links, .. } = &mut self.machine.net;
+        if partners.hang_up(partner, links) {
+            tracing::info!("lost the link to server {partner}: {cause}");
+            self.machine.apply(|server, io| server.on_peer_down(io, partner));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What nodes, partners and tools say on an open link.
+
+use onecopy_net::{LinkId, clock};
+use onecopy_protocol::server::ConnId;
+use onecopy_wire::ServerId;
+use onecopy_wire::frame::decode;
+use onecopy_wire::inspect::{Answer, PAGE, Query};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::session::ToServer;
+
+use super::EventLoop;
+use crate::network::Remote;
+
+impl EventLoop {
+    pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
+        let handled = match remote {
+            Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),
+            Remote::Partner(partner) => decode(body).map(|it| self.on_peer_message(partner, it)),
+            Remote::Tool => decode(body).map(|query| self.on_query(link, &query)),
+            Remote::Stranger => unreachable!("a hello is answered before the next frame is read"),
+        };
+        if let Err(malformed) = handled {
+            self.refuse(link, &malformed);
+            self.forget(link, remote, &malformed);
+        }
+    }
+
+    fn on_node_message(&mut self, link: LinkId, message: ToServer<'_>) {
+        if let ToServer::Inspected(number, page) = message {
+            return self.relays.answer(link, number, page, &mut self.machine.net.links);
+        }
+        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness(..));
+        let now = self.machine.apply(|server, io| {
+            server.on_node_message(io, ConnId(link.0), message);
+            io.now
+        });
+        if !is_routine {
+            self.poller.stay_awake(now);
+        }
+    }
+
+    fn on_peer_message(&mut self, partner: ServerId, message: PeerMessage<'_>) {
+        let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased { .. });
+        let now = self.machine.apply(|server, io| {
+            server.on_peer_message(io, partner, message);
+            io.now
+        });
+        self.machine.net.partners.note_heard(partner, now);
+        if !is_routine {
+            self.poller.stay_awake(now);
+        }
+    }
+
+    fn on_query(&mut self, tool: LinkId, query: &Query) {
+        let links = &mut self.machine.net.links;
+        self.relays.withdraw(tool, links);
+        let mut answer = match *query {
+            Query::Frames(node, scope) => match self.machine.server.connection_of(node) {
+                Some(conn) => {
+                    return self.relays.ask(tool, LinkId(conn.0), scope, clock::now(), links);
+                }
+                None => Answer::Unavailable(format!("node {node} is not connected to this server")),
+            },
+            Query::Versions(ref blocks) if blocks.len() > PAGE => {
+                Answer::Unavailable(format!("a query may name {PAGE} blocks at most"))
+            }
+            _ => self.machine.apply(|server, io| server.inspect(io, query)),
+        };
+        if let Answer::Status(status) = &mut answer {
+            status.pid = std::process::id();
+            status.cpu_micros = clock::cpu_used().as_micros() as u64;
+            status.device = self.machine.store.device_kind().to_owned();
+        }
+        self.machine.net.links.send(tool, &answer);
+    }
+}

@@ -1,0 +1,175 @@
+//! The server's one thread: waits, hands each event to the state machine, and sends the results.
+
+mod connections;
+mod messages;
+
+use std::fmt::Display;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use onecopy_net::{Inbox, LinkEvent, Poller, clock};
+use onecopy_protocol::disk::Ticket;
+use onecopy_protocol::server::{Server, ServerIo};
+use onecopy_protocol::timing::TICK;
+use onecopy_store::{Store, StoreError};
+use onecopy_wire::{Member, Time};
+
+use crate::ServerError;
+use crate::gate::Gate;
+use crate::network::Network;
+use crate::relays::Relays;
+
+const STOP_KEY: u16 = 0;
+const GATE_KEY: u16 = 1;
+const STORE_KEY: u16 = 2;
+
+/// A caller that is turned down dials again, so the log tells of one only this often.
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+
+/// The state machine and the world that it acts on. On a drop the links close before the store, so
+/// partners take over without waiting for a disk that may hang.
+pub struct Machine {
+    pub server: Server,
+    pub net: Network,
+    pub store: Store,
+}
+
+impl Machine {
+    /// Runs one event, with a time that is later than the arrival of everything received so far.
+    fn apply<R>(&mut self, event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> R) -> R {
+        let mut io = ServerIo { now: clock::now(), net: &mut self.net, disk: &mut self.store };
+        event(&mut self.server, &mut io)
+    }
+}
+
+/// A running server.
+pub struct EventLoop {
+    me: Member,
+    gate: Gate,
+    machine: Machine,
+    poller: Poller,
+    relays: Relays,
+    /// The highest ticket that the machine knows to be durable.
+    durable: Ticket,
+    next_tick: Time,
+    next_complaint: Time,
+}
+
+impl EventLoop {
+    pub fn new(
+        me: Member,
+        machine: Machine,
+        gate: Gate,
+        poller: Poller,
+        stop: BorrowedFd<'_>,
+    ) -> io::Result<Self> {
+        poller.watch(stop, STOP_KEY)?;
+        poller.watch(&gate, GATE_KEY)?;
+        poller.watch(&machine.store, STORE_KEY)?;
+        Ok(Self {
+            me,
+            gate,
+            machine,
+            poller,
+            relays: Relays::default(),
+            durable: Ticket::default(),
+            next_tick: Time::ZERO,
+            next_complaint: Time::ZERO,
+        })
+    }
+
+    /// Serves until it is stopped or the store fails.
+    pub fn run(mut self) -> Result<(), ServerError> {
+        let mut inbox = Inbox::default();
+        while self.wait()? {
+            self.round(&mut inbox)?;
+        }
+        drop((self.gate, self.machine.net));
+        self.machine.store.close()?;
+        tracing::info!("server {} has stopped", self.me.server);
+        Ok(())
+    }
+
+    /// Waits for something to do. False once the server should stop.
+    fn wait(&mut self) -> io::Result<bool> {
+        let Machine { net, store, .. } = &mut self.machine;
+        let roughly = if self.gate.knocked { Time::ZERO } else { self.next_tick };
+        let roughly = roughly.min(net.links.deadline());
+        let ready = self.poller.wait_exactly(store.deadline().unwrap_or(Time::NEVER), roughly)?;
+        let is_ready = |key: u16| ready.iter().any(|ready| ready.key == u64::from(key));
+        self.gate.knocked |= is_ready(GATE_KEY);
+        net.links.begin_round(ready);
+        Ok(!is_ready(STOP_KEY))
+    }
+
+    fn round(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
+        while let Ok(update) = self.machine.net.map_updates.try_recv() {
+            self.machine.apply(|server, io| server.on_map(io, update));
+        }
+        let mut store_due = self.machine.store.deadline();
+        while let Some((link, remote, event)) = self.machine.net.links.next_event(inbox) {
+            match event {
+                LinkEvent::Frame(body) => self.on_frame(link, remote, body),
+                LinkEvent::Hello(caller) => self.on_hello(link, caller),
+                LinkEvent::Connected(partner) => self.on_partner_up(link, partner),
+                LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
+            }
+            // A long round must not make a read from flash late.
+            if store_due.is_some_and(|due| due <= clock::now()) {
+                self.run_store()?;
+                store_due = self.machine.store.deadline();
+            }
+        }
+        // The mirror's write starts before our own, so that the two overlap.
+        self.machine.net.links.flush(clock::now());
+        self.run_store()?;
+        if self.gate.knocked {
+            self.accept();
+        }
+        if clock::now() >= self.next_tick {
+            self.tick();
+        }
+        Ok(())
+    }
+
+    /// Starts the store's new work, and answers whoever waited for the work that it has finished.
+    fn run_store(&mut self) -> Result<(), StoreError> {
+        let machine = &mut self.machine;
+        machine.store.poll(clock::now())?;
+        while let Some(read) = machine.store.next_read(clock::now()) {
+            machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
+            machine.store.recycle(read);
+            self.poller.stay_awake(clock::now());
+        }
+        if machine.store.durable() > self.durable {
+            self.durable = machine.store.durable();
+            machine.apply(|server, io| server.on_durable(io, self.durable));
+            self.poller.stay_awake(clock::now());
+        }
+        machine.net.links.flush(clock::now());
+        Ok(())
+    }
+
+    fn tick(&mut self) {
+        let now = clock::now();
+        self.next_tick = now + TICK;
+        self.gate.retry();
+        self.machine.apply(Server::tick);
+        while let Some(partner) = self.machine.net.partners.find_silent(now) {
+            self.lose_partner(partner, &"it has gone silent");
+        }
+        let Network { partners, links, .. } = &mut self.machine.net;
+        partners.dial(now, links);
+        self.relays.expire(now, links);
+    }
+
+    /// Logs something that needs an operator, unless another such line has just gone out.
+    fn complain(&mut self, complaint: impl Display) {
+        let now = clock::now();
+        if now >= self.next_complaint {
+            self.next_complaint = now + COMPLAINT_GAP;
+            tracing::warn!("{complaint}");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Carries out what the state machine decides.
+
+use std::fmt;
+use std::sync::mpsc::Receiver;
+
+use onecopy_cluster::MapLink;
+use onecopy_net::copy_log::CopyLog;
+use onecopy_net::{LinkId, Links};
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::server::{ConnId, ServerNet};
+use onecopy_wire::ServerId;
+use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::session::ToNode;
+
+use crate::partners::Partners;
+
+/// Who is at the other end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remote {
+    /// It has yet to say hello.
+    Stranger,
+    Node,
+    Partner(ServerId),
+    Tool,
+}
+
+impl fmt::Display for Remote {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stranger => f.write_str("an unknown caller"),
+            Self::Node => f.write_str("a database node"),
+            Self::Partner(server) => write!(f, "server {server}"),
+            Self::Tool => f.write_str("a tool"),
+        }
+    }
+}
+
+/// Everyone whom a server talks to.
+pub struct Network {
+    pub links: Links<Remote>,
+    pub partners: Partners,
+    /// Dropped before the link, whose thread may be waiting for room in it.
+    pub map_updates: Receiver<MapUpdate>,
+    pub map_link: MapLink,
+    pub copy_log: Option<CopyLog>,
+}
+
+impl ServerNet for Network {
+    fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>) {
+        self.links.send(LinkId(conn.0), message);
+    }
+
+    fn close_node(&mut self, conn: ConnId) {
+        self.links.close(LinkId(conn.0));
+    }
+
+    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {
+        if let Some(link) = self.partners.open_link(server) {
+            self.links.send(link, message);
+        }
+    }
+
+    fn close_peer(&mut self, server: ServerId) {
+        self.partners.hang_up(server, &mut self.links);
+    }
+
+    fn propose(&mut self, proposals: &[Proposal]) {
+        self.map_link.propose(proposals);
+    }
+
+    fn observe(&mut self, event: CopyEvent) {
+        if let Some(log) = &mut self.copy_log {
+            log.record(event);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Gathers what a server needs, with the checks that can fail quickly first.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use onecopy_cluster::{ClusterFile, Interest, MapLink};
+use onecopy_net::copy_log::{CopyLog, Owner};
+use onecopy_net::{Links, Poller, Waker, clock, socket};
+use onecopy_protocol::server::{Server, ServerIo};
+use onecopy_store::{Store, StoreOptions};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{Incarnation, Member, ServerId};
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+use crate::event_loop::{EventLoop, Machine};
+use crate::gate::Gate;
+use crate::network::Network;
+use crate::partners::Partners;
+use crate::{ServerError, arena};
+
+/// How often a server that has no map yet looks whether it should stop.
+const STOP_CHECK: Duration = Duration::from_millis(100);
+/// Such a server says what it waits for once in this many checks.
+const CHECKS_PER_WARNING: u64 = 100;
+/// With this many updates unread, the map link waits.
+const MAX_UPDATES: usize = 256;
+
+/// A server that is ready to run, or `None` if it was stopped while it waited for the map.
+pub fn start(
+    file: &ClusterFile,
+    id: ServerId,
+    address: SocketAddr,
+    dir: &Path,
+    stop: BorrowedFd<'_>,
+) -> Result<Option<EventLoop>, ServerError> {
+    let cannot_listen = |cause| ServerError::Listen { address, cause };
+    let port = socket::Port::claim(address).map_err(cannot_listen)?;
+    let open_files = socket::raise_open_files_limit()?;
+    let me = Member { server: id, incarnation: Incarnation(rand::random()) };
+    let copy_log = CopyLog::from_env(Owner::Server(me))?;
+    let arena =
+        arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
+    let options = StoreOptions { read_latency: file.flash_latency, ..StoreOptions::default() };
+    let mut store = Store::open(dir, options)?;
+
+    let poller = Poller::new(file.poll)?;
+    let (map_link, map_updates) = follow_map(file, id, poller.waker());
+    let Some(map) = wait_for_map(&map_link, stop)? else {
+        drop(map_updates);
+        store.close()?;
+        return Ok(None);
+    };
+
+    let (links, partners) = (Links::new(&poller), Partners::new(me, file.id));
+    let mut net = Network { links, partners, map_updates, map_link, copy_log };
+    let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
+    let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
+    for partner in server.partners() {
+        net.partners.add(partner, file.server(partner)?.address.clone());
+    }
+    let gate = Gate::new(port.listen().map_err(cannot_listen)?, file.id, open_files);
+    tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
+    Ok(Some(EventLoop::new(me, Machine { server, net, store }, gate, poller, stop)?))
+}
+
+fn follow_map(file: &ClusterFile, id: ServerId, waker: Waker) -> (MapLink, Receiver<MapUpdate>) {
+    let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
+    let link = MapLink::start(file, Interest::Server(id), move |update| {
+        if sender.send(update).is_ok() {
+            waker.wake();
+        }
+    });
+    (link, updates)
+}
+
+fn wait_for_map(link: &MapLink, stop: BorrowedFd<'_>) -> io::Result<Option<ClusterMap>> {
+    let mut checks = 0u64;
+    while !is_readable(stop)? {
+        checks += 1;
+        match link.first_map(STOP_CHECK) {
+            Ok(map) => return Ok(Some(map)),
+            Err(error) if checks.is_multiple_of(CHECKS_PER_WARNING) => {
+                tracing::warn!("still waiting for the map: {error}");
+            }
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
+fn is_readable(source: BorrowedFd<'_>) -> io::Result<bool> {
+    let mut watched = [PollFd::new(&source, PollFlags::IN)];
+    let poll = || rustix::event::poll(&mut watched, Some(&Timespec::default()));
+    Ok(rustix::io::retry_on_intr(poll)? > 0)
+}
