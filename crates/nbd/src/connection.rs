@@ -1,0 +1,118 @@
+//! One client's connection. One thread takes it from request to storage to reply.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_client::Volume;
+use onecopy_wire::BLOCK_SIZE;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::sockopt::set_socket_send_buffer_size;
+
+use crate::handshake::{self, Export};
+use crate::inbound::Inbound;
+use crate::jobs::Jobs;
+use crate::message::Command;
+use crate::outbound::Outbound;
+
+/// How long a client may be silent in its handshake.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+const SEND_BUFFER: usize = 1 << 20;
+
+struct Connection {
+    stream: UnixStream,
+    size: u64,
+    inbound: Inbound,
+    jobs: Jobs,
+    outbound: Outbound,
+    /// The client has sent its last request.
+    is_ending: bool,
+}
+
+/// Serves a client until it leaves. After any work, it polls for `spin` before it sleeps.
+pub fn serve(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<()> {
+    converse(stream, volume, spin).or_else(|error| match error.kind() {
+        ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
+        ErrorKind::WouldBlock => Err(io::Error::other("the client stalled in its handshake")),
+        _ => Err(error),
+    })
+}
+
+fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<()> {
+    let size = volume.blocks() * BLOCK_SIZE as u64;
+    stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
+    stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
+    if !handshake::negotiate(&stream, &Export { name: volume.name(), size })? {
+        return Ok(());
+    }
+    stream.set_nonblocking(true)?;
+    set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
+    let jobs = Jobs::new(volume).map_err(io::Error::other)?;
+    let (inbound, outbound) = (Inbound::new(), Outbound::default());
+    Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(spin)
+}
+
+impl Connection {
+    fn run(mut self, spin: Duration) -> io::Result<()> {
+        let mut last_work = Instant::now();
+        while !(self.is_ending && self.jobs.is_empty() && self.outbound.is_empty()) {
+            if self.receive()? | self.jobs.advance(&mut self.outbound) | self.send()? {
+                last_work = Instant::now();
+            } else if last_work.elapsed() < spin {
+                thread::yield_now();
+            } else {
+                self.sleep()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn wants_bytes(&self) -> bool {
+        !self.is_ending && self.inbound.is_hungry()
+    }
+
+    /// Like the other steps, returns whether it got anywhere.
+    fn receive(&mut self) -> io::Result<bool> {
+        let mut progressed = false;
+        if self.wants_bytes()
+            && let Some(count) = unless_blocked(self.inbound.fill(&self.stream))?
+        {
+            (progressed, self.is_ending) = (true, count == 0);
+        }
+        while !self.is_ending
+            && let Some((header, payload)) = self.inbound.next(|it| self.outbound.admit(it))?
+        {
+            match header.range(self.size) {
+                _ if header.command == Command::Disconnect => self.is_ending = true,
+                Ok(range) if !range.is_empty() => self.jobs.add(header, range, payload),
+                nothing_to_do => self.outbound.push(&header, nothing_to_do.map(|_| Vec::new())),
+            }
+            progressed = true;
+        }
+        Ok(progressed)
+    }
+
+    fn send(&mut self) -> io::Result<bool> {
+        Ok(!self.outbound.is_empty() && unless_blocked(self.outbound.send(&self.stream))?.is_some())
+    }
+
+    fn sleep(&mut self) -> io::Result<()> {
+        let mut interest = PollFlags::empty();
+        interest.set(PollFlags::IN, self.wants_bytes());
+        interest.set(PollFlags::OUT, !self.outbound.is_empty());
+        // A hang-up is reported whatever the interest, and would end every sleep at once.
+        let socket = (!interest.is_empty()).then(|| PollFd::new(&self.stream, interest));
+        let storage = self.jobs.descriptor().map_err(io::Error::other)?;
+        let storage = storage.map(|queue| PollFd::from_borrowed_fd(queue, PollFlags::IN));
+        let mut sources: Vec<_> = socket.into_iter().chain(storage).collect();
+        unless_blocked(poll(&mut sources, None).map_err(Into::into)).map(drop)
+    }
+}
+
+fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| match error.kind() {
+        ErrorKind::WouldBlock | ErrorKind::Interrupted => Ok(None),
+        _ => Err(error),
+    })
+}

@@ -1,0 +1,99 @@
+//! A database node that serves one volume over NBD, so that unmodified software can use it.
+//!
+//! A write is answered only once it is durable, so flush and FUA have nothing left to do, on any
+//! connection to any gateway. A write to part of a block never undoes another's write to the rest.
+//! Connections, and the memory of each, are bounded.
+
+mod connection;
+mod handshake;
+mod inbound;
+mod jobs;
+mod listener;
+mod message;
+mod outbound;
+
+use std::io;
+use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use onecopy_client::{Client, Volume};
+use onecopy_cluster::{ClusterFile, parse_size};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+/// The most connections at once. Further ones are closed at once.
+const MAX_CONNECTIONS: usize = 64;
+/// How long to rest when the system has no descriptor or thread for a connection.
+const REST: Duration = Duration::from_millis(100);
+
+/// The options of `onecopy nbd`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The volume to serve
+    pub volume: String,
+    /// The Unix socket to listen on, which only its owner may use
+    #[arg(long, value_name = "PATH")]
+    pub socket: PathBuf,
+    /// The size of this node's buffer cache
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
+    pub cache: u64,
+}
+
+/// Why a gateway cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Error {
+    #[error("a running process listens on {0}; stop it, or choose another --socket")]
+    SocketInUse(PathBuf),
+    #[error("{0} exists and is not a socket; choose another --socket")]
+    NotASocket(PathBuf),
+    #[error("cannot listen on {path}: {cause}; choose a short path in a directory of your own")]
+    Listen { path: PathBuf, cause: io::Error },
+    #[error("cannot watch for signals: {0}")]
+    Signals(io::Error),
+    #[error(transparent)]
+    Client(#[from] onecopy_client::Error),
+}
+
+/// Serves until SIGINT or SIGTERM. `on_ready` is called once clients can connect.
+pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Result<(), Error> {
+    let label = format!("nbd {}, pid {}", options.volume, std::process::id());
+    let settings = onecopy_client::Options { cache: options.cache, label, ..Default::default() };
+    let client = Client::connect(file, settings)?;
+    let volume = client.volume(&options.volume)?;
+    let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(Error::Signals)?;
+    let (listener, socket_file) = listener::listen(&options.socket)?;
+    let poll = file.poll;
+    thread::spawn(move || accept(&listener, volume, poll));
+    on_ready();
+    signals.forever().next();
+    drop(socket_file);
+    client.close();
+    Ok(())
+}
+
+fn accept(listener: &UnixListener, volume: Volume, poll: Duration) {
+    // Each connection's thread holds one count.
+    let volume = Arc::new(volume);
+    for stream in listener.incoming() {
+        if Arc::strong_count(&volume) > MAX_CONNECTIONS {
+            tracing::warn!("refused a connection, as {MAX_CONNECTIONS} are open; close some");
+            continue;
+        }
+        let volume = volume.clone();
+        let serve = |stream| {
+            thread::Builder::new().name("nbd".into()).spawn(move || {
+                if let Err(error) = connection::serve(stream, &volume, poll) {
+                    tracing::warn!("closed a connection: {error}");
+                }
+            })
+        };
+        if let Err(error) = stream.and_then(serve) {
+            tracing::warn!("cannot take a connection: {error}");
+            thread::sleep(REST);
+        }
+    }
+}
