@@ -4,13 +4,13 @@
 //! the poller spins, giving way to any other runnable thread, and only then sleeps.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use onecopy_wire::Time;
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
@@ -68,7 +68,6 @@ pub struct Poller {
     timer_set_for: Time,
     spin: Duration,
     spin_until: Time,
-    events: Vec<epoll::Event>,
     ready: Vec<Ready>,
 }
 
@@ -87,7 +86,6 @@ impl Poller {
             timer_set_for: Time::ZERO,
             spin,
             spin_until: Time::ZERO,
-            events: Vec::with_capacity(MAX_READY),
             ready: Vec::with_capacity(MAX_READY),
         })
     }
@@ -155,13 +153,15 @@ impl Poller {
     }
 
     fn collect(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {
-        match epoll::wait(&self.shared.epoll, spare_capacity(&mut self.events), timeout) {
-            Ok(_) | Err(Errno::INTR) => {}
+        let mut room = [const { MaybeUninit::uninit() }; MAX_READY];
+        let events = match epoll::wait(&self.shared.epoll, &mut room, timeout) {
+            Ok((events, _)) => events,
+            Err(Errno::INTR) => return Ok(()),
             Err(errno) => return Err(errno.into()),
-        }
+        };
         // An error or a hang-up shows itself to whichever call comes next.
         let ended = EventFlags::ERR | EventFlags::HUP;
-        let ready = self.events.drain(..).map(|epoll::Event { flags, data, .. }| Ready {
+        let ready = events.iter().map(|&epoll::Event { flags, data, .. }| Ready {
             key: data.u64(),
             readable: flags.intersects(EventFlags::IN | ended),
             writable: flags.intersects(EventFlags::OUT | ended),

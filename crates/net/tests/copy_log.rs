@@ -1,0 +1,24 @@
+//! The copy log, written and read back.
+
+use onecopy_net::copy_log::{self, CopyLog, Owner};
+use onecopy_protocol::copies::{CopyEvent, LeaseKey};
+use onecopy_wire::{BlockAddr, NodeId, ShardId, Token, Version};
+
+#[test]
+fn the_largest_events_come_back_in_order_from_a_log_that_was_never_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let owner = Owner::Node(NodeId(u64::MAX));
+    let event = |number| CopyEvent::Installed {
+        addr: BlockAddr(u64::MAX),
+        token: Token(u64::MAX - number),
+        version: Version(u64::MAX),
+        lease: LeaseKey { shard: ShardId(u32::MAX), epoch: u32::MAX },
+    };
+    let mut log = CopyLog::create(dir.path(), owner).unwrap();
+    (0..100_000).map(event).for_each(|event| log.record(event));
+
+    let [recorded] = &copy_log::read_dir(dir.path()).unwrap()[..] else { panic!("one log") };
+    assert_eq!((recorded.owner, recorded.pid), (owner, std::process::id()));
+    assert!(recorded.events.is_sorted_by_key(|(time, _)| *time));
+    assert!(recorded.events.iter().map(|(_, event)| *event).eq((0..100_000).map(event)));
+}

@@ -1,0 +1,291 @@
+//! Links, driven by hand against plain sockets and against each other.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller, clock};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
+use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId, Time};
+
+const CLUSTER: ClusterId = ClusterId(7);
+const SERVER: Member = Member { server: ServerId(1), incarnation: Incarnation(2) };
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+enum Event {
+    Open,
+    Frame(Vec<u8>),
+    Closed(NetError),
+}
+
+/// A loop that lets every caller in and records what it sees. Its messages are `Some(bytes)`.
+struct Loop {
+    poller: Poller,
+    links: Links<()>,
+    inbox: Inbox,
+    listener: TcpListener,
+    seen: Vec<(LinkId, Event)>,
+    /// What it answers to each frame.
+    answer: Option<Vec<u8>>,
+}
+
+impl Loop {
+    fn new() -> Self {
+        let poller = Poller::new(Duration::ZERO).unwrap();
+        let (links, listener) = (Links::new(&poller), TcpListener::bind("127.0.0.1:0").unwrap());
+        Self { poller, links, inbox: Inbox::default(), listener, seen: Vec::new(), answer: None }
+    }
+
+    fn round(&mut self) {
+        let soon = clock::now() + Duration::from_millis(1);
+        self.links.begin_round(self.poller.wait(self.links.deadline().min(soon)).unwrap());
+        while let Some((link, (), event)) = self.links.next_event(&mut self.inbox) {
+            let event = match event {
+                LinkEvent::Connected(_) => Event::Open,
+                LinkEvent::Hello(_) => {
+                    self.links.welcome(link, SERVER, ());
+                    Event::Open
+                }
+                LinkEvent::Frame(body) => {
+                    if self.answer.is_some() {
+                        self.links.send(link, &self.answer);
+                    }
+                    Event::Frame(frame::decode::<Option<_>>(body).unwrap().unwrap())
+                }
+                LinkEvent::Closed(error) => Event::Closed(error),
+            };
+            self.seen.push((link, event));
+        }
+        self.links.flush(clock::now());
+    }
+
+    fn run_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
+        let deadline = clock::now() + PATIENCE;
+        while !done(self) {
+            assert!(clock::now() < deadline, "gave up after {} events", self.seen.len());
+            self.round();
+        }
+    }
+
+    fn next(&mut self) -> (LinkId, Event) {
+        self.run_until(|this| !this.seen.is_empty());
+        self.seen.remove(0)
+    }
+
+    fn next_error(&mut self) -> NetError {
+        match self.next() {
+            (_, Event::Closed(error)) => error,
+            other => panic!("expected an end, saw {other:?}"),
+        }
+    }
+
+    fn accept(&mut self) -> LinkId {
+        self.links.accept(self.listener.accept().unwrap().0, CLUSTER, ())
+    }
+
+    /// A plain socket whose hello has been answered, and its link.
+    fn caller(&mut self) -> (TcpStream, LinkId) {
+        let mut socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
+        socket.set_nodelay(true).unwrap();
+        let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
+        let hello = Hello { version: WIRE_VERSION, cluster: CLUSTER, caller };
+        socket.write_all(&framed(&hello)).unwrap();
+        let link = self.accept();
+        assert!(matches!(self.next(), (_, Event::Open)));
+        socket.read_exact(&mut framed(&Greeting::Welcome(SERVER))).unwrap();
+        (socket, link)
+    }
+
+    /// Dials its own listener by `host`, and gives the dialled and the accepted link.
+    fn dial_self(&mut self, host: &str, cluster: ClusterId, server: ServerId) -> [LinkId; 2] {
+        let address = format!("{host}:{}", self.listener.local_addr().unwrap().port());
+        let dialled = self.links.dial(&address, cluster, server, Caller::Server(SERVER), ());
+        self.run_until(|this| this.links.remote_address(dialled).is_some());
+        [dialled, self.accept()]
+    }
+
+    fn open_pair(&mut self) -> [LinkId; 2] {
+        let pair = self.dial_self("localhost", CLUSTER, SERVER.server);
+        assert!(matches!([self.next().1, self.next().1], [Event::Open, Event::Open]));
+        pair
+    }
+
+    fn frames(&self) -> Vec<&[u8]> {
+        let frames = self.seen.iter().map(|(_, event)| match event {
+            Event::Frame(bytes) => &bytes[..],
+            other => panic!("expected a frame, saw {other:?}"),
+        });
+        frames.collect()
+    }
+}
+
+fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    bytes
+}
+
+/// Writes as much of `bytes` as the socket takes now, and keeps the rest.
+fn offer(mut socket: &TcpStream, bytes: &mut &[u8]) {
+    socket.set_nonblocking(true).unwrap();
+    match socket.write(bytes) {
+        Ok(count) => *bytes = &bytes[count..],
+        Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+    }
+}
+
+#[test]
+fn frames_arrive_whole_and_in_order_however_the_stream_is_cut() {
+    let sizes = [0, 1, 8192, 3, 300_000, 0, MAX_FRAME - 4, 17];
+    let messages = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    for (piece, messages) in [(1, &messages[..4]), (4099, &messages), (1 << 22, &messages)] {
+        let mut server = Loop::new();
+        let (socket, _) = server.caller();
+        let stream: Vec<u8> = messages.iter().flat_map(|bytes| framed(&Some(bytes))).collect();
+        for mut piece in stream.chunks(piece) {
+            while !piece.is_empty() {
+                offer(&socket, &mut piece);
+                server.round();
+            }
+        }
+        server.run_until(|this| this.seen.len() == messages.len());
+        assert!(server.frames() == messages, "in pieces of {piece}");
+    }
+}
+
+#[test]
+fn lazy_messages_keep_their_place_and_leave_by_themselves() {
+    let mut both = Loop::new();
+    let [dialled, _] = both.open_pair();
+    both.links.send_lazily(dialled, &Some(vec![1u8]));
+    both.links.send(dialled, &Some(vec![2u8]));
+    both.links.flush(Time::ZERO);
+    both.links.send_lazily(dialled, &Some(vec![3u8]));
+    both.run_until(|this| this.seen.len() == 3);
+    assert_eq!(both.frames(), [[1], [2], [3]]);
+}
+
+#[test]
+fn a_flood_takes_turns_with_a_quiet_caller() {
+    let mut server = Loop::new();
+    let ((mut loud, _), (mut quiet, quiet_link)) = (server.caller(), server.caller());
+    loud.write_all(&framed(&Some(vec![0u8])).repeat(5000)).unwrap();
+    quiet.write_all(&framed(&Some(vec![1u8]))).unwrap();
+    server.run_until(|this| this.seen.len() == 5001);
+    let place = server.seen.iter().position(|(link, _)| *link == quiet_link).unwrap();
+    assert!(place < 1000, "it waited for {place} frames");
+}
+
+#[test]
+fn a_caller_that_does_not_read_is_paused_and_later_gets_every_answer() {
+    const REQUESTS: usize = 10_000;
+    let mut server = Loop::new();
+    server.answer = Some(vec![9; 8192]);
+    let (mut socket, link) = server.caller();
+    let requests = framed(&Some(vec![0u8])).repeat(REQUESTS);
+    let mut unsent = &requests[..];
+    for _ in 0..300 {
+        offer(&socket, &mut unsent);
+        server.round();
+        assert!(server.links.backlog(link) < 300 << 10);
+    }
+    assert!(server.seen.len() < REQUESTS / 2 && server.links.backlog(link) > 0);
+
+    let (mut owed, mut buffer) = (REQUESTS * framed(&server.answer).len(), vec![0; 1 << 20]);
+    server.run_until(|_| {
+        offer(&socket, &mut unsent);
+        owed -= socket.read(&mut buffer).unwrap_or(0);
+        owed == 0
+    });
+    assert_eq!(server.frames().len(), REQUESTS);
+}
+
+#[test]
+fn a_paused_caller_that_dies_is_noticed() {
+    let mut server = Loop::new();
+    let (socket, link) = server.caller();
+    server.run_until(|this| {
+        this.links.send(link, &Some(vec![0u8; 100_000]));
+        this.links.backlog(link) > 1 << 20
+    });
+    drop(socket);
+    assert!(matches!(server.next_error(), NetError::Io(_) | NetError::HungUp));
+}
+
+#[test]
+fn a_caller_that_is_owed_too_much_is_cut_off() {
+    let mut server = Loop::new();
+    let (_socket, link) = server.caller();
+    let megabyte = Some(vec![0u8; 1_000_000]);
+    (0..64).for_each(|_| server.links.send(link, &megabyte));
+    assert!(matches!(server.next_error(), NetError::Stalled(_)));
+}
+
+#[test]
+fn a_closed_link_reports_nothing_more_and_its_id_is_not_reused() {
+    let mut server = Loop::new();
+    let (mut socket, closed) = server.caller();
+    socket.write_all(&framed(&Some(vec![1u8]))).unwrap();
+    server.links.close(closed);
+    let (socket, later) = server.caller();
+    assert!(later > closed);
+    server.links.close(closed);
+    drop(socket);
+    assert!(matches!(server.next(), (link, Event::Closed(NetError::HungUp)) if link == later));
+}
+
+#[test]
+fn a_dial_to_a_closed_port_fails_without_a_timeout() {
+    let mut node = Loop::new();
+    let address = node.listener.local_addr().unwrap();
+    node.listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _closed = onecopy_net::socket::Port::claim(address).unwrap();
+    node.links.dial(&address.to_string(), CLUSTER, SERVER.server, Caller::Admin, ());
+    let error = node.next_error();
+    assert!(matches!(&error, NetError::Io(io) if io.kind() == ErrorKind::ConnectionRefused));
+}
+
+#[test]
+fn a_dial_that_gets_no_greeting_times_out() {
+    let mut node = Loop::new();
+    let address = node.listener.local_addr().unwrap().to_string();
+    node.links.dial(&address, CLUSTER, SERVER.server, Caller::Admin, ());
+    assert!(matches!(node.next_error(), NetError::TimedOut));
+}
+
+#[test]
+fn both_ends_learn_of_another_cluster() {
+    let mut both = Loop::new();
+    both.dial_self("127.0.0.1", ClusterId(8), SERVER.server);
+    assert!(matches!(both.next_error(), NetError::WrongCluster { .. }));
+    assert!(matches!(both.next_error(), NetError::Refused(why) if why.contains("wants cluster")));
+}
+
+#[test]
+fn a_dialler_notices_another_server() {
+    let mut both = Loop::new();
+    both.dial_self("127.0.0.1", CLUSTER, ServerId(5));
+    assert!(matches!(both.next().1, Event::Open));
+    assert!(matches!(both.next_error(), NetError::WrongServer { wanted: ServerId(5), .. }));
+}
+
+#[test]
+fn an_open_link_is_told_why_it_is_closed() {
+    let mut both = Loop::new();
+    let [_, accepted] = both.open_pair();
+    both.links.refuse(accepted, "for a reason");
+    assert!(matches!(both.next_error(), NetError::Dismissed(why) if why == "for a reason"));
+}
+
+#[test]
+fn a_waker_ends_a_wait_that_has_no_deadline() {
+    let mut poller = Poller::new(Duration::ZERO).unwrap();
+    let waker = poller.waker();
+    let (woken, wakes) = std::sync::mpsc::channel();
+    std::thread::spawn(move || while poller.wait(Time::NEVER).is_ok() && woken.send(()).is_ok() {});
+    for _ in 0..5000 {
+        waker.wake();
+        wakes.recv_timeout(PATIENCE).expect("no wake is lost");
+    }
+}
