@@ -64,6 +64,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// For `map_err`.
+    pub(crate) fn system<E: Into<io::Error>>(action: &'static str) -> impl FnOnce(E) -> Self {
+        move |cause| Self::System { action, cause: cause.into() }
+    }
+
     /// Whether the write may have been applied, or may be later, once at most.
     pub fn is_outcome_unknown(&self) -> bool {
         matches!(self, Self::Failed { cause: Failure::OutcomeUnknown, .. })

@@ -5,6 +5,13 @@ use std::time::Duration;
 use onecopy_protocol::node::NodeSettings;
 use onecopy_protocol::server::Population;
 
+use crate::{Error, Result};
+
+const DAY: Duration = Duration::from_hours(24);
+const MAX_LABEL_BYTES: usize = 256;
+/// So many writes to one server still fit its link's buffer.
+const MAX_IN_FLIGHT: usize = 16_384;
+
 /// Which thread reads and writes the sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Driver {
@@ -49,4 +56,22 @@ impl Default for Options {
             driver: Driver::default(),
         }
     }
+}
+
+impl Options {
+    pub(crate) fn validate(&self) -> Result<()> {
+        require(self.label.len() <= MAX_LABEL_BYTES, "label", "at most 256 bytes")?;
+        require(!self.timeout.is_zero(), "timeout", "more than zero")?;
+        require(!self.connect_timeout.is_zero(), "connect_timeout", "more than zero")?;
+        require(self.connect_timeout <= DAY, "connect_timeout", "at most a day")?;
+        validate_depth("max_in_flight", self.max_in_flight)
+    }
+}
+
+pub(crate) fn validate_depth(name: &'static str, depth: usize) -> Result<()> {
+    require((1..=MAX_IN_FLIGHT).contains(&depth), name, "from 1 to 16384")
+}
+
+fn require(holds: bool, name: &'static str, allowed: &'static str) -> Result<()> {
+    if holds { Ok(()) } else { Err(Error::InvalidOption { name, allowed }) }
 }

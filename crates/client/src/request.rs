@@ -5,6 +5,8 @@ use std::ops::Deref;
 use onecopy_wire::session::{Placement, Source};
 use onecopy_wire::{Block, Version};
 
+use crate::Result;
+
 /// How to write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteOptions {
@@ -12,6 +14,13 @@ pub struct WriteOptions {
     pub placement: Placement,
     /// Write only if the block is at this version, or else fail with [`crate::Error::Conflict`].
     pub if_version: Option<Version>,
+}
+
+impl WriteOptions {
+    /// A conditional write that keeps the block in the cache.
+    pub fn only_at(version: Version) -> Self {
+        Self { placement: Placement::Keep, if_version: Some(version) }
+    }
 }
 
 impl From<Placement> for WriteOptions {
@@ -40,6 +49,33 @@ pub enum Response {
     Read(Page),
     /// The version at which a write or discard committed.
     Written(Version),
+}
+
+impl Response {
+    /// The version read or written.
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Read(page) => page.version,
+            Self::Written(version) => *version,
+        }
+    }
+
+    /// The page, if this answers a read or a scan.
+    pub fn into_page(self) -> Option<Page> {
+        match self {
+            Self::Read(page) => Some(page),
+            Self::Written(_) => None,
+        }
+    }
+}
+
+/// The end of an operation that was submitted to a [`crate::Queue`].
+#[derive(Debug)]
+pub struct Completion {
+    /// The caller's name for the operation.
+    pub tag: u64,
+    /// How it ended.
+    pub result: Result<Response>,
 }
 
 /// One version of a block, pinned in memory. It derefs to the bytes, which never change.

@@ -1,0 +1,162 @@
+//! Starts and ends a database node.
+
+use std::fmt;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
+use onecopy_net::Poller;
+use onecopy_net::copy_log::{CopyLog, Owner};
+use onecopy_pool::{Pool, Reader};
+use onecopy_protocol::node::{Node, NodeSettings};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{BLOCK_SIZE, NodeId};
+use parking_lot::Mutex;
+
+use crate::counters::StripedCount;
+use crate::engine::{Engine, Identity};
+use crate::hub::{Hub, background};
+use crate::{Counters, Error, Options, Queue, Result, Volume};
+
+/// How many changes to the map may wait for the background thread.
+const MAP_BACKLOG: usize = 256;
+/// How long to wait for the coordinators to confirm a volume that the node knows already.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One database node. Clones share its cache and connections.
+///
+/// It closes when its last clone, [`Volume`] and [`Queue`] are dropped.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub hub: Arc<Hub>,
+    pub pool: Reader,
+    /// The hits that never reached the engine.
+    pub hits: StripedCount,
+    id: NodeId,
+    control: Control,
+    threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
+}
+
+impl Client {
+    /// Fetches the map from the coordinators. Servers are dialled when they are first needed.
+    pub fn connect(file: &ClusterFile, options: Options) -> Result<Self> {
+        options.validate()?;
+        let poll = options.poll.unwrap_or(file.poll);
+        let poller = Poller::new(poll).map_err(Error::system("make a poller"))?;
+        let (sender, updates) = mpsc::sync_channel(MAP_BACKLOG);
+        let waker = poller.waker();
+        let link = MapLink::start(file, Interest::Everything, move |update| {
+            // Fails only once the client has closed.
+            let _ = sender.send(update);
+            waker.wake();
+        });
+        let id = NodeId(rand::random());
+        let (engine, pool) = engine(file, &options, id, link.first_map(options.connect_timeout)?)?;
+        let hub = Hub::new(engine, poller.waker(), &options, poll);
+        let hub = Arc::new(hub.map_err(Error::system("make a poller"))?);
+        let background = thread::Builder::new().name("onecopy-client".into()).spawn({
+            let hub = Arc::clone(&hub);
+            move || background::run(&hub, poller, updates)
+        });
+        let background = background.map_err(Error::system("start a thread"))?;
+        Ok(Self(Arc::new(Shared {
+            hub,
+            pool,
+            hits: StripedCount::new(),
+            id,
+            control: Control::new(file).with_timeout(options.connect_timeout),
+            threads: Mutex::new(Some((background, link))),
+        })))
+    }
+
+    /// What `where` and `audit` call this node.
+    pub fn id(&self) -> NodeId {
+        self.0.id
+    }
+
+    /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
+    /// it blocks. While they are down, it opens the volumes that the node last heard of.
+    pub fn volume(&self, name: &str) -> Result<Volume> {
+        let Shared { hub, control, .. } = &*self.0;
+        let known = || hub.with_engine(|engine| engine.volumes().named(name).map(|it| it.id));
+        if hub.with_engine(|engine| engine.is_closed()) {
+            return Err(Error::Closed);
+        }
+        let answer = match known() {
+            Some(_) => control.clone().with_timeout(CONFIRM_TIMEOUT).volumes().ok(),
+            None => Some(control.volumes()?),
+        };
+        hub.with_engine(|engine| engine.on_map(MapUpdate { shards: Vec::new(), volumes: answer }));
+        hub.send();
+        let id = known().ok_or_else(|| Error::UnknownVolume(name.to_owned()))?;
+        Ok(Volume::new(self.clone(), id, name))
+    }
+
+    /// Makes a queue for up to `depth` operations (1 to 16,384), submitted and not yet collected.
+    pub fn queue(&self, depth: usize) -> Result<Queue> {
+        Queue::new(self.clone(), depth)
+    }
+
+    /// What the node has done so far.
+    pub fn counters(&self) -> Counters {
+        let mut counters = self.0.hub.with_engine(|engine| engine.counters());
+        counters.local_hits += self.0.hits.total();
+        counters
+    }
+
+    /// How many blocks its cache holds.
+    pub fn cached_blocks(&self) -> usize {
+        self.0.hub.with_engine(|engine| engine.cached_blocks())
+    }
+
+    /// Gives every cached block up and tells the servers, so that nobody waits for a lease. Calls
+    /// in flight fail, and so do later ones, on every clone. Pages stay valid.
+    pub fn close(&self) {
+        self.0.close();
+    }
+}
+
+fn engine(
+    file: &ClusterFile,
+    options: &Options,
+    node: NodeId,
+    map: ClusterMap,
+) -> Result<(Engine, Reader)> {
+    let frames = usize::try_from(options.cache / BLOCK_SIZE as u64).unwrap_or(usize::MAX);
+    let pool = Pool::new(frames, map.shards.len())
+        .map_err(Error::system("reserve memory for a cache of this size"))?;
+    let reader = pool.reader();
+    let copy_log = CopyLog::from_env(Owner::Node(node)).map_err(Error::system("log copies"))?;
+    let identity = Identity { node, label: options.label.clone(), copy_log };
+    let population = options.population.unwrap_or(file.population);
+    let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, pool);
+    Ok((Engine::new(file, identity, node).map_err(Error::system("make a poller"))?, reader))
+}
+
+impl Shared {
+    fn close(&self) {
+        self.hub.close();
+        let threads = self.threads.lock().take();
+        // The background thread gets here itself if a task that it woke drops the last handle.
+        if let Some((background, _link)) = threads
+            && background.thread().id() != thread::current().id()
+        {
+            let _ = background.join();
+        }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Client({})", self.0.id)
+    }
+}

@@ -1,0 +1,78 @@
+//! The operations in flight, and who waits for each.
+
+use std::mem;
+use std::task::Waker;
+
+use onecopy_protocol::node::{OpId, Outcome};
+use onecopy_wire::session::{Failure, Source};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::mailbox::Mailbox;
+use crate::{Completion, Counters, Error, Page, Response, Result};
+
+/// Who gets an operation's result.
+pub(crate) struct Recipient {
+    /// `None` for a prefetch.
+    pub mailbox: Option<Mailbox>,
+    pub tag: u64,
+    /// Whether it counts against `max_in_flight`. A queue has its own bound.
+    pub has_permit: bool,
+}
+
+/// What ended operations leave to be done once the engine is unlocked.
+#[derive(Default)]
+pub(crate) struct Released {
+    pub wakers: SmallVec<[Waker; 16]>,
+    pub permits: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    /// With the block's number, for errors.
+    open: Slab<(u64, Recipient)>,
+    released: Released,
+}
+
+impl Calls {
+    pub fn begin(&mut self, block: u64, recipient: Recipient) -> OpId {
+        OpId(self.open.insert((block, recipient)) as u64)
+    }
+
+    pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {
+        let (block, recipient) = self.open.remove(op.0 as usize);
+        self.released.permits += usize::from(recipient.has_permit);
+        if let Some(mailbox) = recipient.mailbox {
+            let result = result_of(outcome, block, closed);
+            self.released.wakers.extend(mailbox.deliver(Completion { tag: recipient.tag, result }));
+        }
+    }
+
+    pub fn take_released(&mut self) -> Released {
+        mem::take(&mut self.released)
+    }
+}
+
+fn result_of(outcome: Outcome<onecopy_pool::Page>, block: u64, closed: bool) -> Result<Response> {
+    match outcome {
+        Outcome::Read { page, version, source } => {
+            Ok(Response::Read(Page { bytes: page, version, source }))
+        }
+        Outcome::Written(version) => Ok(Response::Written(version)),
+        Outcome::Conflict(current) => Err(Error::Conflict { current }),
+        Outcome::Failed(Failure::Unavailable) if closed => Err(Error::Closed),
+        Outcome::Failed(cause) => Err(Error::Failed { block, cause }),
+    }
+}
+
+pub(super) fn count<P>(counters: &mut Counters, outcome: &Outcome<P>) {
+    *match outcome {
+        Outcome::Read { source: Source::Local, .. } => &mut counters.local_hits,
+        Outcome::Read { source: Source::Ram, .. } => &mut counters.ram_hits,
+        Outcome::Read { source: Source::Peer, .. } => &mut counters.peer_hits,
+        Outcome::Read { source: Source::Flash, .. } => &mut counters.flash_reads,
+        Outcome::Written(_) => &mut counters.writes,
+        Outcome::Conflict(_) => &mut counters.conflicts,
+        Outcome::Failed(_) => &mut counters.failures,
+    } += 1;
+}

@@ -1,0 +1,168 @@
+//! The node machine with its sockets. It never waits, and belongs to whichever thread locked it.
+
+mod calls;
+mod world;
+
+use std::io;
+use std::time::Duration;
+
+pub(crate) use calls::{Recipient, Released};
+use onecopy_cluster::ClusterFile;
+use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker, clock};
+use onecopy_pool::Pool;
+use onecopy_protocol::node::{Frames, Node, NodeNet, Operation, Outcome};
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::map::{MapUpdate, Volumes};
+use onecopy_wire::session::{Failure, ToNode};
+use onecopy_wire::{Block, BlockAddr, ServerId, Time, frame};
+pub(crate) use world::Identity;
+use world::World;
+
+use crate::Counters;
+
+pub(crate) struct Engine {
+    node: Node<Pool>,
+    world: World,
+    poller: Poller,
+    inbox: Inbox,
+    next_tick: Time,
+}
+
+impl Engine {
+    pub fn new(file: &ClusterFile, identity: Identity, node: Node<Pool>) -> io::Result<Self> {
+        let poller = Poller::new(Duration::ZERO)?;
+        let world = World::new(file, identity, &poller);
+        Ok(Self { node, world, poller, inbox: Inbox::default(), next_tick: Time::ZERO })
+    }
+
+    /// A descriptor that is readable while a socket needs a turn.
+    pub fn sockets(&self) -> Waker {
+        self.poller.waker()
+    }
+
+    /// When a turn is due even if no socket needs one.
+    pub fn deadline(&self) -> Time {
+        self.next_tick.min(self.world.links.deadline())
+    }
+
+    /// Starts an operation. Its request leaves with the next flush or turn.
+    pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
+        let op = self.world.calls.begin(addr.block(), recipient);
+        if self.world.closed {
+            return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+        }
+        let operation = match operation {
+            Operation::Read => Operation::Read,
+            Operation::Scan => Operation::Scan,
+            Operation::Write { page, if_version, placement } => {
+                let page = page.map(|bytes| self.node.page(bytes));
+                Operation::Write { page, if_version, placement }
+            }
+        };
+        self.node.submit(&mut self.world.io(), op, addr, operation);
+    }
+
+    pub fn evict(&mut self, addr: BlockAddr) {
+        if !self.world.closed {
+            self.node.evict(&mut self.world.io(), addr);
+        }
+    }
+
+    pub fn on_map(&mut self, update: MapUpdate) {
+        if !self.world.closed {
+            self.node.on_map(&mut self.world.io(), update);
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.world.links.flush(clock::now());
+    }
+
+    /// Handles what has arrived, lets time pass, and sends what that led to.
+    pub fn turn(&mut self) {
+        match self.poller.wait(Time::ZERO) {
+            Ok(ready) => self.world.links.begin_round(ready),
+            Err(error) => self.fail(&error),
+        }
+        while let Some((_, server, event)) = self.world.links.next_event(&mut self.inbox) {
+            if !self.world.closed {
+                on_event(&mut self.node, &mut self.world, server, event);
+            } else if matches!(event, LinkEvent::Closed(_)) {
+                self.world.disconnect(server);
+            }
+        }
+        let now = clock::now();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick();
+        }
+        self.world.links.flush(now);
+    }
+
+    fn tick(&mut self) {
+        if !self.world.closed {
+            for server in std::mem::take(&mut self.world.undialled) {
+                self.node.on_disconnected(&mut self.world.io(), server);
+            }
+            self.node.tick(&mut self.world.io());
+        }
+    }
+
+    /// Hides every frame, fails what is in flight, and tells the servers.
+    pub fn close(&mut self) {
+        if !std::mem::replace(&mut self.world.closed, true) {
+            self.node.close(&mut self.world.io());
+            self.world.hang_up();
+        }
+    }
+
+    /// Without a poller no recall would be heard, so the frames must go.
+    pub fn fail(&mut self, error: &io::Error) {
+        tracing::error!("the client closes, as it cannot wait for its sockets: {error}");
+        self.close();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.world.closed
+    }
+
+    pub fn has_links(&self) -> bool {
+        self.world.has_links()
+    }
+
+    pub fn take_released(&mut self) -> Released {
+        self.world.calls.take_released()
+    }
+
+    pub fn volumes(&self) -> &Volumes {
+        self.node.volumes()
+    }
+
+    pub fn cached_blocks(&self) -> usize {
+        self.node.frames().occupied()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.world.counters
+    }
+}
+
+fn on_event(node: &mut Node<Pool>, world: &mut World, server: ServerId, event: LinkEvent<'_>) {
+    let error = match event {
+        LinkEvent::Frame(body) => match frame::decode(body) {
+            Ok(message) => {
+                world.counters.recalls += u64::from(matches!(message, ToNode::Recall { .. }));
+                return node.on_message(&mut world.io(), server, message);
+            }
+            Err(error) => NetError::from(error),
+        },
+        LinkEvent::Connected(_) => {
+            world.note_connected(server);
+            return node.on_connected(&mut world.io(), server);
+        }
+        LinkEvent::Closed(error) => error,
+        LinkEvent::Hello(_) => unreachable!("a node accepts no connection"),
+    };
+    world.note_lost(server, &error);
+    node.on_disconnected(&mut world.io(), server);
+}

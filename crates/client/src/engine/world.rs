@@ -1,0 +1,149 @@
+//! The node machine's outputs: connections to servers, callers' results and the copy log.
+
+use onecopy_cluster::ClusterFile;
+use onecopy_net::copy_log::CopyLog;
+use onecopy_net::{LinkId, Links, NetError, Poller, clock};
+use onecopy_pool::Page;
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::node::{NodeIo, NodeNet, OpId, Outcome};
+use onecopy_wire::frame::Caller;
+use onecopy_wire::session::{Notice, Reason, ToServer};
+use onecopy_wire::{ClusterId, NodeId, ServerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::calls::{self, Calls};
+use crate::Counters;
+
+/// Who this node is, to servers and to the checker of copies.
+pub(crate) struct Identity {
+    pub node: NodeId,
+    pub label: String,
+    pub copy_log: Option<CopyLog>,
+}
+
+pub(super) struct World {
+    pub links: Links<ServerId>,
+    pub calls: Calls,
+    pub counters: Counters,
+    pub closed: bool,
+    /// Servers that were dialled but have no address. The node has yet to hear that it failed.
+    pub undialled: Vec<ServerId>,
+    identity: Identity,
+    cluster: ClusterId,
+    addresses: FxHashMap<ServerId, String>,
+    link_to: FxHashMap<ServerId, LinkId>,
+    /// Servers whose outage is in the log already.
+    reported: FxHashSet<ServerId>,
+}
+
+impl World {
+    pub fn new(file: &ClusterFile, identity: Identity, poller: &Poller) -> Self {
+        Self {
+            links: Links::new(poller),
+            calls: Calls::default(),
+            counters: Counters::default(),
+            closed: false,
+            undialled: Vec::new(),
+            identity,
+            cluster: file.id,
+            addresses: file.servers.iter().map(|it| (it.id, it.address.to_string())).collect(),
+            link_to: FxHashMap::default(),
+            reported: FxHashSet::default(),
+        }
+    }
+
+    /// The world as of now, for one event.
+    pub fn io(&mut self) -> NodeIo<'_, Page> {
+        NodeIo { now: clock::now(), net: self }
+    }
+
+    pub fn note_connected(&mut self, server: ServerId) {
+        if self.reported.remove(&server) {
+            tracing::info!("server {server} answers again");
+        }
+    }
+
+    pub fn note_lost(&mut self, server: ServerId, error: &NetError) {
+        self.disconnect(server);
+        self.counters.disconnections += 1;
+        if !self.reported.insert(server) {
+            return;
+        }
+        if error.is_mismatch() {
+            tracing::warn!("cannot use server {server}: {error}");
+        } else {
+            tracing::info!("no connection to server {server}: {error}");
+        }
+    }
+
+    /// Sends everything, and then the end of each stream.
+    pub fn hang_up(&mut self) {
+        for link in self.link_to.values() {
+            self.links.finish(*link);
+        }
+    }
+
+    pub fn has_links(&self) -> bool {
+        !self.link_to.is_empty()
+    }
+
+    /// Counts a message that is about to be sent, and finds its link.
+    fn route(&mut self, server: ServerId, message: &ToServer<'_>) -> Option<LinkId> {
+        if let ToServer::Notice(Notice { reason: Reason::Evicted, bytes, .. }) = message {
+            self.counters.evictions += 1;
+            self.counters.shipped_evictions += u64::from(bytes.is_some());
+        }
+        self.link_to.get(&server).copied()
+    }
+}
+
+impl NodeNet<Page> for World {
+    fn connect(&mut self, server: ServerId, dial: u64) {
+        self.disconnect(server);
+        if let Some(address) = self.addresses.get(&server) {
+            let Identity { node, label, .. } = &self.identity;
+            let caller = Caller::Node { node: *node, dial, label: label.clone() };
+            let link = self.links.dial(address, self.cluster, server, caller, server);
+            self.link_to.insert(server, link);
+        } else {
+            self.undialled.push(server);
+            if self.reported.insert(server) {
+                tracing::warn!("the cluster file has no server {server}; use the current file");
+            }
+        }
+    }
+
+    fn disconnect(&mut self, server: ServerId) {
+        self.undialled.retain(|other| *other != server);
+        if let Some(link) = self.link_to.remove(&server) {
+            self.links.close(link);
+        }
+    }
+
+    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
+        if let Some(link) = self.route(server, message) {
+            self.links.send(link, message);
+        }
+    }
+
+    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>) {
+        if let Some(link) = self.route(server, message) {
+            self.links.send_lazily(link, message);
+        }
+    }
+
+    fn is_backed_up(&self, server: ServerId) -> bool {
+        self.link_to.get(&server).is_some_and(|link| self.links.backlog(*link) > 0)
+    }
+
+    fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
+        calls::count(&mut self.counters, &outcome);
+        self.calls.end(op, outcome, self.closed);
+    }
+
+    fn observe(&mut self, event: CopyEvent) {
+        if let Some(log) = &mut self.identity.copy_log {
+            log.record(event);
+        }
+    }
+}

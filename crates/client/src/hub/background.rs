@@ -1,0 +1,55 @@
+//! The thread that keeps a node alive: it follows the map, renews leases and answers recalls
+//! whenever no caller happens to, and says goodbye to the servers at the end.
+
+use std::io;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use onecopy_net::{Poller, clock};
+use onecopy_wire::map::MapUpdate;
+
+use super::Hub;
+use crate::engine::Engine;
+
+/// How long servers get to read a closing node's last messages. A server that misses them frees
+/// the node's grants when the lease runs out.
+const GOODBYE: Duration = Duration::from_millis(500);
+
+/// Runs until the engine is closed.
+pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
+    if let Err(error) = serve(hub, &mut poller, updates).and_then(|()| linger(hub, &mut poller)) {
+        hub.with_engine(|engine| engine.fail(&error));
+    }
+}
+
+fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
+    loop {
+        let next_look = hub.attendance.look_in(clock::now());
+        let arrived = !poller.wait(next_look.min(hub.deadline()))?.is_empty();
+        for update in updates.try_iter() {
+            hub.with_engine(|engine| engine.on_map(update));
+        }
+        let summoned = hub.attendance.take_summons();
+        if arrived || summoned || clock::now() >= hub.deadline() {
+            let mut engine = hub.lock();
+            if engine.is_closed() {
+                return Ok(());
+            }
+            engine.turn();
+            if hub.unlock(engine) || summoned {
+                poller.stay_awake(clock::now());
+            }
+        }
+    }
+}
+
+/// Waits for the servers to hang up, as closing a socket with unread bytes would reset it.
+fn linger(hub: &Hub, poller: &mut Poller) -> io::Result<()> {
+    let _dependant = hub.attendance.depend();
+    let give_up = clock::now() + GOODBYE;
+    while hub.with_engine(|engine| engine.has_links()) && clock::now() < give_up {
+        poller.wait(give_up.min(hub.deadline()))?;
+        hub.with_engine(Engine::turn);
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Shares one engine among threads, and decides which of them does its I/O.
+//!
+//! Waking a core takes longer than a RAM hit. So a caller that waits takes the engine's turns
+//! itself, and the background thread listens to the sockets only while no caller does.
+
+mod attendance;
+pub(crate) mod background;
+mod wait;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+use std::{io, thread};
+
+use attendance::Attendance;
+pub(crate) use attendance::watch_sockets;
+use onecopy_net::{Poller, Waker, clock};
+use onecopy_wire::Time;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Semaphore;
+pub(crate) use wait::Waiter;
+
+use crate::engine::Engine;
+use crate::{Driver, Options};
+
+pub(crate) struct Hub {
+    engine: Mutex<Engine>,
+    /// How many threads need the engine. Those that only poll give way to them.
+    contenders: AtomicUsize,
+    /// [`Engine::deadline`], as of its last unlock.
+    deadline: AtomicU64,
+    /// Room for operations, handed out in order of arrival.
+    pub permits: Semaphore,
+    /// Readable while a socket needs a turn.
+    pub sockets: Waker,
+    attendance: Attendance,
+    /// Where one caller at a time sleeps on the sockets, and what wakes it.
+    sentry: Mutex<Poller>,
+    sentry_waker: Waker,
+    driver: Driver,
+    poll: Duration,
+}
+
+impl Hub {
+    /// `background` wakes the poller that the background thread will wait on.
+    pub fn new(
+        engine: Engine,
+        background: Waker,
+        options: &Options,
+        poll: Duration,
+    ) -> io::Result<Self> {
+        let sockets = engine.sockets();
+        let sentry = Poller::new(Duration::ZERO)?;
+        watch_sockets(sentry.waker(), &sockets)?;
+        Ok(Self {
+            engine: Mutex::new(engine),
+            contenders: 0.into(),
+            deadline: 0.into(),
+            permits: Semaphore::new(options.max_in_flight),
+            attendance: Attendance::new(background, sockets.clone())?,
+            sockets,
+            sentry_waker: sentry.waker(),
+            sentry: Mutex::new(sentry),
+            driver: options.driver,
+            poll,
+        })
+    }
+
+    /// Does something with the engine, and then wakes the callers whose operations that ended.
+    pub fn with_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> R {
+        let mut engine = self.lock();
+        let result = work(&mut engine);
+        self.unlock(engine);
+        result
+    }
+
+    /// Gets what was submitted on its way.
+    pub fn send(&self) {
+        match self.driver {
+            Driver::Caller => {
+                self.with_engine(Engine::flush);
+                self.attendance.note_activity();
+            }
+            Driver::Background => self.attendance.summon(),
+        }
+    }
+
+    /// Has the background thread send, within milliseconds, what is being held back.
+    pub fn send_soon(&self) {
+        self.attendance.note_activity();
+    }
+
+    /// Closes the engine, after which the background thread ends.
+    pub fn close(&self) {
+        self.with_engine(Engine::close);
+        self.attendance.summon();
+    }
+
+    fn deadline(&self) -> Time {
+        Time(self.deadline.load(Relaxed))
+    }
+
+    /// Takes a turn, unless another thread is using the engine or needs to.
+    fn try_turn(&self) {
+        if self.contenders.load(Relaxed) == 0
+            && let Some(mut engine) = self.engine.try_lock()
+        {
+            engine.turn();
+            self.unlock(engine);
+        }
+    }
+
+    /// A turn takes microseconds, and a thread that sleeps on the lock loses far more.
+    fn lock(&self) -> MutexGuard<'_, Engine> {
+        if let Some(engine) = self.engine.try_lock() {
+            return engine;
+        }
+        self.contenders.fetch_add(1, Relaxed);
+        let poll_until = clock::now() + self.poll;
+        let engine = loop {
+            thread::yield_now();
+            match self.engine.try_lock() {
+                Some(engine) => break engine,
+                None if clock::now() >= poll_until => break self.engine.lock(),
+                None => {}
+            }
+        };
+        self.contenders.fetch_sub(1, Relaxed);
+        engine
+    }
+
+    /// Tells whether it woke anyone.
+    fn unlock(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
+        let released = engine.take_released();
+        self.deadline.store(engine.deadline().0, Relaxed);
+        drop(engine);
+        if released.permits == 0 && released.wakers.is_empty() {
+            return false;
+        }
+        self.permits.add_permits(released.permits);
+        released.wakers.into_iter().for_each(std::task::Waker::wake);
+        self.sentry_waker.wake();
+        true
+    }
+}

@@ -1,0 +1,149 @@
+//! The three ways to wait for the engine: a blocked thread, a future, and a queue's owner.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+
+use onecopy_net::clock;
+use onecopy_wire::Time;
+
+use super::Hub;
+use super::attendance::Attendant;
+use crate::Driver;
+
+/// Wakes one thread, whether it polls or is parked.
+struct Signal {
+    raised: AtomicBool,
+    thread: Thread,
+}
+
+impl Signal {
+    fn of_this_thread() -> Arc<Self> {
+        fn new() -> Arc<Signal> {
+            Arc::new(Signal { raised: false.into(), thread: thread::current() })
+        }
+        thread_local!(static SIGNAL: Arc<Signal> = new());
+        // The thread's own is gone if this is called from a destructor as the thread ends.
+        SIGNAL.try_with(Arc::clone).unwrap_or_else(|_| new())
+    }
+
+    fn take(&self) -> bool {
+        self.raised.load(Acquire) && self.raised.swap(false, AcqRel)
+    }
+}
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        self.raised.store(true, Release);
+        self.thread.unpark();
+    }
+}
+
+/// A thread that waits, and does the engine's I/O meanwhile.
+pub(crate) struct Waiter<'a> {
+    hub: &'a Hub,
+    signal: Arc<Signal>,
+    attendant: Option<Attendant<'a>>,
+    back_soon: bool,
+}
+
+impl<'a> Waiter<'a> {
+    /// A waiter that will be `back_soon` does not hand the sockets back each time that it leaves.
+    pub fn new(hub: &'a Hub, back_soon: bool) -> Self {
+        Self { hub, signal: Signal::of_this_thread(), attendant: None, back_soon }
+    }
+
+    /// Polls `source` whenever it has woken its waker, until it is ready or `deadline` has come.
+    pub fn until<T>(
+        &mut self,
+        deadline: Time,
+        mut source: impl FnMut(&Waker) -> Poll<T>,
+    ) -> Option<T> {
+        let waker = Waker::from(Arc::clone(&self.signal));
+        loop {
+            if let Poll::Ready(value) = source(&waker) {
+                return Some(value);
+            }
+            if !self.await_signal(deadline) {
+                return None;
+            }
+        }
+    }
+
+    /// Does the I/O that can be done at once.
+    pub fn take_turn(&mut self) {
+        if self.hub.driver == Driver::Caller {
+            self.attendant.get_or_insert_with(|| self.hub.attendance.attend(self.back_soon));
+            self.hub.try_turn();
+        }
+    }
+
+    fn await_signal(&mut self, deadline: Time) -> bool {
+        let poll_until = clock::now() + self.hub.poll;
+        loop {
+            self.take_turn();
+            if self.signal.take() {
+                return true;
+            }
+            let now = clock::now();
+            if now >= deadline {
+                return false;
+            } else if now < poll_until {
+                thread::yield_now();
+            } else if !self.sleep_on_sockets(deadline) {
+                return self.park(deadline);
+            }
+        }
+    }
+
+    /// The only attendant sleeps where its reply wakes it directly. Others would wake in vain.
+    fn sleep_on_sockets(&self, deadline: Time) -> bool {
+        let wake_by = deadline.min(self.hub.deadline());
+        let alone = self.attendant.as_ref().is_some_and(Attendant::is_alone);
+        let sentry = alone.then(|| self.hub.sentry.try_lock()).flatten();
+        sentry.is_some_and(|mut sentry| {
+            // An earlier sentry may have used up the wake that followed the signal.
+            self.signal.raised.load(Acquire) || sentry.wait(wake_by).is_ok()
+        })
+    }
+
+    fn park(&mut self, deadline: Time) -> bool {
+        let _dependant = self.hub.attendance.depend();
+        self.attendant = None;
+        while !self.signal.take() {
+            let left = deadline - clock::now();
+            if left.is_zero() {
+                return false;
+            }
+            thread::park_timeout(left);
+        }
+        true
+    }
+}
+
+impl Hub {
+    /// Runs a call on this thread.
+    pub fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        let source = |waker: &Waker| call.as_mut().poll(&mut Context::from_waker(waker));
+        Waiter::new(self, false).until(Time::NEVER, source).expect("there is no deadline")
+    }
+
+    /// Runs a call on any executor. That must not be held up, so another thread reads the replies.
+    pub async fn delegate<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        let mut dependant = None;
+        poll_fn(|context| {
+            let poll = call.as_mut().poll(context);
+            if poll.is_pending() && dependant.is_none() {
+                dependant.insert(self.attendance.depend()).expect_reply();
+            }
+            poll
+        })
+        .await
+    }
+}

@@ -1,0 +1,171 @@
+//! Many operations in flight from one thread.
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
+use std::{fmt, io, mem};
+
+use onecopy_net::clock;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::engine::Recipient;
+use crate::hub::{Hub, Waiter, watch_sockets};
+use crate::mailbox::Mailbox;
+use crate::options::validate_depth;
+use crate::volume::Prepared;
+use crate::{Client, Completion, Error, Request, Result, Volume};
+
+/// Takes requests without blocking, and gives their completions in the order that they end. Its
+/// owner does the I/O, inside [`Self::poll`] and [`Self::wait`].
+///
+/// If it is dropped, what was submitted runs to its end unobserved.
+pub struct Queue {
+    client: Client,
+    mailbox: Mailbox,
+    depth: usize,
+    in_flight: usize,
+    unsent: bool,
+    doorbell: Option<Arc<Doorbell>>,
+}
+
+impl Queue {
+    pub(crate) fn new(client: Client, depth: usize) -> Result<Self> {
+        validate_depth("depth", depth)?;
+        let mailbox = Mailbox::default();
+        Ok(Self { client, mailbox, depth, in_flight: 0, unsent: false, doorbell: None })
+    }
+
+    /// Starts a request. It is sent by the next `flush`, `poll` or `wait`, together with others.
+    ///
+    /// It fails only with [`Error::QueueFull`] or [`Error::ForeignVolume`]. Otherwise there will be
+    /// one completion with this `tag`, also for a hit or for bad input.
+    pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
+        if !Arc::ptr_eq(&volume.client().0, &self.client.0) {
+            return Err(Error::ForeignVolume);
+        } else if self.is_full() {
+            return Err(Error::QueueFull);
+        }
+        self.in_flight += 1;
+        match volume.prepare(request) {
+            Prepared::Done(result) => {
+                if let Some(waker) = self.mailbox.deliver(Completion { tag, result }) {
+                    waker.wake();
+                }
+            }
+            Prepared::ForEngine(addr, operation) => {
+                let mailbox = Some(self.mailbox.clone());
+                let recipient = Recipient { mailbox, tag, has_permit: false };
+                self.hub().with_engine(|engine| engine.submit(addr, operation, recipient));
+                self.unsent = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends what was submitted.
+    pub fn flush(&mut self) {
+        if mem::take(&mut self.unsent) {
+            self.hub().send();
+        }
+    }
+
+    /// The next completion, if there is one or it has arrived on a socket. Never waits.
+    pub fn poll(&mut self) -> Option<Completion> {
+        self.collect(|queue| {
+            Waiter::new(queue.hub(), true).take_turn();
+            match &queue.doorbell {
+                Some(doorbell) => doorbell.take_or_ring_later(&queue.mailbox),
+                None => queue.mailbox.take(),
+            }
+        })
+    }
+
+    /// The next completion, or `None` after `timeout`, even with nothing in flight.
+    pub fn wait(&mut self, timeout: Duration) -> Option<Completion> {
+        self.collect(|queue| {
+            let deadline = clock::now() + timeout;
+            Waiter::new(queue.hub(), true).until(deadline, |waker| queue.mailbox.poll(waker))
+        })
+    }
+
+    /// How many operations were submitted and not yet collected.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// Whether [`Self::submit`] would be refused.
+    pub fn is_full(&self) -> bool {
+        self.in_flight == self.depth
+    }
+
+    /// A descriptor for `poll(2)` or epoll. Call [`Self::poll`] until it gives `None`, and then
+    /// sleep until this is readable. It may be readable without a completion.
+    pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
+        let doorbell = match self.doorbell.take() {
+            Some(doorbell) => doorbell,
+            None => Arc::new(Doorbell::new(self.hub()).map_err(Error::system("make a poller"))?),
+        };
+        Ok(self.doorbell.insert(doorbell).epoll.as_fd())
+    }
+
+    fn collect(&mut self, fetch: impl FnOnce(&Self) -> Option<Completion>) -> Option<Completion> {
+        self.flush();
+        let completion = self.mailbox.take().or_else(|| fetch(self))?;
+        self.in_flight -= 1;
+        Some(completion)
+    }
+
+    fn hub(&self) -> &Hub {
+        &self.client.0.hub
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.flush();
+    }
+}
+
+impl fmt::Debug for Queue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Queue({} of {})", self.in_flight, self.depth)
+    }
+}
+
+/// Readable when a socket is, so that the queue's owner reads its replies itself, and when another
+/// thread has read one for it.
+struct Doorbell {
+    epoll: OwnedFd,
+    bell: OwnedFd,
+}
+
+impl Doorbell {
+    fn new(hub: &Hub) -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        // It starts rung, as a `poll` from before it existed has not asked to be told.
+        let bell = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        epoll::add(&epoll, &bell, EventData::new_u64(0), EventFlags::IN)?;
+        watch_sockets(&epoll, &hub.sockets)?;
+        Ok(Self { epoll, bell })
+    }
+
+    fn take_or_ring_later(self: &Arc<Self>, mailbox: &Mailbox) -> Option<Completion> {
+        mailbox.take().or_else(|| {
+            // Fails if it has not rung.
+            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+            match mailbox.poll(&Waker::from(Arc::clone(self))) {
+                Poll::Ready(completion) => Some(completion),
+                Poll::Pending => None,
+            }
+        })
+    }
+}
+
+impl Wake for Doorbell {
+    fn wake(self: Arc<Self>) {
+        // Fails only after 2^64 rings.
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+}

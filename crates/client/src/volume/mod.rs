@@ -1,0 +1,134 @@
+//! A volume, and the calls on it that never wait.
+
+mod asynchronous;
+mod blocking;
+mod calls;
+
+use std::sync::Arc;
+
+use onecopy_net::clock;
+use onecopy_protocol::node::Operation;
+use onecopy_wire::session::{Failure, Placement, Source};
+use onecopy_wire::{Block, BlockAddr, VolumeId};
+
+use crate::engine::Recipient;
+use crate::hub::Hub;
+use crate::{Client, Error, Page, Request, Response, Result, WriteOptions};
+
+/// An array of blocks, read and written through its client's cache. Clones are cheap.
+///
+/// Each block is linearizable: a read returns the latest write that was acknowledged to any node.
+#[derive(Clone, Debug)]
+pub struct Volume {
+    client: Client,
+    id: VolumeId,
+    name: Arc<str>,
+}
+
+/// A request after the steps that need no lock.
+pub(crate) enum Prepared<'a> {
+    /// A hit, or bad input.
+    Done(Result<Response>),
+    ForEngine(BlockAddr, Operation<&'a Block>),
+}
+
+impl Volume {
+    pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
+        Self { client, id, name: name.into() }
+    }
+
+    /// Its id. A later volume of the same name has another.
+    pub fn id(&self) -> VolumeId {
+        self.id
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Its size in blocks, as the node last heard. Zero once it is deleted.
+    pub fn blocks(&self) -> u64 {
+        self.hub()
+            .with_engine(|engine| engine.volumes().by_id.get(&self.id).map_or(0, |v| v.blocks))
+    }
+
+    /// The node that it was opened through.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Reads a block if the node's own cache can answer at once.
+    #[inline]
+    pub fn cached(&self, block: u64) -> Option<Page> {
+        let (version, bytes) = self.client.0.pool.hit(self.addr(block)?, clock::now())?;
+        self.client.0.hits.add_one();
+        Some(Page { bytes, version, source: Source::Local })
+    }
+
+    /// Starts reading blocks into the cache, and tells how many it took. It stops early rather than
+    /// wait for room among the operations in flight. Errors are left for the real read to meet.
+    pub fn prefetch(&self, blocks: impl IntoIterator<Item = u64>) -> usize {
+        let hub = self.hub();
+        let mut taken = 0;
+        for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
+            let Ok(permit) = hub.permits.try_acquire() else { break };
+            permit.forget();
+            let recipient = Recipient { mailbox: None, tag: 0, has_permit: true };
+            hub.with_engine(|engine| engine.submit(addr, Operation::Read, recipient));
+            taken += 1;
+        }
+        hub.send();
+        taken
+    }
+
+    /// Evicts a block now, if it is cached, so that it lands in storage RAM.
+    pub fn evict(&self, block: u64) {
+        if let Some(addr) = self.addr(block) {
+            self.hub().with_engine(|engine| engine.evict(addr));
+            self.hub().send_soon();
+        }
+    }
+
+    pub(crate) fn prepare<'a>(&self, request: Request<'a>) -> Prepared<'a> {
+        if let Request::Read(block) | Request::Scan(block) = request
+            && let Some(page) = self.cached(block)
+        {
+            return Prepared::Done(Ok(Response::Read(page)));
+        }
+        match self.validate(request) {
+            Ok((addr, operation)) => Prepared::ForEngine(addr, operation),
+            Err(error) => Prepared::Done(Err(error)),
+        }
+    }
+
+    fn validate<'a>(&self, request: Request<'a>) -> Result<(BlockAddr, Operation<&'a Block>)> {
+        let (block, operation) = match request {
+            Request::Read(block) => (block, Operation::Read),
+            Request::Scan(block) => (block, Operation::Scan),
+            Request::Write(block, bytes, WriteOptions { placement, if_version }) => {
+                let page = Some(bytes.try_into().map_err(|_| Error::WrongLength(bytes.len()))?);
+                (block, Operation::Write { page, if_version, placement })
+            }
+            Request::Discard(block) => {
+                let placement = Placement::Uncached;
+                (block, Operation::Write { page: None, if_version: None, placement })
+            }
+        };
+        Ok((self.addr(block).ok_or_else(|| self.out_of_range(block))?, operation))
+    }
+
+    fn out_of_range(&self, block: u64) -> Error {
+        Error::Failed { block, cause: Failure::OutOfRange { blocks: self.blocks() } }
+    }
+
+    /// `None` if no volume could be that large.
+    #[inline]
+    fn addr(&self, block: u64) -> Option<BlockAddr> {
+        (block < BlockAddr::MAX_BLOCKS).then(|| BlockAddr::new(self.id, block))
+    }
+
+    fn hub(&self) -> &Hub {
+        &self.client.0.hub
+    }
+}
