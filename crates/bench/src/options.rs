@@ -3,9 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use bytesize::ByteSize;
+use clap::value_parser;
+use onecopy_cluster::{parse_size, parse_time};
 
 use crate::workload::Workload;
+
+pub(crate) const MAX_NODES: u32 = 1000;
+/// The most requests that a node has in flight, at any pace.
+pub(crate) const MAX_DEPTH: u32 = 4096;
 
 /// The flags of `onecopy bench`. Whatever is `None` follows from the cluster.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -18,28 +23,29 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
     /// The volume's size [default: such that storage RAM holds 23% of it]
-    #[arg(long, value_name = "SIZE")]
-    pub size: Option<ByteSize>,
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub size: Option<u64>,
     /// How many database nodes to start [default: one for every three servers, or as in the trace]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_NODES)))]
     pub nodes: Option<u32>,
     /// Each node's buffer cache [default: such that together they hold 2.56% of the data]
-    #[arg(long, value_name = "SIZE")]
-    pub cache: Option<ByteSize>,
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub cache: Option<u64>,
     /// Run open loop, at this many storage reads a second in all
-    #[arg(long, value_name = "R", group = "pace")]
+    #[arg(long, value_name = "R", group = "pace", value_parser = parse_rate)]
     pub rate: Option<f64>,
     /// Run open loop, at this many page accesses a second in all, hits included
-    #[arg(long, value_name = "R", group = "pace")]
+    #[arg(long, value_name = "R", group = "pace", value_parser = parse_rate)]
     pub access_rate: Option<f64>,
     /// Run closed loop, with this many requests in flight at each node [default: 16]
     #[arg(long, value_name = "N", group = "pace")]
+    #[arg(value_parser = value_parser!(u32).range(1..=i64::from(MAX_DEPTH)))]
     pub depth: Option<u32>,
-    /// How long to run before measuring [default: until the caches have turned over, 20s at most]
-    #[arg(long, value_name = "T", value_parser = humantime::parse_duration)]
+    /// How long to run before measuring [default: flat out until the caches have turned over]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
     pub warmup: Option<Duration>,
     /// How long to measure [default: 10s]
-    #[arg(long, value_name = "T", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
     pub duration: Option<Duration>,
     /// Repeat the page accesses of an earlier run [default: a fresh seed, which is printed]
     #[arg(long, value_name = "N")]
@@ -50,4 +56,14 @@ pub struct Options {
     /// Skip the audit that follows the run, while the nodes still hold their caches
     #[arg(long)]
     pub no_audit: bool,
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    let text = text.trim();
+    let scaled = |suffix: [char; 2], scale| Some((text.strip_suffix(suffix)?, scale));
+    let (digits, scale) =
+        scaled(['k', 'K'], 1e3).or_else(|| scaled(['m', 'M'], 1e6)).unwrap_or((text, 1.0));
+    let rate = digits.parse::<f64>().map(|number| number * scale).ok();
+    rate.filter(|rate| (1.0..=1e9).contains(rate))
+        .ok_or("write a rate of at least 1 a second, like 20000 or 500k")
 }

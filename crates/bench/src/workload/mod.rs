@@ -1,10 +1,157 @@
 //! Generated streams of page accesses.
+//!
+//! A stream is a function of the workload, the seed, the node, the number of nodes and the number
+//! of pages. It never learns what the system answered, and it does no I/O.
+
+mod larkspur;
+mod scatter;
+
+use std::fmt;
+
+use clap::ValueEnum;
+use onecopy_wire::block::mix;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
+
+use self::larkspur::{Larkspur, Mix};
+use self::scatter::Scatter;
+use crate::access::{Access, Op};
+
+/// The share of Larkspur's data that its database caches hold together.
+pub const CACHE_RATIO: f64 = 0.0256;
+/// The share of Larkspur's data that its storage RAM holds.
+pub const RAM_RATIO: f64 = 0.23;
+/// The fewest pages that a workload needs for each node.
+pub const MIN_PAGES_PER_NODE: u32 = 16;
+
+const SCAN_RUN_PAGES: u32 = 64;
 
 /// A generated load.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Workload {
     /// The reference load: 10 storage reads to 5 evictions to 1 write
     Larkspur,
+    /// Larkspur with 2 storage reads to a write
+    WriteHeavy,
+    /// Larkspur, plus one block that all nodes read and that makes a fifth of all reads
+    HotBlock,
+    /// Only sequential scans, which cache nothing
+    Scan,
+    /// Each node cycles through its own pages, so that every miss is a hit in storage RAM
+    RamHits,
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_possible_value().map_or(Ok(()), |value| f.write_str(value.get_name()))
+    }
+}
+
+/// Which stream of a workload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    /// The same for all nodes of a run.
+    pub seed: u64,
+    /// This node, from zero.
+    pub node: u32,
+    /// How many nodes share the pages.
+    pub nodes: u32,
+    /// At least [`MIN_PAGES_PER_NODE`] for each node.
+    pub pages: u32,
+}
+
+/// One node's endless stream of accesses.
+pub struct Generator {
+    rng: Xoshiro256PlusPlus,
+    pattern: Pattern,
+}
+
+enum Pattern {
+    Larkspur(Box<Larkspur>),
+    Scan(Scanner),
+    Cycle { scatter: Scatter, first: u32, length: u32, next: u32 },
+}
+
+impl Generator {
+    /// # Panics
+    /// If `shape` has too few pages for its nodes.
+    pub fn new(workload: Workload, shape: Shape) -> Self {
+        assert!(shape.node < shape.nodes && shape.pages / shape.nodes >= MIN_PAGES_PER_NODE);
+        let larkspur = |mix| Pattern::Larkspur(Box::new(Larkspur::new(mix, shape)));
+        let pattern = match workload {
+            Workload::Larkspur => larkspur(Mix::LARKSPUR),
+            Workload::WriteHeavy => larkspur(Mix::WRITE_HEAVY),
+            Workload::HotBlock => larkspur(Mix::HOT_BLOCK),
+            Workload::Scan => Pattern::Scan(Scanner::new(shape.pages)),
+            Workload::RamHits => {
+                let (scatter, length) = (Scatter::new(shape.pages), shape.pages / shape.nodes);
+                Pattern::Cycle { scatter, first: shape.node * length, length, next: 0 }
+            }
+        };
+        let rng = Xoshiro256PlusPlus::seed_from_u64(mix(shape.seed) ^ u64::from(shape.node));
+        Self { rng, pattern }
+    }
+
+    /// The next access.
+    pub fn draw(&mut self) -> Access {
+        match &mut self.pattern {
+            Pattern::Larkspur(larkspur) => larkspur.draw(&mut self.rng),
+            Pattern::Scan(scanner) => scanner.draw(&mut self.rng),
+            Pattern::Cycle { scatter, first, length, next } => {
+                *next = (*next + 1) % *length;
+                Access::data(Op::Read, scatter.page(*first + *next))
+            }
+        }
+    }
+}
+
+/// Runs of consecutive pages, each from a random start.
+struct Scanner {
+    pages: u32,
+    page: u32,
+    left: u32,
+}
+
+impl Scanner {
+    fn new(pages: u32) -> Self {
+        Self { pages, page: 0, left: 0 }
+    }
+
+    fn draw(&mut self, rng: &mut impl Rng) -> Access {
+        if self.left == 0 {
+            (self.page, self.left) = (rng.random_range(0..self.pages), SCAN_RUN_PAGES);
+        }
+        (self.page, self.left) = ((self.page + 1) % self.pages, self.left - 1);
+        Access::data(Op::Scan, self.page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stream(workload: Workload, shape: Shape) -> Vec<Access> {
+        let mut generator = Generator::new(workload, shape);
+        (0..2000).map(|_| generator.draw()).collect()
+    }
+
+    #[test]
+    fn a_stream_follows_from_its_seed_and_node() {
+        let shape = Shape { seed: 1, node: 0, nodes: 3, pages: 10_000 };
+        let first = stream(Workload::Larkspur, shape);
+        assert_eq!(first, stream(Workload::Larkspur, shape));
+        assert_ne!(first, stream(Workload::Larkspur, Shape { seed: 2, ..shape }));
+        assert_ne!(first, stream(Workload::Larkspur, Shape { node: 1, ..shape }));
+    }
+
+    #[test]
+    fn every_workload_stays_inside_the_smallest_and_the_largest_volume() {
+        for &workload in Workload::value_variants() {
+            for (nodes, pages) in [(1, MIN_PAGES_PER_NODE), (250, 4000), (12, u32::MAX)] {
+                let accesses = stream(workload, Shape { seed: 3, node: nodes - 1, nodes, pages });
+                assert!(accesses.iter().all(|access| access.page < pages), "{workload}");
+            }
+        }
+    }
 }

@@ -1,0 +1,62 @@
+//! Adds up what the servers count while a phase runs.
+//!
+//! A server's counters die with its process. So they are read every second, and a server that
+//! fails takes at most its last second with it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::ClusterFile;
+use onecopy_inspect::ServerReport;
+use onecopy_wire::ServerId;
+use onecopy_wire::inspect::Counters;
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Meter<'a> {
+    cluster: &'a ClusterFile,
+    /// The first and the last reading of each process.
+    readings: HashMap<(ServerId, u32), [ServerReport; 2]>,
+    read_at: Instant,
+}
+
+impl<'a> Meter<'a> {
+    pub fn start(cluster: &'a ClusterFile) -> Self {
+        let mut meter = Self { cluster, readings: HashMap::new(), read_at: Instant::now() };
+        meter.read();
+        meter
+    }
+
+    pub fn read_if_due(&mut self) {
+        if self.read_at.elapsed() >= PERIOD {
+            self.read();
+        }
+    }
+
+    pub fn read(&mut self) {
+        for server in onecopy_inspect::status(self.cluster).servers {
+            let Some(pid) = server.pid else { continue };
+            let first = || [server.clone(), server.clone()];
+            self.readings.entry((server.id, pid)).or_insert_with(first)[1] = server.clone();
+        }
+        self.read_at = Instant::now();
+    }
+
+    /// By how much a counter has risen, over all servers.
+    pub fn count(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
+        let rise = |[first, last]: &[ServerReport; 2]| {
+            counter(&last.counters).saturating_sub(counter(&first.counters))
+        };
+        self.readings.values().map(rise).sum()
+    }
+
+    pub fn cpu_seconds(&self) -> f64 {
+        self.readings.values().map(|[first, last]| last.cpu_seconds - first.cpu_seconds).sum()
+    }
+
+    /// The kinds of device that the servers' data is on.
+    pub fn devices(&self) -> String {
+        let kinds = self.readings.values().filter_map(|[_, last]| last.device.as_deref());
+        Vec::from_iter(kinds.collect::<BTreeSet<_>>()).join(", ")
+    }
+}

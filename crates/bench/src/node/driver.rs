@@ -1,0 +1,221 @@
+//! The node's one busy thread: it makes what is due, sends it, and times what comes back.
+
+use std::thread;
+use std::time::Duration;
+
+use onecopy_client::{Completion, Page, Placement, Queue, Request, Response, Result, Volume};
+use onecopy_net::clock;
+use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
+use rustc_hash::FxHashSet;
+use slab::Slab;
+
+use super::feed::{Feed, Next};
+use super::judge::Judge;
+use super::schedule::Schedule;
+use crate::access::{Access, Op};
+use crate::options::MAX_DEPTH;
+use crate::orders::Phase;
+use crate::stamp::Stamp;
+use crate::tally::Tally;
+use crate::workload::Shape;
+
+/// The most accesses between two looks at the network.
+const BURST: usize = 64;
+/// The most answers whose check may wait for an idle moment.
+const MAX_BACKLOG: usize = 32;
+/// A sleeping thread wakes late, which would count as a wait. So it polls this close to an arrival.
+const WAKE_EARLY: Duration = Duration::from_micros(150);
+/// How soon to ask again a feed that is waiting for another node.
+const FEED_RETRY: Duration = Duration::from_micros(20);
+/// A write's number is its node's above this bit, and a count below.
+const WRITE_COUNT_BITS: u32 = 48;
+
+/// What lasts from one phase to the next.
+pub(super) struct Driver<'a> {
+    volume: Volume,
+    queue: Queue,
+    judge: Judge<'a>,
+    requests: Slab<Pending>,
+    pages_in_flight: FxHashSet<u32>,
+    schedule_seed: u64,
+    last_write: u64,
+    buffer: Box<Block>,
+}
+
+#[derive(Clone, Copy)]
+struct Pending {
+    access: Access,
+    due: Time,
+    floor: Version,
+    /// Its number, if it is a write.
+    write: u64,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(volume: Volume, judge: Judge<'a>, shape: Shape) -> Result<Self> {
+        let node_bits = u64::from(shape.node) << WRITE_COUNT_BITS;
+        Ok(Self {
+            queue: volume.client().queue(MAX_DEPTH as usize)?,
+            volume,
+            judge,
+            requests: Slab::with_capacity(MAX_DEPTH as usize),
+            pages_in_flight: FxHashSet::default(),
+            schedule_seed: shape.seed ^ node_bits,
+            last_write: node_bits,
+            buffer: Box::new(ZERO_BLOCK),
+        })
+    }
+
+    pub fn start<'r>(
+        &'r mut self,
+        feed: &'r mut Feed<'a>,
+        phase: Phase,
+        placement: Placement,
+    ) -> Run<'r, 'a> {
+        let (tally, start) = (Tally::default(), clock::now());
+        self.schedule_seed = self.schedule_seed.wrapping_add(1);
+        let schedule = Schedule::new(phase.pace, self.schedule_seed, start);
+        Run { driver: self, feed, phase, placement, schedule, start, tally }
+    }
+}
+
+/// One phase under way.
+pub(super) struct Run<'r, 'a> {
+    driver: &'r mut Driver<'a>,
+    feed: &'r mut Feed<'a>,
+    phase: Phase,
+    placement: Placement,
+    schedule: Schedule,
+    start: Time,
+    tally: Tally,
+}
+
+/// What the next access waits for.
+enum Awaited {
+    Nothing,
+    Arrival(Time),
+    Feed,
+    Answer,
+    /// The phase has no next access.
+    End,
+}
+
+impl Run<'_, '_> {
+    /// Works for about `slice`, and says whether the phase is over.
+    pub fn advance(&mut self, slice: Duration) -> Result<bool> {
+        let pause = clock::now() + slice;
+        loop {
+            let awaited = self.make_due_accesses()?;
+            self.driver.queue.flush();
+            self.driver.judge.catch_up(MAX_BACKLOG, &mut self.tally.faults);
+            let now = clock::now();
+            let patience = match awaited {
+                Awaited::End if self.driver.requests.is_empty() => return Ok(true),
+                _ if now >= pause => return Ok(false),
+                Awaited::Nothing => None,
+                Awaited::Arrival(due) => Some((due.min(pause) - now).saturating_sub(WAKE_EARLY)),
+                Awaited::Feed => Some(FEED_RETRY),
+                Awaited::Answer | Awaited::End => Some(pause - now),
+            };
+            let mut next = self.driver.queue.poll().or_else(|| self.idle(patience?));
+            while let Some(completion) = next {
+                self.complete(completion);
+                next = self.driver.queue.poll();
+            }
+        }
+    }
+
+    pub fn accesses(&self) -> u64 {
+        self.tally.accesses
+    }
+
+    pub fn finish(mut self) -> Tally {
+        self.tally.elapsed = clock::now() - self.start;
+        self.driver.judge.catch_up(0, &mut self.tally.faults);
+        self.tally
+    }
+
+    /// Nothing has arrived and nothing is due: checks one answer, or else waits.
+    fn idle(&mut self, patience: Duration) -> Option<Completion> {
+        let Driver { judge, queue, .. } = &mut *self.driver;
+        match judge.backlog() {
+            0 if patience.is_zero() => thread::yield_now(),
+            0 => return queue.wait(patience),
+            backlog => judge.catch_up(backlog - 1, &mut self.tally.faults),
+        }
+        None
+    }
+
+    fn make_due_accesses(&mut self) -> Result<Awaited> {
+        let (depth, end) = (self.schedule.depth(), self.start + self.phase.duration);
+        for _ in 0..BURST {
+            let (now, due) = (clock::now(), self.schedule.due());
+            if now >= end || self.tally.accesses == self.phase.accesses {
+                return Ok(Awaited::End);
+            } else if self.driver.requests.len() >= depth {
+                return Ok(Awaited::Answer);
+            } else if let Some(due) = due.filter(|&due| due > now) {
+                return Ok(Awaited::Arrival(due.min(end)));
+            }
+            let access = match self.feed.next(depth, &self.driver.pages_in_flight) {
+                Next::Access(access) => access,
+                Next::Later => return Ok(Awaited::Feed),
+                Next::End => return Ok(Awaited::End),
+            };
+            let read_storage = self.make(access, due)?;
+            self.schedule.advance(read_storage);
+            self.tally.accesses += 1;
+        }
+        Ok(Awaited::Nothing)
+    }
+
+    /// Says whether the access is a read that left the node.
+    fn make(&mut self, access: Access, due: Option<Time>) -> Result<bool> {
+        let driver = &mut *self.driver;
+        let (addr, floor) = (driver.judge.addr(access.page), driver.judge.floor(access.page));
+        let request = match access.op {
+            Op::Read => Request::Read(addr.block()),
+            Op::Scan => Request::Scan(addr.block()),
+            Op::Write => {
+                driver.last_write += 1;
+                Stamp { addr, write: driver.last_write }.fill(&mut driver.buffer);
+                Request::Write(addr.block(), &driver.buffer[..], self.placement.into())
+            }
+        };
+        let now = clock::now();
+        let pending = Pending { access, due: due.unwrap_or(now), floor, write: driver.last_write };
+        self.tally.lateness.record(now - pending.due);
+        let is_read = access.op != Op::Write;
+        if is_read && let Some(page) = driver.volume.cached(addr.block()) {
+            self.answered(pending, page);
+            return Ok(false);
+        }
+        driver.pages_in_flight.insert(access.page);
+        let tag = driver.requests.insert(pending) as u64;
+        driver.queue.submit(&driver.volume, tag, request)?;
+        Ok(is_read)
+    }
+
+    fn complete(&mut self, Completion { tag, result }: Completion) {
+        let pending = self.driver.requests.remove(tag as usize);
+        let Pending { access, due, floor, write } = pending;
+        match result {
+            Ok(Response::Read(page)) => self.answered(pending, page),
+            Ok(Response::Written(version)) => {
+                self.tally.write.record(clock::now() - due);
+                let faults = &mut self.tally.faults;
+                self.driver.judge.written(access.page, floor, version, write, faults);
+            }
+            Err(error) => {
+                self.tally.faults.error(error.to_string());
+                self.feed.abandon();
+            }
+        }
+        self.driver.pages_in_flight.remove(&access.page);
+    }
+
+    fn answered(&mut self, Pending { access, due, floor, .. }: Pending, page: Page) {
+        self.tally.record_read(access, page.source(), clock::now() - due);
+        self.driver.judge.read(access.page, floor, page);
+    }
+}

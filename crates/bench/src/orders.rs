@@ -1,0 +1,98 @@
+//! What a run and its node processes say to each other, over any byte stream.
+//!
+//! A node gets a [`Setup`] and then [`Order`]s. It answers each with [`Reply::Done`], and ends when
+//! its input does.
+
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use onecopy_wire::frame::{self, PREFIX};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::access::Access;
+use crate::tally::Tally;
+use crate::workload::{Shape, Workload};
+
+/// All that a node needs to know.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Setup {
+    /// The cluster file's text.
+    pub cluster: String,
+    pub volume: String,
+    /// See [`crate::shared`].
+    pub shared: PathBuf,
+    pub shape: Shape,
+    pub cache_blocks: u64,
+    pub script: Script,
+}
+
+/// One node's part of the load.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Script {
+    Generated(Workload),
+    Replay {
+        /// The block that each page stands for.
+        blocks: Vec<u64>,
+        /// This node's accesses, each with its position in the whole trace.
+        accesses: Vec<(u64, Access)>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Write this node's share of the pages, and cache none.
+    Fill,
+    Run(Phase),
+}
+
+/// A stretch of load. It ends at either limit, or with the trace.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Phase {
+    pub pace: Pace,
+    pub accesses: u64,
+    pub duration: Duration,
+}
+
+impl Phase {
+    pub fn timed(pace: Pace, duration: Duration) -> Self {
+        Self { pace, accesses: u64::MAX, duration }
+    }
+}
+
+/// When one node makes its accesses.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Pace {
+    /// Closed loop: whenever fewer than this many requests are in flight.
+    Depth(u32),
+    /// Open loop: so that this many reads a second leave the node.
+    StorageReads(f64),
+    /// Open loop: this many a second.
+    Accesses(f64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The accesses made so far under the current order.
+    Progress(u64),
+    /// Nothing is in flight any more.
+    Done(Box<Tally>),
+    /// Why the node gives up.
+    Failed(String),
+}
+
+pub(crate) fn send(out: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    out.write_all(&bytes)?;
+    out.flush()
+}
+
+pub(crate) fn receive<M: DeserializeOwned>(input: &mut impl Read) -> io::Result<M> {
+    let mut prefix = [0; PREFIX];
+    input.read_exact(&mut prefix)?;
+    let mut body = Vec::new();
+    input.take(u32::from_le_bytes(prefix).into()).read_to_end(&mut body)?;
+    frame::decode(&body).map_err(io::Error::other)
+}

@@ -1,0 +1,83 @@
+//! Works a report out from the nodes' tally and the servers' counters.
+
+use onecopy_inspect::Audit;
+use onecopy_wire::inspect::Counters;
+
+use super::{HitShares, Latencies, MissShares, Report, Settings};
+use crate::meter::Meter;
+use crate::tally::{Faults, Tally, Waits};
+
+impl Report {
+    pub(crate) fn new(
+        settings: Settings,
+        tally: &Tally,
+        meter: &Meter<'_>,
+        faults: &Faults,
+        audit: Option<Audit>,
+    ) -> Self {
+        let seconds = tally.elapsed.as_secs_f64();
+        let per_second = |count: u64| count as f64 / seconds;
+        let latency_us = latencies(tally);
+        let Latencies { local_hit, ram_hit, peer, flash, all_misses, write, hot_block } =
+            latency_us;
+        let of_reads = |count| share(count, local_hit.count + all_misses.count);
+        let of_misses = |count| share(count, all_misses.count + tally.hot_misses);
+        let classes = [local_hit, all_misses, write].into_iter().chain(hot_block);
+        let total_wait: f64 = classes.map(|class| class.mean * class.count as f64).sum();
+        let populations = meter.count(|it| it.populations);
+        let dropped_populations = meter.count(Counters::dropped_populations);
+        Self {
+            seconds,
+            accesses: tally.accesses,
+            accesses_per_s: per_second(tally.accesses),
+            reads_per_s: per_second(meter.count(Counters::reads)),
+            writes_per_s: per_second(meter.count(|it| it.writes)),
+            evictions_per_s: per_second(meter.count(|it| it.evictions)),
+            wrong_answers: faults.wrong_answers,
+            errors: faults.errors,
+            examples: faults.examples.clone(),
+            latency_us,
+            lateness_us: settings.depth.is_none().then(|| tally.lateness.summary()),
+            hit_shares: HitShares {
+                local: of_reads(local_hit.count),
+                ram: of_reads(ram_hit.count),
+                peer: of_reads(peer.count),
+                flash: of_reads(flash.count),
+            },
+            miss_shares: MissShares {
+                index: of_misses(tally.index_misses),
+                scan: of_misses(tally.scan_misses),
+                hot_block: of_misses(tally.hot_misses),
+            },
+            ram_hit_share: share(ram_hit.count, all_misses.count),
+            wait_us_per_1000_accesses: 1000.0 * total_wait / tally.accesses.max(1) as f64,
+            populations,
+            dropped_populations,
+            dropped_share: share(dropped_populations, populations + dropped_populations),
+            recalls_per_s: per_second(meter.count(|it| it.recalls)),
+            failovers: meter.count(|it| it.failovers),
+            device: meter.devices(),
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            server_cpu_seconds: meter.cpu_seconds(),
+            node_cpu_seconds: tally.cpu.as_secs_f64(),
+            audit,
+            settings,
+        }
+    }
+}
+
+fn latencies(tally: &Tally) -> Latencies {
+    Latencies {
+        local_hit: tally.local_hit.summary(),
+        ram_hit: tally.ram_hit.summary(),
+        peer: tally.peer.summary(),
+        flash: tally.flash.summary(),
+        all_misses: Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash]).summary(),
+        write: tally.write.summary(),
+        hot_block: Some(tally.hot_block.summary()).filter(|waits| waits.count > 0),
+    }
+}
+
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}

@@ -1,0 +1,145 @@
+//! What a run measured. The field names are those of `bench --json`.
+
+mod build;
+mod settings;
+mod table;
+
+use anyhow::{Result, bail, ensure};
+use onecopy_inspect::Audit;
+use serde::Serialize;
+
+pub use self::settings::Settings;
+
+/// The result of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// What was run.
+    pub settings: Settings,
+    /// How long the measurement took, until its last answer.
+    pub seconds: f64,
+    /// Page accesses in that time, hits included.
+    pub accesses: u64,
+    /// Page accesses a second, hits included.
+    pub accesses_per_s: f64,
+    /// Reads a second, as the servers counted them.
+    pub reads_per_s: f64,
+    /// Writes a second, as the servers counted them.
+    pub writes_per_s: f64,
+    /// Evictions a second, as the servers counted them.
+    pub evictions_per_s: f64,
+    /// Answers that were torn, misplaced or stale, from the fill to the end.
+    pub wrong_answers: u64,
+    /// Requests that failed, from the fill to the end.
+    pub errors: u64,
+    /// The first few wrong answers and errors, in words.
+    pub examples: Vec<String>,
+    /// Waits, by the tier that answered.
+    pub latency_us: Latencies,
+    /// In an open loop, how long after it was due each access was made. This is part of its wait.
+    pub lateness_us: Option<Latency>,
+    /// What the reads that left the nodes were for.
+    pub miss_shares: MissShares,
+    /// The share of all reads that each tier answered.
+    pub hit_shares: HitShares,
+    /// The share of misses that storage RAM answered.
+    pub ram_hit_share: f64,
+    /// The sum of all waits, for every 1,000 page accesses.
+    pub wait_us_per_1000_accesses: f64,
+    /// Blocks put in storage RAM.
+    pub populations: u64,
+    /// Blocks that should have been put there, and were not.
+    pub dropped_populations: u64,
+    /// Their share of both.
+    pub dropped_share: f64,
+    /// How often a second a server asked a node for a block.
+    pub recalls_per_s: f64,
+    /// Shards that went on without one of their servers.
+    pub failovers: u64,
+    /// What the servers' data is on, such as `tmpfs`.
+    pub device: String,
+    /// The cores of the machine that ran the nodes.
+    pub cores: usize,
+    /// The CPU time of all servers.
+    pub server_cpu_seconds: f64,
+    /// The CPU time of all nodes, with the making and checking of the load.
+    pub node_cpu_seconds: f64,
+    /// Taken at the end, while the nodes held their caches.
+    pub audit: Option<Audit>,
+}
+
+/// Waits in microseconds, by class.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Latencies {
+    /// Reads answered from the node's own cache.
+    pub local_hit: Latency,
+    /// Reads answered from storage RAM.
+    pub ram_hit: Latency,
+    /// Reads answered from another node's cache.
+    pub peer: Latency,
+    /// Reads that waited for a slow tier.
+    pub flash: Latency,
+    /// Every read that left the node.
+    pub all_misses: Latency,
+    /// Writes.
+    pub write: Latency,
+    /// Reads of the hot block, if the workload has one. They are in no other class.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hot_block: Option<Latency>,
+}
+
+/// The waits of one class, in microseconds. All zero if there were none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Latency {
+    /// How many.
+    pub count: u64,
+    /// Their mean.
+    pub mean: f64,
+    /// Their median.
+    pub p50: f64,
+    /// Their 99th percentile.
+    pub p99: f64,
+    /// Their 99.9th percentile.
+    pub p999: f64,
+    /// The longest.
+    pub max: f64,
+}
+
+/// Shares of all reads, from 0 to 1.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct HitShares {
+    /// The node's own cache.
+    pub local: f64,
+    /// Storage RAM.
+    pub ram: f64,
+    /// Another node's cache.
+    pub peer: f64,
+    /// A slow tier.
+    pub flash: f64,
+}
+
+/// Shares of the reads that left the nodes, from 0 to 1. The rest were for rows.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct MissShares {
+    /// The shared index.
+    pub index: f64,
+    /// Scans.
+    pub scan: f64,
+    /// The hot block.
+    pub hot_block: f64,
+}
+
+impl Report {
+    /// Fails after a wrong answer, a failed request, or an audit that found a broken promise.
+    pub fn verdict(&self) -> Result<()> {
+        let (wrong, errors, examples) =
+            (self.wrong_answers, self.errors, self.examples.join("\n  "));
+        ensure!(wrong == 0, "{wrong} answers were wrong; keep the servers' logs:\n  {examples}");
+        ensure!(errors == 0, "{errors} requests failed; see `onecopy status`:\n  {examples}");
+        match &self.audit {
+            Some(audit) if audit.found_damage() => {
+                bail!("audit {audit}\n  {}", audit.findings.join("\n  "))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A report as people read it.
+
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::HumanCount;
+
+use super::{Latency, Report};
+
+/// Below this share of the rate asked for, the shortfall is no accident of the draw.
+const RATE_HELD: f64 = 0.9;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.waits(f)?;
+        writeln!(f)?;
+        self.totals().iter().try_for_each(|(name, text)| writeln!(f, "{name:<12} {text}"))
+    }
+}
+
+impl Report {
+    fn waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (waits, shares) = (&self.latency_us, &self.hit_shares);
+        let mut rows = vec![
+            ("local hit", waits.local_hit, Some(shares.local)),
+            ("RAM hit", waits.ram_hit, Some(shares.ram)),
+            ("peer", waits.peer, Some(shares.peer)),
+            ("flash", waits.flash, Some(shares.flash)),
+            ("all misses", waits.all_misses, Some(shares.ram + shares.peer + shares.flash)),
+            ("write", waits.write, None),
+        ];
+        rows.extend(waits.hot_block.map(|waits| ("hot block", waits, None)));
+        rows.extend(self.lateness_us.map(|waits| ("sent late by", waits, None)));
+        write!(f, "{:<12} {:>12} {:>8}", "wait in us", "count", "of reads")?;
+        ["mean", "p50", "p99", "p99.9", "max"].iter().try_for_each(|it| write!(f, " {it:>9}"))?;
+        writeln!(f)?;
+        for (name, Latency { count, mean, p50, p99, p999, max }, share) in rows {
+            let (count, share) = (HumanCount(count).to_string(), share.map(percent));
+            write!(f, "{name:<12} {count:>12} {:>8}", share.unwrap_or_default())?;
+            [mean, p50, p99, p999, max].iter().try_for_each(|it| write!(f, " {it:>9.1}"))?;
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn totals(&self) -> Vec<(&'static str, String)> {
+        let Self { seconds, cores, device, wrong_answers, errors, .. } = self;
+        let [accesses, reads, evictions, writes] =
+            [self.accesses_per_s, self.reads_per_s, self.evictions_per_s, self.writes_per_s]
+                .map(whole);
+        let wait = whole(self.wait_us_per_1000_accesses);
+        let [index, scans] = [self.miss_shares.index, self.miss_shares.scan].map(percent);
+        let (in_ram, dropped) = (percent(self.ram_hit_share), percent(self.dropped_share));
+        let (populated, flash) = (HumanCount(self.populations), self.settings.flash_latency_us);
+        let (servers, nodes) = (self.server_cpu_seconds, self.node_cpu_seconds);
+        let mut totals = vec![
+            ("accesses", format!("{accesses}/s for {seconds:.1} s; {wait} us of wait per 1,000")),
+            ("at storage", format!("{reads} reads/s, {evictions} evictions/s, {writes} writes/s")),
+            ("misses", format!("{in_ram} hit storage RAM; {index} index, {scans} scans")),
+            (
+                "populations",
+                format!("{populated} made, {} dropped ({dropped})", self.dropped_populations),
+            ),
+            ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
+            ("device", format!("{device}, with reads held to at least {flash} us")),
+            ("checked", format!("{wrong_answers} wrong answers, {errors} errors")),
+        ];
+        totals.extend(self.audit.as_ref().map(|audit| ("audit", audit.to_string())));
+        totals.extend(self.shortfall().map(|text| ("warning", text)));
+        totals
+    }
+
+    fn shortfall(&self) -> Option<String> {
+        let reads = self.settings.rate.map(|rate| self.reads_per_s / rate);
+        let share = reads.or(self.settings.access_rate.map(|rate| self.accesses_per_s / rate))?;
+        (share < RATE_HELD)
+            .then(|| format!("only {} of the rate asked for was reached", percent(share)))
+    }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.1}%", share * 100.0)
+}
+
+fn whole(number: f64) -> HumanCount {
+    HumanCount(number.round() as u64)
+}

@@ -1,0 +1,156 @@
+//! A whole run, from making the volume to deleting it.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use onecopy_cluster::{ClusterFile, Control};
+use onecopy_inspect::Verdict;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::crew::Crew;
+use crate::meter::Meter;
+use crate::orders::{Order, Phase, Setup};
+use crate::plan::{Capacity, Load, Plan};
+use crate::progress::{Progress, note};
+use crate::report::Settings;
+use crate::shared::SharedFile;
+use crate::tally::{Faults, Tally};
+use crate::trace::Trace;
+use crate::{Options, Report};
+
+/// Makes a volume, runs the load from node processes, audits, and cleans up.
+///
+/// The nodes are this executable, which must answer [`crate::NODE_COMMAND`] by calling
+/// [`crate::serve_node`]. From here on SIGINT and SIGTERM no longer end the process: they end a
+/// run, with an error. Wrong answers are no error here; see [`Report::verdict`].
+pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
+    let cluster = ClusterFile::load(cluster_file)?;
+    let plan = Plan::new(options, load(options)?, capacity(&cluster)?)?;
+    let settings = Settings::of(&plan, &cluster, options);
+    note(&settings.to_string());
+
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    let volume = ScratchVolume::create(&cluster, plan.volume_blocks)?;
+    if options.no_victim_cache {
+        volume.control.set_victim_cache(&volume.name, false)?;
+    }
+    let shared = SharedFile::new(plan.nodes, plan.pages).context("cannot make the ledger")?;
+    let crew = Crew::start((0..plan.nodes).map(|node| Setup {
+        cluster: cluster.to_toml(),
+        volume: volume.name.clone(),
+        shared: shared.path(),
+        shape: plan.shape(node),
+        cache_blocks: plan.cache_blocks,
+        script: plan.script(node),
+    }))?;
+    let mut run = Run { plan: &plan, crew, interrupted, faults: Faults::default() };
+
+    run.prepare()?;
+    let mut meter = Meter::start(&cluster);
+    let tally = run.phase("measuring", plan.measured, || meter.read_if_due())?;
+    meter.read();
+    let audit = (!options.no_audit).then(|| onecopy_inspect::audit(&cluster));
+    Ok(Report::new(settings, &tally, &meter, &run.faults, audit))
+}
+
+fn load(options: &Options) -> Result<Load> {
+    let Some(path) = &options.trace else {
+        return options.workload.map(Load::Generated).context("give --workload or --trace");
+    };
+    if options.warmup.or(options.duration).is_some() {
+        note("a replay counts the whole file once, so --warmup and --duration do not apply");
+    }
+    let trace = match path.to_str() {
+        Some("-") => Trace::read(io::stdin()),
+        _ => File::open(path).map_err(Into::into).and_then(Trace::read),
+    };
+    Ok(Load::Replay(trace.with_context(|| format!("cannot replay {}", path.display()))?))
+}
+
+fn capacity(cluster: &ClusterFile) -> Result<Capacity> {
+    let status = onecopy_inspect::status(cluster);
+    match status.verdict {
+        Verdict::Healthy => {}
+        Verdict::Degraded => note(&format!("the cluster is degraded: {}", status.summary())),
+        Verdict::Unavailable => {
+            bail!("the cluster does not serve ({}); see `onecopy status`", status.summary())
+        }
+    }
+    let ram_blocks = status.servers.iter().map(|server| server.ram_capacity).sum();
+    Ok(Capacity { servers: status.servers.len() as u32, ram_blocks })
+}
+
+struct Run<'a> {
+    plan: &'a Plan,
+    crew: Crew,
+    interrupted: Arc<AtomicBool>,
+    /// Of all phases.
+    faults: Faults,
+}
+
+impl Run<'_> {
+    fn prepare(&mut self) -> Result<()> {
+        self.collect(|_| {})?;
+        self.crew.order(Order::Fill)?;
+        let mut progress = Progress::new("filling", self.plan.pages.into(), Duration::MAX);
+        self.collect(|accesses| progress.show(accesses))?;
+        drop(progress);
+        if let Some(cause) = self.faults.examples.first() {
+            bail!("cannot fill the volume: {cause}");
+        }
+        for &warmup in &self.plan.warmups {
+            self.phase("warming up", warmup, || {})?;
+        }
+        Ok(())
+    }
+
+    fn phase(&mut self, step: &'static str, phase: Phase, mut turn: impl FnMut()) -> Result<Tally> {
+        self.crew.order(Order::Run(phase))?;
+        let mut progress = Progress::new(step, self.plan.accesses_in(phase), phase.duration);
+        self.collect(|accesses| {
+            progress.show(accesses);
+            turn();
+        })
+    }
+
+    fn collect(&mut self, mut turn: impl FnMut(u64)) -> Result<Tally> {
+        let tally = self.crew.collect(|accesses| {
+            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+            turn(accesses);
+            Ok(())
+        })?;
+        self.faults.add(&tally.faults);
+        Ok(tally)
+    }
+}
+
+/// A volume that is deleted when this is dropped.
+struct ScratchVolume {
+    control: Control,
+    name: String,
+}
+
+impl ScratchVolume {
+    fn create(cluster: &ClusterFile, blocks: u64) -> Result<Self> {
+        let (control, name) =
+            (Control::new(cluster), format!("bench-{:08x}", rand::random::<u32>()));
+        control.create_volume(&name, blocks).context("cannot make the benchmark's volume")?;
+        Ok(Self { control, name })
+    }
+}
+
+impl Drop for ScratchVolume {
+    fn drop(&mut self) {
+        if let Err(cause) = self.control.delete_volume(&self.name) {
+            note(&format!("{cause}; later, run `onecopy volume delete {}`", self.name));
+        }
+    }
+}

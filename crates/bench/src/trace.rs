@@ -1,0 +1,212 @@
+//! Reads a trace: CSV with the header `node,op,block`.
+//!
+//! The way a file was saved (line ends, byte-order mark, spaces, letter case, blank lines, quotes,
+//! xz) makes no difference. Anything else is an error that names its line: no line is guessed at
+//! or skipped.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use lzma_rust2::XzReader;
+use onecopy_wire::BlockAddr;
+
+use crate::access::{Access, Op};
+
+const HEADER: [&str; 3] = ["node", "op", "block"];
+/// No text starts with this byte, and every xz stream does.
+const XZ_FIRST_BYTE: u8 = 0xfd;
+const MAX_LINE_BYTES: u64 = 1024;
+/// A trace is held in memory, and this many accesses take up to 8 GB.
+const MAX_ACCESSES: usize = 200_000_000;
+
+/// A whole trace, with its nodes and blocks numbered densely in ascending order.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// Each access with its node, in the file's order. Never empty.
+    pub accesses: Vec<(u32, Access)>,
+    /// How many nodes appear.
+    pub nodes: u32,
+    /// The block that each page stands for.
+    pub blocks: Vec<u64>,
+}
+
+/// Why a trace cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TraceError {
+    /// Reading or unpacking failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A line is not what it should be.
+    #[error("line {line}: expected {expected}, found {found:?}")]
+    Malformed {
+        /// From 1.
+        line: u64,
+        /// What belongs there.
+        expected: &'static str,
+        /// The start of what is there.
+        found: String,
+    },
+    /// Nothing to replay.
+    #[error("it has no accesses; expected the header node,op,block and then lines such as 0,R,17")]
+    Empty,
+}
+
+impl Trace {
+    /// Reads plain or xz-compressed text to its end.
+    pub fn read(input: impl Read) -> Result<Self, TraceError> {
+        let mut input = BufReader::new(input);
+        let rows = if input.fill_buf()?.first() == Some(&XZ_FIRST_BYTE) {
+            read_rows(XzReader::new(input, true))?
+        } else {
+            read_rows(input)?
+        };
+        if rows.is_empty() {
+            return Err(TraceError::Empty);
+        }
+        let nodes = distinct(rows.iter().map(|row| row.node));
+        let blocks = distinct(rows.iter().map(|row| row.block));
+        let rank = |sorted: &[u64], value| sorted.partition_point(|&other| other < value) as u32;
+        let number =
+            |row: Row| (rank(&nodes, row.node), Access::data(row.op, rank(&blocks, row.block)));
+        let accesses = rows.into_iter().map(number).collect();
+        Ok(Self { accesses, nodes: nodes.len() as u32, blocks })
+    }
+}
+
+fn distinct(values: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.dedup();
+    values.shrink_to_fit();
+    values
+}
+
+struct Row {
+    node: u64,
+    op: Op,
+    block: u64,
+}
+
+fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
+    let mut input = BufReader::new(DecodeReaderBytesBuilder::new().strip_bom(true).build(bytes));
+    let (mut rows, mut buffer, mut seen_header) = (Vec::new(), Vec::new(), false);
+    for number in 1.. {
+        buffer.clear();
+        if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut buffer)? == 0 {
+            break;
+        }
+        let text = String::from_utf8_lossy(&buffer);
+        let line = Line { number, text: text.trim() };
+        if buffer.len() as u64 == MAX_LINE_BYTES {
+            return Err(line.expected("a short line that ends in LF or CRLF", line.text));
+        } else if line.fields().all(str::is_empty) {
+            continue;
+        } else if rows.len() == MAX_ACCESSES {
+            return Err(
+                line.expected("the end, as a trace has at most 200 million accesses", line.text)
+            );
+        } else if seen_header {
+            rows.push(line.row()?);
+        } else if line.fields().map(str::to_ascii_lowercase).eq(HEADER) {
+            seen_header = true;
+        } else {
+            return Err(line.expected("the header node,op,block", line.text));
+        }
+    }
+    Ok(rows)
+}
+
+struct Line<'a> {
+    number: u64,
+    text: &'a str,
+}
+
+impl Line<'_> {
+    /// No valid field holds a comma, a quote or a line break, so splitting is all that CSV needs.
+    fn fields(&self) -> impl Iterator<Item = &str> {
+        self.text.split(',').map(str::trim).map(|field| {
+            field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(field).trim()
+        })
+    }
+
+    fn row(&self) -> Result<Row, TraceError> {
+        let mut fields = self.fields();
+        let [Some(node), Some(op), Some(block), None] = std::array::from_fn(|_| fields.next())
+        else {
+            return Err(self.expected("the three fields node,op,block", self.text));
+        };
+        let node = node.parse().map_err(|_| self.expected("a node number such as 0", node))?;
+        let op = match op {
+            "R" | "r" => Op::Read,
+            "W" | "w" => Op::Write,
+            "S" | "s" => Op::Scan,
+            _ => return Err(self.expected("the op R, W or S", op)),
+        };
+        match block.parse() {
+            Ok(block) if block < BlockAddr::MAX_BLOCKS => Ok(Row { node, op, block }),
+            _ => Err(self.expected("a block number in plain digits, below 2^40", block)),
+        }
+    }
+
+    fn expected(&self, expected: &'static str, found: &str) -> TraceError {
+        let found = found.chars().take(60).collect();
+        TraceError::Malformed { line: self.number, expected, found }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN: &str = "node,op,block\n7,R,900\n2,W,5\n7,S,5\n";
+    const PACKED: &[u8] = include_bytes!("../samples/small.csv.xz");
+
+    #[test]
+    fn nodes_and_blocks_are_numbered_densely() {
+        let access = Access::data;
+        let accesses =
+            vec![(1, access(Op::Read, 1)), (0, access(Op::Write, 0)), (1, access(Op::Scan, 0))];
+        let expected = Trace { accesses, nodes: 2, blocks: vec![5, 900] };
+        assert_eq!(Trace::read(PLAIN.as_bytes()).unwrap(), expected);
+    }
+
+    #[test]
+    fn the_way_it_was_saved_makes_no_difference() {
+        let marked = format!("\u{feff}{PLAIN}");
+        let forms: [Vec<u8>; _] = [
+            PLAIN.replace('\n', "\r\n").into(),
+            PLAIN.replace(',', " ,\t").into(),
+            PLAIN.replace('\n', "\n\n  \n,,\n").into(),
+            PLAIN.to_uppercase().into(),
+            PLAIN.to_lowercase().into(),
+            PLAIN.trim_end().into(),
+            "\"node\",\"op\",\"block\"\n\"7\", \"R\",900\n2,\"W\",5\n7,S,\"5\"\n".into(),
+            marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            marked.into(),
+            PACKED.into(),
+        ];
+        let expected = Trace::read(PLAIN.as_bytes()).unwrap();
+        for (index, form) in forms.iter().enumerate() {
+            assert_eq!(Trace::read(&form[..]).unwrap(), expected, "form {index}");
+        }
+    }
+
+    #[test]
+    fn anything_else_names_its_line() {
+        let long = format!("0,R,{}1", "0".repeat(2000));
+        let bad = ["0,X,1", "0,R", "0,R,1,2", "-1,R,1", "0,R,1.5", "0,R,1099511627776", &long];
+        for line in bad {
+            let text = format!("node,op,block\r\n\r\n0,R,1\r\n{line}\r\n");
+            let error = Trace::read(text.as_bytes()).unwrap_err().to_string();
+            assert!(error.starts_with("line 4: expected"), "{error}");
+        }
+        let error = Trace::read(&b"0,R,1\n"[..]).unwrap_err().to_string();
+        assert!(error.starts_with("line 1: expected the header"), "{error}");
+    }
+
+    #[test]
+    fn an_empty_or_truncated_file_is_refused() {
+        assert!(matches!(Trace::read(&b"node,op,block\n"[..]), Err(TraceError::Empty)));
+        assert!(matches!(Trace::read(&PACKED[..PACKED.len() - 20]), Err(TraceError::Io(_))));
+    }
+}
