@@ -3,13 +3,26 @@
 //! Results go to standard output, as tables or as JSON, and everything else to standard error. A
 //! failure exits non-zero with its cause and the next step.
 
-use std::io::{self, IsTerminal, Write};
-use std::path::PathBuf;
+mod block;
+mod copies;
+mod demo;
+mod global;
+mod init;
+mod loss;
+mod output;
+mod status;
+mod stop;
+mod up;
+mod volume;
+
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
+
+use crate::global::Global;
 
 /// Extends a database's buffer cache into the RAM of its mirrored storage servers.
 #[derive(Parser)]
@@ -21,33 +34,59 @@ struct Cli {
     command: Command,
 }
 
-/// The options that every command takes, anywhere on the line.
-#[derive(clap::Args)]
-#[command(next_help_heading = "Options of every command")]
-struct Global {
-    /// The cluster file, as `up` or `init` wrote it
-    #[arg(long, global = true, env = "ONECOPY_CLUSTER", value_name = "FILE")]
-    cluster: Option<PathBuf>,
-    /// Print JSON instead of tables
-    #[arg(long, global = true)]
-    json: bool,
-}
-
 #[derive(Subcommand)]
-enum Command {}
-
-fn run(command: Command, _global: &Global) -> Result<()> {
-    match command {}
+enum Command {
+    /// Compare the victim cache off and on, on a throwaway cluster
+    Demo,
+    /// Run a whole cluster on this machine, until SIGINT or SIGTERM
+    Up(up::Options),
+    /// Write the cluster file for a list of hosts
+    Init(init::Options),
+    /// Make, list, resize and delete volumes
+    #[command(subcommand)]
+    Volume(volume::Command),
+    /// Copy one block to standard output
+    Read(block::Target),
+    /// Write one block of 8192 bytes from standard input
+    Write(block::WriteFlags),
+    /// Show the cluster's health, and what to do about it
+    Status(status::Options),
+    /// Show a block's servers, its version and its cached copy
+    Where(block::Target),
+    /// Check that every cached copy is the only one and current, and that mirrors agree
+    Audit,
+    /// Stop waiting for a server that will never return
+    ///
+    /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
+    /// wait for it after a restart of both their servers, or of which it had the only current copy.
+    DeclareLost(loss::DeclareOptions),
+    /// Let a server go on from an old or empty disk, though it had the only current copy
+    AcceptLoss(loss::Options),
 }
 
-#[allow(unreachable_code, unused_variables)]
+fn run(command: Command, global: &Global) -> Result<()> {
+    match command {
+        Command::Demo => demo::run(global),
+        Command::Up(options) => up::run(options),
+        Command::Init(options) => init::run(options, global),
+        Command::Volume(command) => volume::run(command, global),
+        Command::Read(target) => block::read(target, global),
+        Command::Write(flags) => block::write(flags, global),
+        Command::Status(options) => status::run(options, global),
+        Command::Where(target) => copies::locate(target, global),
+        Command::Audit => copies::audit(global),
+        Command::DeclareLost(options) => loss::declare_lost(options, global),
+        Command::AcceptLoss(options) => loss::accept_loss(options, global),
+    }
+}
+
 fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
     log_to_stderr();
     match run(command, &global) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let _ = writeln!(io::stderr(), "error: {error:#}");
+            output::remark(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -1,0 +1,40 @@
+//! The options that every command takes, anywhere on the line.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use onecopy_cluster::ClusterFile;
+use serde::Serialize;
+
+use crate::output::write_out;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of every command")]
+pub struct Global {
+    /// The cluster file, as `up` or `init` wrote it
+    #[arg(long, global = true, env = "ONECOPY_CLUSTER", value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// Print JSON instead of tables
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Global {
+    pub fn cluster_path(&self) -> Result<&Path> {
+        self.cluster.as_deref().context(
+            "no cluster was named; pass --cluster FILE or set ONECOPY_CLUSTER \
+             (`onecopy up --dir DIR` starts one, and writes DIR/cluster.toml)",
+        )
+    }
+
+    pub fn cluster_file(&self) -> Result<ClusterFile> {
+        Ok(ClusterFile::load(self.cluster_path()?)?)
+    }
+
+    /// Prints a command's result: `value` for programs, or `text` for people.
+    pub fn print(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        let text = if self.json { serde_json::to_string_pretty(value)? } else { text.to_string() };
+        write_out(format!("{}\n", text.trim_end()).as_bytes())
+    }
+}

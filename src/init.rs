@@ -1,0 +1,131 @@
+//! `init`: a cluster file from a list of hosts.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use onecopy_cluster::{Address, ClusterFile};
+
+use crate::global::Global;
+use crate::output::{or_dash, table};
+use crate::up::Settings;
+
+const SERVER_PORT: u16 = 7400;
+const COORDINATOR_PORT: u16 = 7300;
+const COORDINATORS: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The storage servers. A DOMAIN is what hosts may fail together with, such as a rack
+    #[arg(value_name = "HOST[:PORT][=DOMAIN]", value_delimiter = ',')]
+    #[arg(required_unless_present = "hosts", conflicts_with = "hosts")]
+    servers: Vec<String>,
+    /// Read them from a file instead, one a line
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// The 1, 3 or 5 coordinators [default: three of the servers' hosts, far apart]
+    #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
+    coordinators: Vec<String>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// One line of the list.
+#[derive(Clone)]
+struct Host {
+    name: String,
+    port: Option<u16>,
+    domain: Option<String>,
+}
+
+pub fn run(options: Options, global: &Global) -> Result<()> {
+    let path = global.cluster.as_deref().unwrap_or(Path::new("cluster.toml"));
+    let shown = path.display();
+    ensure!(!path.exists(), "{shown} exists, and its cluster needs it; choose another --cluster");
+    let list = match &options.hosts {
+        Some(list) => fs::read_to_string(list).with_context(|| format!("cannot read {list:?}"))?,
+        None => options.servers.join("\n"),
+    };
+    let mut file = plan(&parse(&list)?, parse(&options.coordinators.join("\n"))?)?;
+    file.ram = options.settings.ram.unwrap_or(file.ram);
+    file.flash_latency = options.settings.flash_latency.unwrap_or(file.flash_latency);
+    file.save(path)?;
+    let start = |role, id| format!("onecopy {role} --id {id} --data DIR");
+    let coordinators = file.coordinators.iter();
+    let coordinators =
+        coordinators.map(|it| [it.address.to_string(), "-".into(), start("coordinator", it.id)]);
+    let servers = file.servers.iter().map(|it| {
+        let domain = or_dash(it.domain.as_deref().map(str::escape_debug));
+        [it.address.to_string(), domain, start("server", it.id.0)]
+    });
+    let table = table(["address", "domain", "command"], 3, coordinators.chain(servers));
+    let next = "Copy it to every host, set ONECOPY_CLUSTER to it there, and run:";
+    global.print(&file, format!("Wrote {shown}. {next}\n\n{table}"))
+}
+
+fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {
+    if coordinators.is_empty() {
+        coordinators = far_apart(servers)?;
+    }
+    let mut taken = BTreeSet::new();
+    let coordinators = addresses(&coordinators, COORDINATOR_PORT, &mut taken)?;
+    let mut file = ClusterFile::new(coordinators, addresses(servers, SERVER_PORT, &mut taken)?);
+    let any_named = servers.iter().any(|host| host.domain.is_some());
+    for (entry, host) in file.servers.iter_mut().zip(servers) {
+        entry.domain = if any_named { host.domain.clone() } else { Some(host.name.clone()) };
+    }
+    Ok(file)
+}
+
+/// Three different hosts, in as many domains as there are.
+fn far_apart(servers: &[Host]) -> Result<Vec<Host>> {
+    let mut chosen: Vec<Host> = Vec::new();
+    while chosen.len() < COORDINATORS {
+        let unused = servers.iter().filter(|host| chosen.iter().all(|it| it.name != host.name));
+        let crowd = |host: &&Host| chosen.iter().filter(|it| it.domain == host.domain).count();
+        let next = unused.min_by_key(crowd).context(
+            "three coordinators need three hosts; list more, or name them with --coordinators",
+        )?;
+        chosen.push(Host { port: None, ..next.clone() });
+    }
+    Ok(chosen)
+}
+
+/// A host without a port gets the first one from `usual` that it does not use yet.
+fn addresses(
+    hosts: &[Host],
+    usual: u16,
+    taken: &mut BTreeSet<(String, u16)>,
+) -> Result<Vec<Address>> {
+    taken.extend(hosts.iter().filter_map(|host| Some((host.name.clone(), host.port?))));
+    let address = |Host { name, port, .. }: &Host| {
+        let free = || (usual..=u16::MAX).find(|&port| taken.insert((name.clone(), port)));
+        let port = port.or_else(free).with_context(|| format!("{name} has no port left"))?;
+        format!("{name}:{port}").parse().map_err(|cause: String| anyhow!(cause))
+    };
+    hosts.iter().map(address).collect()
+}
+
+fn parse(list: &str) -> Result<Vec<Host>> {
+    let lines = list.trim_start_matches('\u{feff}').lines();
+    let lines = lines.map(|line| line.split('#').next().unwrap_or_default().trim());
+    lines.filter(|line| !line.is_empty()).map(parse_host).collect()
+}
+
+fn parse_host(line: &str) -> Result<Host> {
+    let is_gap = |c: char| c.is_whitespace() || c == '=' || c == ',';
+    let line = line.to_lowercase();
+    let (address, domain) = line.split_once(is_gap).unwrap_or((&line, ""));
+    let domain = Some(domain.trim_matches(is_gap).to_owned()).filter(|it| !it.is_empty());
+    let (name, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+        None => (address, None),
+        Some((name, port)) => match port.parse() {
+            Ok(port) => (name, Some(port)),
+            Err(_) => {
+                bail!("{address:?} is no host; write HOST or HOST:PORT, and IPv6 in brackets")
+            }
+        },
+    };
+    Ok(Host { name: name.into(), port, domain })
+}

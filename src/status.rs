@@ -1,0 +1,123 @@
+//! `status`: the cluster on one screen, verdict first.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use onecopy_cluster::{CoordinatorStatus, parse_time};
+use onecopy_inspect::{Resync, ServerReport, ServerState, Status, Verdict};
+use serde::Serialize;
+
+use crate::global::Global;
+use crate::output::{or_dash, size, table};
+
+/// The most servers listed without `--all`.
+const ROWS: usize = 12;
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// List every server, however many there are
+    #[arg(long)]
+    all: bool,
+    /// Wait this long for the cluster to be healthy, and fail if it is not. 0 only checks
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    wait: Option<Duration>,
+}
+
+pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
+    let (file, started) = (global.cluster_file()?, Instant::now());
+    let mut status = onecopy_inspect::status(&file);
+    while !status.healthy && started.elapsed() < wait.unwrap_or_default() {
+        thread::sleep(POLL);
+        status = onecopy_inspect::status(&file);
+    }
+    let sections = [verdict(&status), warnings(&status), servers(&status, all), others(&status)];
+    let sections = Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty()));
+    global.print(&status, sections.join("\n\n"))?;
+    let pids = status.servers.iter().map(|it| it.pid);
+    ensure!(
+        pids.chain(status.coordinators.iter().map(|it| it.pid)).any(|pid| pid.is_some()),
+        "no process of this cluster answers; start it, or check --cluster"
+    );
+    ensure!(status.healthy || wait.is_none(), "the cluster is not healthy: {}", status.summary());
+    Ok(())
+}
+
+fn verdict(Status { verdict, shards, .. }: &Status) -> String {
+    let total = shards.total;
+    match verdict {
+        Verdict::Healthy => format!("HEALTHY: all {total} shards have both copies in sync"),
+        Verdict::Degraded => {
+            let count = shards.unprotected.len();
+            format!("DEGRADED: {count} of {total} shards serve from their only current copy")
+        }
+        Verdict::Unavailable => {
+            format!("UNAVAILABLE: {} of {total} shards do not serve", shards.not_serving.len())
+        }
+    }
+}
+
+fn warnings(status: &Status) -> String {
+    let warnings = status.warnings.iter();
+    let warnings = warnings.map(|it| format!("{}: {}\n  next: {}", it.code, it.cause, it.remedy));
+    Vec::from_iter(warnings.chain(status.resyncs.iter().take(ROWS).map(resync))).join("\n")
+}
+
+fn resync(&Resync { server, shards, regions, regions_done, blocks_copied }: &Resync) -> String {
+    let copied = size(blocks_copied);
+    format!(
+        "resync of server {server}: {regions_done} of {regions} regions in {shards} shards, \
+         {copied} copied"
+    )
+}
+
+fn servers(status: &Status, all: bool) -> String {
+    let mut listed = Vec::from_iter(&status.servers);
+    listed.sort_by_key(|server| server.state == ServerState::Up);
+    listed.truncate(if all { usize::MAX } else { ROWS });
+    listed.sort_by_key(|server| server.id);
+    let rows = listed.iter().map(|&server| {
+        let names = [server.id.to_string(), server.address.to_string(), word(server.state)];
+        row(names, or_dash(server.pid), &[server])
+    });
+    let up = status.servers.iter().filter(|server| server.state == ServerState::Up).count();
+    let names = ["all".into(), String::new(), format!("{up} of {} up", status.servers.len())];
+    let total = row(names, String::new(), &Vec::from_iter(&status.servers));
+    let header =
+        ["server", "address", "state", "pid", "leads", "RAM", "full", "RAM hits", "flash reads"];
+    let table = table(header, 3, rows.chain([total]));
+    match status.servers.len() - listed.len() {
+        0 => table,
+        more => format!("{table}\n({more} more with --all)"),
+    }
+}
+
+fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 9] {
+    let sum = |figure: fn(&ServerReport) -> u64| servers.iter().copied().map(figure).sum::<u64>();
+    let capacity = sum(|it| it.ram_capacity);
+    let [leads, ram, full, hits, flash] = [
+        sum(|it| it.leads as u64).to_string(),
+        size(capacity),
+        format!("{}%", 100 * sum(|it| it.ram_blocks) / capacity.max(1)),
+        sum(|it| it.counters.ram_hits).to_string(),
+        sum(|it| it.counters.flash_reads).to_string(),
+    ]
+    .map(|figure| or_dash((capacity > 0).then_some(figure)));
+    [id, address, state, pid, leads, ram, full, hits, flash]
+}
+
+fn others(status: &Status) -> String {
+    let row = |it: &CoordinatorStatus| {
+        [it.id.to_string(), it.address.to_string(), word(it.state), or_dash(it.pid)]
+    };
+    let table =
+        table(["coordinator", "address", "state", "pid"], 3, status.coordinators.iter().map(row));
+    let volumes = or_dash(status.volumes.as_ref().map(Vec::len));
+    format!("{table}\n\nvolumes: {volumes}   database nodes: {}", status.database_nodes)
+}
+
+/// A state's name, the same as in the JSON.
+fn word(state: impl Serialize) -> String {
+    or_dash(serde_json::to_value(state).unwrap_or_default().as_str())
+}

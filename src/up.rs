@@ -1,0 +1,70 @@
+//! `up`: a whole cluster on this machine, until it is told to stop.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::Result;
+use onecopy_cluster::{parse_size, parse_time};
+use onecopy_inspect::Status;
+use onecopy_launch::{LaunchError, LocalCluster, Spec};
+
+use crate::output::{remark, write_out};
+use crate::stop::Stop;
+
+/// How long `ready` waits for both copies of every shard. After that, serving is enough.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(20);
+const WATCH: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where the cluster file, the data and the logs go. An existing one is reopened
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many storage servers [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..=1000))]
+    servers: Option<u32>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// The servers' settings that can be given as flags. The cluster file has more.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Each server's cache RAM [default: 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub ram: Option<u64>,
+    /// The least time that a read from flash takes, to imitate a slower device [default: 0]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    pub flash_latency: Option<Duration>,
+}
+
+pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
+    let stop = Stop::on_signal()?;
+    let spec = Spec { servers, ram: settings.ram, flash_latency: settings.flash_latency };
+    let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
+    cluster.start_all()?;
+    wait_until_serving(&mut cluster, &stop)?;
+    if !stop.is_asked() {
+        let (servers, path) = (cluster.file().servers.len(), cluster.file_path().display());
+        write_out(format!("ready: {servers} servers; use --cluster {path}\n").as_bytes())?;
+    }
+    while !stop.is_asked() {
+        thread::sleep(WATCH);
+        cluster.reap().iter().for_each(remark);
+    }
+    Ok(())
+}
+
+/// A cluster that cannot serve is kept running, since an operator's way out needs its processes.
+pub fn wait_until_serving(cluster: &mut LocalCluster, stop: &Stop) -> Result<()> {
+    let mut enough: fn(&Status) -> bool = |status| status.settled;
+    loop {
+        let done = |status: &Status| stop.is_asked() || (status.has_leader() && enough(status));
+        match cluster.wait_until(SETTLE_PATIENCE, done) {
+            Err(LaunchError::NotReady { problems, .. }) => remark(format!("waiting: {problems}")),
+            result => return Ok(result.map(drop)?),
+        }
+        enough = |status| status.shards.not_serving.is_empty();
+    }
+}

@@ -1,0 +1,122 @@
+//! `volume`: making, listing, resizing and deleting volumes.
+
+mod shrink;
+
+use anyhow::Result;
+use onecopy_cluster::units::UnitError;
+use onecopy_cluster::{Control, parse_size};
+use onecopy_wire::map::Volume;
+use onecopy_wire::{BLOCK_SIZE, VolumeId};
+use serde::Serialize;
+
+use crate::global::Global;
+use crate::output::{confirm, is_interactive, size, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a thin volume, which reads as zeros and takes space only as it is written
+    Create {
+        /// Up to 64 letters, digits, '-', '_' or '.'
+        name: String,
+        /// Its size, rounded up to whole 8 KiB blocks
+        #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
+        blocks: u64,
+    },
+    /// Show every volume
+    List,
+    /// Grow or shrink a volume. To finish an interrupted shrink, run it again
+    Resize {
+        /// The volume
+        name: String,
+        /// Its new size, rounded up to whole 8 KiB blocks. All past it is discarded
+        #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
+        blocks: u64,
+        /// At a terminal, do not ask before shrinking
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Choose whether a volume's evicted blocks land in storage RAM
+    VictimCache {
+        /// The volume
+        name: String,
+        /// on or off
+        #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        #[arg(value_name = "on|off", hide_possible_values = true)]
+        on: bool,
+    },
+    /// Delete a volume and its data
+    Delete {
+        /// The volume
+        name: String,
+        /// At a terminal, do not ask first
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+/// A volume, as `--json` shows it.
+#[derive(Serialize)]
+struct Row<'a> {
+    name: &'a str,
+    id: VolumeId,
+    size: u64,
+    blocks: u64,
+    victim_cache: bool,
+    shrinking: bool,
+}
+
+pub fn run(command: Command, global: &Global) -> Result<()> {
+    let file = global.cluster_file()?;
+    let control = Control::new(&file);
+    let (done, volume) = match command {
+        Command::List => return list(&control, global),
+        Command::Create { name, blocks } => ("created", control.create_volume(&name, blocks)?),
+        Command::VictimCache { name, on } => ("changed", control.set_victim_cache(&name, on)?),
+        Command::Resize { name, blocks, yes } => {
+            if !yes && is_interactive() && blocks < control.volume(&name)?.blocks {
+                confirm(&format!("Discard all of {name} past its first {}?", size(blocks)))?;
+            }
+            let resized = control.resize_volume(&name, blocks)?;
+            ("resized", shrink::finish(&file, &control, resized)?)
+        }
+        Command::Delete { name, yes } => {
+            if !yes && is_interactive() {
+                confirm(&format!("Delete {} and all its data?", control.volume(&name)?.name))?;
+            }
+            ("deleted", control.delete_volume(&name)?)
+        }
+    };
+    let Volume { name, blocks, .. } = &volume;
+    let (size, cache) = (size(*blocks), on_or_off(volume.victim_cache));
+    let text = format!("{done} {name}: {size}, {blocks} blocks, victim cache {cache}");
+    global.print(&Row::of(&volume), text)
+}
+
+fn list(control: &Control, global: &Global) -> Result<()> {
+    let mut volumes = Vec::from_iter(control.volumes()?.by_id.into_values());
+    volumes.sort_by(|a, b| a.name.cmp(&b.name));
+    let cells = volumes.iter().map(|volume| {
+        let size = size(volume.blocks) + if volume.shrinking { " (shrinking)" } else { "" };
+        let cache = on_or_off(volume.victim_cache).into();
+        [volume.name.clone(), volume.id.to_string(), size, volume.blocks.to_string(), cache]
+    });
+    let text = match volumes.len() {
+        0 => "no volumes; make one with `onecopy volume create NAME --size SIZE`".into(),
+        _ => table(["name", "id", "size", "blocks", "victim cache"], 1, cells),
+    };
+    global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
+}
+
+fn parse_blocks(text: &str) -> Result<u64, UnitError> {
+    Ok(parse_size(text)?.div_ceil(BLOCK_SIZE as u64))
+}
+
+fn on_or_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+impl<'a> Row<'a> {
+    fn of(&Volume { id, ref name, blocks, victim_cache, shrinking }: &'a Volume) -> Self {
+        Self { name, id, size: blocks * BLOCK_SIZE as u64, blocks, victim_cache, shrinking }
+    }
+}

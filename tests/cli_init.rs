@@ -1,0 +1,84 @@
+//! `init`, and what every command does before it reaches a cluster.
+
+mod common;
+
+use std::fs;
+
+use common::{Onecopy, scratch};
+use onecopy_cluster::ClusterFile;
+
+fn addresses(file: &ClusterFile) -> (Vec<&str>, Vec<&str>) {
+    let coordinators = file.coordinators.iter().map(|entry| entry.address.as_str());
+    (coordinators.collect(), file.servers.iter().map(|entry| entry.address.as_str()).collect())
+}
+
+#[test]
+fn servers_on_one_host_get_their_own_ports_and_never_mirror_each_other() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    let printed = Onecopy::new("init a,a b:7400 b [::1] --ram 1GiB").cluster(&path).ok();
+    assert!(printed.contains("onecopy server --id 4 --data DIR"), "{printed}");
+    let file = ClusterFile::load(&path).unwrap();
+    let (coordinators, servers) = addresses(&file);
+    assert_eq!(coordinators, ["a:7300", "b:7300", "[::1]:7300"]);
+    assert_eq!(servers, ["a:7400", "a:7401", "b:7400", "b:7401", "[::1]:7400"]);
+    assert_eq!(file.ram, 1 << 30);
+    for shard in file.initial_map().unwrap().shards {
+        assert_ne!(shard.home[0].0 / 2, shard.home[1].0 / 2);
+    }
+}
+
+#[test]
+fn a_list_saved_on_windows_spreads_the_coordinators_over_its_racks() {
+    let dir = scratch();
+    let (list, path) = (dir.path().join("my hosts.txt"), dir.path().join("cluster.toml"));
+    let text =
+        "\u{feff}A1 Rack 1\r\n\r\n# spare\r\n a2\track 1 # new\r\nb1=two\r\nc1:9000, three\r\n";
+    fs::write(&list, text).unwrap();
+    Onecopy::new("init --hosts").arg(&list).cluster(&path).ok();
+    let file = ClusterFile::load(&path).unwrap();
+    assert_eq!(addresses(&file).0, ["a1:7300", "b1:7300", "c1:7300"]);
+    let domains = Vec::from_iter(file.servers.iter().flat_map(|entry| entry.domain.as_deref()));
+    assert_eq!(domains, ["rack 1", "rack 1", "two", "three"]);
+}
+
+#[test]
+fn a_list_that_makes_no_safe_cluster_writes_no_file() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    for (line, cause) in [
+        ("init a b", "three coordinators need three hosts"),
+        ("init a --coordinators a", "at least 2 servers"),
+        ("init a a --coordinators a", "one failure domain"),
+        ("init a=r1 b=r2 c", "server 2 has no `domain`"),
+        ("init a:1 a:1 b c", "two processes have the address a:1"),
+        ("init a b c --coordinators a,b", "1, 3 or 5 coordinators"),
+        ("init a b c:port", "is no host"),
+        ("init a b c/d", "is no address"),
+        ("init a b c --ram 12", "less than one block"),
+        ("init --hosts missing.txt", "cannot read"),
+    ] {
+        Onecopy::new(line).cluster(&path).fails(cause);
+        assert!(!path.exists(), "{line}");
+    }
+}
+
+#[test]
+fn an_existing_cluster_file_is_never_replaced() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    Onecopy::new("init a b c").cluster(&path).ok();
+    let before = fs::read(&path).unwrap();
+    Onecopy::new("init d e f").cluster(&path).fails("exists");
+    assert_eq!(fs::read(&path).unwrap(), before);
+}
+
+#[test]
+fn a_missing_cluster_or_a_bad_flag_is_named() {
+    Onecopy::new("status").fails("pass --cluster FILE or set ONECOPY_CLUSTER");
+    Onecopy::new("audit --cluster missing.toml").fails("cannot read the cluster file missing.toml");
+    Onecopy::new("volume create v --size lots").fails("'lots' is no size");
+    Onecopy::new("up --dir d --flash-latency 250").fails("'250' is no time");
+    Onecopy::new("up --dir d --servers 1").fails("1 is not in 2..");
+    Onecopy::new("read v one").fails("invalid value 'one'");
+}

@@ -1,0 +1,142 @@
+//! Real clusters and real commands for the tests in this directory.
+#![allow(dead_code, reason = "each test binary uses a part of it")]
+
+mod command;
+
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use onecopy_client::{Client, Options};
+use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_wire::{BLOCK_SIZE, ServerId};
+use tempfile::TempDir;
+
+pub use self::command::{BINARY, Onecopy};
+
+/// The limit on every wait. Only a test that fails gets near it.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// A running cluster in a temporary directory. An error in any of its logs fails the test.
+pub struct TestCluster {
+    cluster: LocalCluster,
+    allowed_errors: Vec<&'static str>,
+    dir: TempDir,
+}
+
+impl TestCluster {
+    /// Starts `servers` servers with 16 MiB of RAM each, and waits until all is settled.
+    pub fn start(servers: u32) -> Self {
+        Self::with(&Spec { servers: Some(servers), ram: Some(16 << 20), flash_latency: None })
+    }
+
+    pub fn with(spec: &Spec) -> Self {
+        let dir = scratch();
+        let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), spec);
+        let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));
+        Self { cluster, allowed_errors: Vec::new(), dir }
+    }
+
+    /// The cluster's directory, where a test may keep files of its own.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// The binary, aimed at this cluster. `line` is split at spaces.
+    pub fn onecopy(&self, line: &str) -> Onecopy {
+        Onecopy::new(line).cluster(self.file_path())
+    }
+
+    /// A database node in this process, with `cache` bytes.
+    pub fn client(&self, cache: u64) -> Client {
+        Client::connect(self.file(), Options { cache, ..Options::default() }).unwrap()
+    }
+
+    /// Expects error lines that contain `text` in the logs.
+    pub fn allow_error(&mut self, text: &'static str) {
+        self.allowed_errors.push(text);
+    }
+
+    /// Waits until every shard is in sync and in service at its usual primary.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        if let Err(error) = self.cluster.wait_until_settled(PATIENCE) {
+            panic!("{error}");
+        }
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        let ended = self.cluster.reap();
+        self.cluster.stop();
+        if thread::panicking() {
+            eprintln!("{}", logs(self.dir()));
+        } else {
+            assert!(ended.is_empty(), "a process ended unbidden: {}", ended[0]);
+            assert_no_errors_logged(self.dir(), &self.allowed_errors);
+        }
+    }
+}
+
+/// A temporary directory on the build's disk, which unlike /tmp is seldom in RAM.
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn server(id: u32) -> Role {
+    Role::Server(ServerId(id))
+}
+
+/// A block's worth of bytes that names `number` and `round` throughout.
+pub fn pattern(number: u64, round: u32) -> Vec<u8> {
+    format!("<block {number} round {round}>").bytes().cycle().take(BLOCK_SIZE).collect()
+}
+
+/// Waits until `condition` holds.
+#[track_caller]
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Fails if a log in `dir` has a panic, or an error that contains none of `allowed`.
+pub fn assert_no_errors_logged(dir: &Path, allowed: &[&str]) {
+    let logs = logs(dir);
+    let is_error =
+        |line: &&str| [" ERROR ", " error: ", "panicked"].iter().any(|it| line.contains(it));
+    let mut errors = logs.lines().filter(is_error);
+    if let Some(line) = errors.find(|line| !allowed.iter().any(|text| line.contains(text))) {
+        panic!("an unexpected error was logged: {line}\n{logs}");
+    }
+}
+
+/// Every line of every log in `dir`, each after its file's name.
+pub fn logs(dir: &Path) -> String {
+    let mut paths = Vec::from_iter(fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    let mut all = String::new();
+    for path in paths.iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
+        let (name, text) = (path.file_stem().unwrap().display(), fs::read(path).unwrap());
+        all.extend(String::from_utf8_lossy(&text).lines().map(|line| format!("{name} {line}\n")));
+    }
+    all
+}
