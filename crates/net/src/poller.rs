@@ -1,7 +1,4 @@
 //! Waits for sockets, a deadline or another thread.
-//!
-//! Waking a sleeping core takes longer than a whole RAM hit. So for a bounded time after real work
-//! the poller spins, giving way to any other runnable thread, and only then sleeps.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -17,6 +14,7 @@ use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use crate::clock;
+use crate::spin::Spin;
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
@@ -66,8 +64,7 @@ pub struct Poller {
     shared: Arc<Shared>,
     timer: OwnedFd,
     timer_set_for: Time,
-    spin: Duration,
-    spin_until: Time,
+    spin: Spin,
     ready: Vec<Ready>,
 }
 
@@ -84,8 +81,7 @@ impl Poller {
             shared: Arc::new(Shared { epoll, bell, state: AtomicU8::new(AWAKE) }),
             timer,
             timer_set_for: Time::ZERO,
-            spin,
-            spin_until: Time::ZERO,
+            spin: Spin::new(spin),
             ready: Vec::with_capacity(MAX_READY),
         })
     }
@@ -104,7 +100,7 @@ impl Poller {
     /// Notes real work, after which more is likely. Heartbeats and timers should not call this, so
     /// that an idle process sleeps.
     pub fn stay_awake(&mut self, now: Time) {
-        self.spin_until = now + self.spin;
+        self.spin.note_work(now);
     }
 
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
@@ -115,16 +111,16 @@ impl Poller {
     /// As [`Self::wait`] for the earlier of two deadlines. A sleep ends tens of microseconds late,
     /// so the last stretch before `exact` is spent spinning.
     pub fn wait_exactly(&mut self, exact: Time, rough: Time) -> io::Result<&[Ready]> {
-        let deadline = exact.min(rough);
-        let spin_from = Time(exact.0.saturating_sub(self.spin.as_nanos() as u64));
         self.ready.clear();
         self.collect(Some(&NO_TIME))?;
         while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
             let now = clock::now();
-            if now >= deadline {
+            let spin_from = self.spin.start(now, exact);
+            if now >= exact.min(rough) {
                 break;
-            } else if now < self.spin_until || now >= spin_from {
+            } else if now >= spin_from {
                 std::thread::yield_now();
+                self.spin.note_yield(now, clock::now());
                 self.collect(Some(&NO_TIME))?;
             } else {
                 self.sleep(spin_from.min(rough))?;
