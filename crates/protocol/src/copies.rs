@@ -39,3 +39,23 @@ pub enum CopyEvent {
     /// From now the lease is live until this time on the process's clock. Zero ends it.
     Lease(LeaseKey, Time),
 }
+
+/// One page of a scan over `count` slots, and the next page's cursor. It is short, since looking at
+/// a slot may mean checksumming its block on the thread that answers reads.
+pub(crate) fn scan_slots<Row>(
+    from: u64,
+    count: usize,
+    mut row: impl FnMut(usize) -> Option<Row>,
+) -> (Vec<Row>, Option<u64>) {
+    const ROWS: usize = 128;
+    const SLOTS: usize = 16_384;
+
+    let mut rows = Vec::new();
+    for (looked_at, slot) in (from as usize..count).enumerate() {
+        if rows.len() == ROWS || looked_at == SLOTS {
+            return (rows, Some(slot as u64));
+        }
+        rows.extend(row(slot));
+    }
+    (rows, None)
+}

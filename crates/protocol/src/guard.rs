@@ -40,6 +40,10 @@ pub enum Guard {
     PrimaryNeedsLease,
     /// 12: a new primary waits out the old term's leases.
     Fence,
+    /// 12: the fast fence waits for every node on the old primary's roster.
+    FastFenceHearsAll,
+    /// 12: a primary answers only the nodes that its mirror knows of.
+    ServesOnlyRoster,
     /// 13: a reclaim needs the current version.
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.

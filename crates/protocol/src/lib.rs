@@ -7,6 +7,7 @@
 pub mod copies;
 pub mod disk;
 pub mod guard;
+mod known_map;
 pub mod map_rules;
 pub mod node;
 pub mod server;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use onecopy_wire::Time;
+
 /// How long a mirror promises not to take over. A node's lease lies inside its primary's, so this is
 /// also the whole fence, and the longest that a dead node can delay others.
 pub const LEASE: Duration = Duration::from_millis(1250);
@@ -21,4 +23,27 @@ pub const TICK: Duration = Duration::from_millis(25);
 /// The part of a lease that its holder may use. Safe while clock rates differ by under 3%.
 pub fn after_drift(lease: Duration) -> Duration {
     lease - lease / 32
+}
+
+/// Notices when this process itself did not run, so that it does not blame others for the silence.
+#[derive(Default)]
+pub(crate) struct Stalls {
+    last_tick: Time,
+    running_since: Time,
+}
+
+impl Stalls {
+    const GAP: Duration = Duration::from_millis(300);
+
+    pub(crate) fn tick(&mut self, now: Time) {
+        if now - self.last_tick > Self::GAP {
+            self.running_since = now;
+        }
+        self.last_tick = now;
+    }
+
+    /// How long this process has been waiting for something, not counting back past a stall.
+    pub(crate) fn waited(&self, since: Time) -> Duration {
+        self.last_tick - since.max(self.running_since)
+    }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::ShardEntry;
 use crate::receipts::{Receipts, WriteId};
-use crate::{BlockAddr, Content, ShardId, Term, Time, Version};
+use crate::{BlockAddr, Content, NodeId, ShardId, Term, Time, Version};
 
 /// A message between partners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub enum PeerMessage<'a> {
     Leased {
         /// The heartbeat's time, which is when the leases start.
         asked: Time,
+        /// The heartbeat's roster revision. The leases cover the nodes listed by then.
+        roster_revision: u64,
         /// The shards that the sender will not take over for one lease.
         shards: Vec<(ShardId, Term)>,
     },
@@ -31,6 +33,10 @@ pub struct Beat {
     pub sent: Time,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
+    /// Rises whenever the roster changes.
+    pub roster_revision: u64,
+    /// Every node that it could answer or that holds its grants, if this link has not had them yet.
+    pub roster: Option<Vec<NodeId>>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// It has caught up on all that it can, and is willing to lead.

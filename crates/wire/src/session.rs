@@ -19,6 +19,8 @@ pub enum ToServer<'a> {
         addr: BlockAddr,
         /// The grant, which stays with the node.
         token: Token,
+        /// How often the frame was hit since it was last lent, saturating.
+        hits: u8,
         /// The frame's bytes.
         bytes: Bytes<'a>,
     },
@@ -29,8 +31,15 @@ pub enum ToServer<'a> {
     },
     /// The node has hidden every frame of this session.
     Left(ShardId, SessionId),
-    /// The highest version that the node has seen of a shard, to expose a disk that was set back.
-    Witness(ShardId, Version),
+    /// What the node knows of a shard, told to each new primary.
+    Witness {
+        /// The shard.
+        shard: ShardId,
+        /// The node has hidden its frames of earlier terms, and refuses their answers.
+        term: Term,
+        /// The highest version that it has seen, to expose a disk that was set back.
+        seen: Version,
+    },
     /// The node gets no answer from this partner of the server.
     CannotReach(ServerId),
     /// Answers [`ToNode::Inspect`].
@@ -156,6 +165,8 @@ pub enum ToNode<'a> {
     },
     /// The session is over, or must end now. The node hides its frames and says that it left.
     Ended(ShardId, SessionId),
+    /// Requests for this shard that were answered with [`Reply::Busy`] are worth sending again.
+    Resume(ShardId),
     /// A tool asks, through this server, what the node's frames hold.
     Inspect(u64, Scope),
 }
@@ -227,8 +238,6 @@ pub enum Demand {
     Surrender,
     /// Send the bytes and keep the frame.
     Lend,
-    /// Lend if the frame is in use, otherwise surrender.
-    Share,
 }
 
 /// Why an operation failed. Except where it says so, a failed write changed nothing.

@@ -9,8 +9,7 @@ use crate::copies::CopyEvent;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OpId(pub u64);
 
-/// What a caller wants of a block. Operations on one block take effect in the order submitted,
-/// except that a read which hits does not wait its turn.
+/// What a caller wants of a block. Operations on one block take effect in the order submitted.
 #[derive(Clone, Debug)]
 pub enum Operation<P> {
     /// Reads it, and caches it if the primary grants that.

@@ -1,19 +1,35 @@
-//! A database node's rules. (Signatures only: the bodies follow.)
-#![allow(unused_variables)]
+//! A database node's rules.
+//!
+//! A frame is readable only under the live lease of the session that was granted it, and it is
+//! hidden before any message that lets another copy exist. At most one request is in flight for a
+//! block, and it is given up only together with its session.
 
+mod cache;
 mod frames;
 mod io;
+mod links;
+mod queue;
+mod reclaim;
+mod replies;
+mod requests;
+mod shard;
 
 use std::time::Duration;
 
 pub use frames::{Frame, Frames};
 pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
-use onecopy_wire::inspect::{FramePage, Scope};
-use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::session::ToNode;
-use onecopy_wire::{BlockAddr, ServerId, Time};
+use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
+use onecopy_wire::session::{ToNode, ToServer};
+use onecopy_wire::{Block, BlockAddr, ServerId, ShardId, Time};
+use rustc_hash::FxHashMap;
 
+use self::links::Link;
+use self::queue::Queue;
+use self::reclaim::Sweep;
+use self::shard::Shard;
+use crate::known_map::{merge_entry, merge_volumes};
 use crate::server::Population;
+use crate::timing::Stalls;
 
 /// A node's settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,71 +46,154 @@ impl Default for NodeSettings {
     }
 }
 
+type Io<'a, F> = NodeIo<'a, <F as Frames>::Page>;
+
 /// One database node. It dials a server when it first needs it.
-pub struct Node<F: Frames>(F);
+pub struct Node<F: Frames> {
+    settings: NodeSettings,
+    frames: F,
+    volumes: Volumes,
+    shards: Vec<Shard>,
+    links: FxHashMap<ServerId, Link>,
+    /// The blocks that have callers waiting or a request in flight.
+    queues: FxHashMap<BlockAddr, Queue<F::Page>>,
+    sweep: Sweep,
+    stalls: Stalls,
+    /// Numbers requests, writes and dials.
+    last_number: u64,
+}
 
 impl<F: Frames> Node<F> {
     /// Starts with empty `frames`.
     pub fn new(map: ClusterMap, settings: NodeSettings, frames: F) -> Self {
-        todo!()
+        let mut links = FxHashMap::<ServerId, Link>::default();
+        for entry in &map.shards {
+            for server in entry.home {
+                links.entry(server).or_default().shards.push(entry.shard);
+            }
+        }
+        Self {
+            settings,
+            frames,
+            volumes: map.volumes,
+            shards: map.shards.into_iter().map(Shard::new).collect(),
+            links,
+            queues: FxHashMap::default(),
+            sweep: Sweep::default(),
+            stalls: Stalls::default(),
+            last_number: 0,
+        }
     }
+
     /// The cache.
     pub fn frames(&self) -> &F {
-        &self.0
+        &self.frames
     }
+
     /// Copies bytes into a page, for a write.
-    pub fn page(&mut self, bytes: &onecopy_wire::Block) -> F::Page {
-        self.0.page(bytes)
+    pub fn page(&mut self, bytes: &Block) -> F::Page {
+        self.frames.page(bytes)
     }
+
     /// The newest volumes that it knows.
     pub fn volumes(&self) -> &Volumes {
-        todo!()
+        &self.volumes
     }
-    /// Starts an operation. The caller bounds how many are outstanding.
-    pub fn submit(
-        &mut self,
-        io: &mut NodeIo<'_, F::Page>,
-        op: OpId,
-        addr: BlockAddr,
-        operation: Operation<F::Page>,
-    ) {
-        todo!()
-    }
-    /// Evicts a block now, if it is cached.
-    pub fn evict(&mut self, io: &mut NodeIo<'_, F::Page>, addr: BlockAddr) {
-        todo!()
-    }
-    /// A server welcomed the dial.
-    pub fn on_connected(&mut self, io: &mut NodeIo<'_, F::Page>, server: ServerId) {
-        todo!()
-    }
-    /// A dial failed or a connection ended.
-    pub fn on_disconnected(&mut self, io: &mut NodeIo<'_, F::Page>, server: ServerId) {
-        todo!()
-    }
+
     /// A server sent a message.
-    pub fn on_message(
-        &mut self,
-        io: &mut NodeIo<'_, F::Page>,
-        server: ServerId,
-        message: ToNode<'_>,
-    ) {
-        todo!()
+    pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerId, message: ToNode<'_>) {
+        self.link(server).heard();
+        match message {
+            ToNode::Reply { id, addr, grant, reply } => {
+                self.on_reply(io, server, (id, addr), grant, reply);
+            }
+            ToNode::Recall { addr, token, demand } => {
+                self.on_recall(io, server, addr, token, demand);
+            }
+            ToNode::Renewed { asked, leases } => {
+                for (shard, lease) in leases {
+                    if self.has_session(shard, server, lease.session) {
+                        self.extend_lease(io, shard, asked, lease);
+                    }
+                }
+            }
+            ToNode::Ended(shard, session) => {
+                if self.has_session(shard, server, session) {
+                    self.end_session(io, shard);
+                }
+                io.net.send(server, &ToServer::Left(shard, session));
+            }
+            ToNode::Resume(shard) => self.send_waiting(io, |entry| entry.shard == shard),
+            ToNode::Inspect(id, scope) => {
+                io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
+            }
+        }
     }
+
     /// The coordinators sent part of the map.
-    pub fn on_map(&mut self, io: &mut NodeIo<'_, F::Page>, update: MapUpdate) {
-        todo!()
+    pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
+        if merge_volumes(&mut self.volumes, update.volumes) {
+            self.sweep.visit_all(self.frames.capacity());
+        }
+        let mut moved = false;
+        for entry in update.shards {
+            moved |= self.adopt(io, entry);
+        }
+        if moved {
+            self.send_waiting(io, |_| true);
+        }
     }
+
     /// Lets time pass. Call it every [`crate::timing::TICK`].
-    pub fn tick(&mut self, io: &mut NodeIo<'_, F::Page>) {
-        todo!()
+    pub fn tick(&mut self, io: &mut Io<'_, F>) {
+        self.stalls.tick(io.now);
+        self.tend_links(io);
+        self.fail_waiters(io, io.now);
+        self.send_waiting(io, |_| true);
+        self.sweep.refill(self.frames.capacity());
+        self.sweep_frames(io);
     }
+
     /// Hides every frame, tells the servers, and fails what is outstanding. Flush, then hang up.
-    pub fn close(&mut self, io: &mut NodeIo<'_, F::Page>) {
-        todo!()
+    pub fn close(&mut self, io: &mut Io<'_, F>) {
+        for shard in 0..self.shards.len() {
+            self.leave_session(io, ShardId(shard as u32));
+        }
+        self.fail_waiters(io, Time::NEVER);
+        self.queues.clear();
     }
-    /// What the frames hold.
-    pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
-        todo!()
+
+    /// Takes in an entry. Says whether the shard has a new primary.
+    fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
+        let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
+        if merge_entry(&mut shard.entry, entry).is_none_or(|old| old.term == entry.term) {
+            return false;
+        }
+        self.forget_primary(io, &[entry.shard]);
+        let in_touch = entry.home.iter().any(|server| self.links[server].is_wanted());
+        if let Some(primary) = entry.primary
+            && in_touch
+            && self.reach(io, primary.server)
+        {
+            io.net.send(primary.server, &self.shard(entry.shard).witness());
+        }
+        true
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn shard_of(&self, addr: BlockAddr) -> ShardId {
+        addr.shard(self.shards.len())
+    }
+
+    fn shard(&mut self, id: ShardId) -> &mut Shard {
+        &mut self.shards[id.0 as usize]
+    }
+
+    fn link(&mut self, server: ServerId) -> &mut Link {
+        self.links.entry(server).or_default()
     }
 }

@@ -1,0 +1,32 @@
+//! How a server or a node takes in parts of the map, which may arrive late or out of order.
+
+use onecopy_wire::map::{ShardEntry, Volumes};
+use onecopy_wire::{BlockAddr, VolumeId};
+
+use crate::guard::Guard;
+
+/// Keeps the newer of two entries. Returns the one that was replaced.
+pub(crate) fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<ShardEntry> {
+    if heard.revision == known.revision {
+        known.floor = known.floor.max(heard.floor);
+        return None;
+    }
+    let is_news = heard.revision > known.revision || !Guard::MapNeverGoesBack.holds();
+    is_news.then(|| std::mem::replace(known, heard))
+}
+
+/// Keeps the newer list of volumes. Says whether that is the one heard.
+pub(crate) fn merge_volumes(known: &mut Volumes, heard: Option<Volumes>) -> bool {
+    let newer = heard.filter(|heard| heard.revision > known.revision);
+    newer.map(|newer| *known = newer).is_some()
+}
+
+/// Whether a volume's evicted blocks land in storage RAM.
+pub(crate) fn has_victim_cache(volumes: &Volumes, id: VolumeId) -> bool {
+    volumes.by_id.get(&id).is_some_and(|volume| volume.victim_cache)
+}
+
+/// Whether a block went with its volume.
+pub(crate) fn is_deleted(volumes: &Volumes, addr: BlockAddr) -> bool {
+    volumes.is_deleted(addr.volume())
+}

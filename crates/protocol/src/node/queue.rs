@@ -1,0 +1,83 @@
+//! The callers who wait for one block, and the one request that is in flight for them.
+
+use onecopy_wire::session::Failure;
+use onecopy_wire::{ServerId, Time, Version};
+use smallvec::SmallVec;
+
+use super::{OpId, Operation};
+
+pub(super) struct Waiter<P> {
+    pub op: OpId,
+    pub operation: Operation<P>,
+    pub deadline: Time,
+    /// Set when a write is first sent.
+    pub write: Option<SentWrite>,
+}
+
+/// What every attempt at a write has in common.
+#[derive(Clone, Copy)]
+pub(super) struct SentWrite {
+    pub number: u64,
+    pub checksum: u32,
+    /// A version that the shard had reached before the first attempt.
+    pub after: Version,
+    /// Attempts that a primary may have ordered.
+    pub open_attempts: u32,
+}
+
+impl<P> Waiter<P> {
+    pub fn is_write(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. })
+    }
+
+    /// What to tell the caller when giving up because of `cause`.
+    pub fn failure(&self, cause: Failure) -> Failure {
+        match self.write {
+            Some(write) if write.open_attempts > 0 => Failure::OutcomeUnknown,
+            _ => cause,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct InFlight {
+    pub id: u64,
+    pub server: ServerId,
+    pub sent: Time,
+    /// How many of the first waiters it is for. Those behind them asked too late for its answer.
+    pub covers: usize,
+    pub is_reclaim: bool,
+}
+
+pub(super) struct Queue<P> {
+    pub waiters: SmallVec<[Waiter<P>; 1]>,
+    pub in_flight: Option<InFlight>,
+}
+
+impl<P> Default for Queue<P> {
+    fn default() -> Self {
+        Self { waiters: SmallVec::new(), in_flight: None }
+    }
+}
+
+impl<P> Queue<P> {
+    /// How many waiters at the front only read.
+    pub fn readers(&self) -> usize {
+        self.waiters.iter().take_while(|waiter| !waiter.is_write()).count()
+    }
+
+    /// Removes the first waiter if its time is up. Its request stays in flight.
+    pub fn pop_expired(&mut self, now: Time) -> Option<Waiter<P>> {
+        if self.waiters.first()?.deadline > now {
+            return None;
+        }
+        if let Some(request) = &mut self.in_flight {
+            request.covers = request.covers.saturating_sub(1);
+        }
+        Some(self.waiters.remove(0))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiters.is_empty() && self.in_flight.is_none()
+    }
+}

@@ -1,0 +1,174 @@
+//! Ends requests: answers their callers, and takes up or gives back their grants.
+
+use onecopy_wire::session::{Failure, Grant, Reason, Reply, Source};
+use onecopy_wire::{BlockAddr, Content, ServerId, Token, Version};
+
+use super::cache::release;
+use super::queue::{InFlight, Queue};
+use super::{Frame, Frames, Io, Node, Operation, Outcome};
+use crate::guard::Guard;
+
+/// A request that has just been answered.
+struct Answered<P> {
+    addr: BlockAddr,
+    request: InFlight,
+    queue: Queue<P>,
+    /// A grant that the node may use, until it does.
+    token: Option<Token>,
+}
+
+impl<F: Frames> Node<F> {
+    pub(super) fn on_reply(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        (id, addr): (u64, BlockAddr),
+        grant: Option<Grant>,
+        reply: Reply<'_>,
+    ) {
+        let request = self.queues.get(&addr).and_then(|queue| queue.in_flight);
+        let Some(request) = request.filter(|request| request.id == id) else {
+            if let Some(grant) = grant {
+                release(io, server, addr, grant.token, Reason::Unwanted);
+            }
+            return;
+        };
+        let mut queue = self.queues.remove(&addr).expect("it has a request in flight");
+        queue.in_flight = None;
+        self.retire(request);
+        let place = (server, self.shard_of(addr));
+        let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
+        let mut answered = Answered { addr, request, queue, token: grant.map(|it| it.token) };
+
+        let settled = self.apply(io, &mut answered, reply);
+        let Answered { queue, token, .. } = answered;
+        if let Some(token) = token {
+            release(io, server, addr, token, Reason::Unwanted);
+        }
+        if settled || request.is_reclaim {
+            self.advance(io, addr, queue);
+        } else if !queue.is_idle() {
+            self.queues.insert(addr, queue);
+        }
+        if let Reply::NotPrimary(entry) = reply
+            && self.adopt(io, entry)
+        {
+            self.send_waiting(io, |it| it.shard == entry.shard);
+        }
+        if request.is_reclaim {
+            self.sweep_frames(io);
+        }
+    }
+
+    /// Says whether the request is done with, as opposed to turned away for now.
+    fn apply(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, reply: Reply<'_>) -> bool {
+        let shard = self.shard(self.shard_of(it.addr));
+        if let Reply::Block { version, .. } | Reply::Written(version) | Reply::Conflict(version) =
+            reply
+        {
+            shard.seen = shard.seen.max(version);
+        }
+        if it.request.is_reclaim {
+            shard.hidden.answered(matches!(reply, Reply::Reclaimed | Reply::Failed(_)), io.now);
+        }
+        match reply {
+            Reply::Block { content, .. } if !content.is_intact() => {
+                self.finish(io, it, &Outcome::Failed(Failure::DamagedInTransit));
+            }
+            Reply::Block { version, source, content } => {
+                self.read(io, it, version, source, content)
+            }
+            Reply::Written(version) => self.written(io, it, version),
+            Reply::Conflict(version) => self.finish(io, it, &Outcome::Conflict(version)),
+            Reply::Reclaimed => {
+                if let Some((frame, page, _)) = self.remove_frame(io, it.addr) {
+                    self.take_grant(io, it, (frame.version, frame.checksum), page);
+                }
+            }
+            Reply::Failed(failure) => self.failed(io, it, failure),
+            Reply::Busy => {
+                it.not_ordered();
+                return false;
+            }
+            Reply::NotPrimary(_) => return false,
+        }
+        true
+    }
+
+    fn read(
+        &mut self,
+        io: &mut Io<'_, F>,
+        it: &mut Answered<F::Page>,
+        version: Version,
+        source: Source,
+        content: Content<'_>,
+    ) {
+        let page = self.frames.page(content.bytes.0);
+        self.take_grant(io, it, (version, content.checksum), page.clone());
+        if !Guard::LoanForEarlierCallers.holds() {
+            it.request.covers = it.queue.readers();
+        }
+        self.finish(io, it, &Outcome::Read { page, version, source });
+    }
+
+    fn written(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, version: Version) {
+        if let Some(waiter) = it.queue.waiters[..it.request.covers].first()
+            && let (Operation::Write { page: Some(page), .. }, Some(sent)) =
+                (&waiter.operation, waiter.write)
+        {
+            let page = page.clone();
+            self.take_grant(io, it, (version, sent.checksum), page);
+        }
+        self.finish(io, it, &Outcome::Written(version));
+    }
+
+    fn failed(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, mut failure: Failure) {
+        if it.request.is_reclaim {
+            self.remove_frame(io, it.addr);
+        }
+        // A disk that is behind cannot vouch for earlier attempts, as other refusals do.
+        if failure == Failure::DiskBehind && it.request.covers > 0 {
+            it.not_ordered();
+            failure = it.queue.waiters[0].failure(failure);
+        }
+        self.finish(io, it, &Outcome::Failed(failure));
+    }
+
+    fn take_grant(
+        &mut self,
+        io: &mut Io<'_, F>,
+        it: &mut Answered<F::Page>,
+        (version, checksum): (Version, u32),
+        page: F::Page,
+    ) {
+        if let Some(token) = it.token.take() {
+            let lease = self.shard(self.shard_of(it.addr)).lease_key();
+            self.install(io, Frame { addr: it.addr, version, checksum, token, lease }, page);
+        }
+    }
+
+    fn finish(
+        &mut self,
+        io: &mut Io<'_, F>,
+        it: &mut Answered<F::Page>,
+        outcome: &Outcome<F::Page>,
+    ) {
+        let shard = self.shard(self.shard_of(it.addr));
+        for waiter in it.queue.waiters.drain(..it.request.covers) {
+            if let Some(write) = waiter.write {
+                shard.confirm(write.number);
+            }
+            io.net.complete(waiter.op, outcome.clone());
+        }
+    }
+}
+
+impl<P> Answered<P> {
+    /// If the request was a write, this attempt at it had no effect.
+    fn not_ordered(&mut self) {
+        let waiter = self.queue.waiters[..self.request.covers].first_mut();
+        if let Some(write) = waiter.and_then(|waiter| waiter.write.as_mut()) {
+            write.open_attempts -= 1;
+        }
+    }
+}

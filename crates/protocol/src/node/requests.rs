@@ -1,0 +1,198 @@
+//! Turns callers' operations into requests, and sends them again until they are answered.
+
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::session::{Action, Failure, Placement, Request, Source, ToServer, Write};
+use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Time, checksum};
+
+use super::queue::{InFlight, Queue, SentWrite, Waiter};
+use super::{Frames, Io, Node, OpId, Operation, Outcome};
+use crate::guard::Guard;
+use crate::known_map::is_deleted;
+
+impl<F: Frames> Node<F> {
+    /// Starts an operation. The caller bounds how many are outstanding.
+    pub fn submit(
+        &mut self,
+        io: &mut Io<'_, F>,
+        op: OpId,
+        addr: BlockAddr,
+        operation: Operation<F::Page>,
+    ) {
+        if is_deleted(&self.volumes, addr) {
+            return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
+        }
+        let deadline = io.now + self.settings.timeout;
+        let waiter = Waiter { op, operation, deadline, write: None };
+        if let Some(queue) = self.queues.get_mut(&addr) {
+            return queue.waiters.push(waiter);
+        }
+        let mut queue = Queue::default();
+        queue.waiters.push(waiter);
+        self.advance(io, addr, queue);
+    }
+
+    /// Answers the waiters who now hit, and sends a request for the next. Puts the queue back.
+    pub(super) fn advance(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut queue: Queue<F::Page>,
+    ) {
+        let readers = queue.readers();
+        if readers > 0
+            && let Some((version, page)) = self.frames.hit(addr, io.now)
+        {
+            for waiter in queue.waiters.drain(..readers) {
+                let outcome = Outcome::Read { page: page.clone(), version, source: Source::Local };
+                io.net.complete(waiter.op, outcome);
+            }
+        }
+        if queue.waiters.is_empty() {
+            return;
+        }
+        if let Some(server) = self.reach_primary(io, self.shard_of(addr)) {
+            queue.in_flight = Some(match queue.readers() {
+                0 => self.send_write(io, server, addr, &mut queue.waiters[0]),
+                readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
+            });
+        }
+        self.queues.insert(addr, queue);
+    }
+
+    /// The shard's primary, if it is connected.
+    pub(super) fn reach_primary(&mut self, io: &mut Io<'_, F>, shard: ShardId) -> Option<ServerId> {
+        self.shard(shard).primary().filter(|&server| self.reach(io, server))
+    }
+
+    /// Sends a request for each block of the chosen shards that has waiters and none in flight.
+    pub(super) fn send_waiting(
+        &mut self,
+        io: &mut Io<'_, F>,
+        chosen: impl Fn(&ShardEntry) -> bool,
+    ) {
+        let shards = &self.shards;
+        let waiting = self.queues.extract_if(|addr, queue| {
+            queue.in_flight.is_none() && chosen(&shards[addr.shard(shards.len()).0 as usize].entry)
+        });
+        let mut waiting: Vec<_> = waiting.collect();
+        waiting.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
+        for (addr, queue) in waiting {
+            self.advance(io, addr, queue);
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        action: Action<'_>,
+        covers: usize,
+    ) -> InFlight {
+        let id = self.next_number();
+        let term = self.shard(self.shard_of(addr)).entry.term;
+        let request = Request { id, addr, term, volumes_revision: self.volumes.revision, action };
+        io.net.send(server, &ToServer::Request(request));
+        let link = self.link(server);
+        link.asked(io.now);
+        link.requests += 1;
+        let is_reclaim = matches!(action, Action::Reclaim(_));
+        self.sweep.reclaims += usize::from(is_reclaim);
+        InFlight { id, server, sent: io.now, covers, is_reclaim }
+    }
+
+    /// Accounts for a request that is no longer in flight.
+    pub(super) fn retire(&mut self, request: InFlight) {
+        self.link(request.server).requests -= 1;
+        self.sweep.reclaims -= usize::from(request.is_reclaim);
+    }
+
+    pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {
+        let mut abandoned = Vec::new();
+        self.queues.retain(|addr, queue| {
+            if shards.contains(&addr.shard(self.shards.len())) {
+                abandoned.extend(queue.in_flight.take());
+            }
+            !queue.is_idle()
+        });
+        for request in abandoned {
+            self.retire(request);
+        }
+    }
+
+    /// Fails every operation whose deadline is `by` or earlier.
+    pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
+        let shards = &mut self.shards;
+        self.queues.retain(|addr, queue| {
+            while let Some(waiter) = queue.pop_expired(by) {
+                if let Some(write) = waiter.write {
+                    let shard = addr.shard(shards.len());
+                    shards[shard.0 as usize].confirm(write.number);
+                }
+                io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
+            }
+            !queue.is_idle()
+        });
+    }
+
+    fn send_read(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        readers: &[Waiter<F::Page>],
+    ) -> InFlight {
+        // The request tells the primary that the grant is unused, so a suspended frame must go. A
+        // hidden one stays, to be reclaimed if the answer is only a loan.
+        if self.frames.get(addr).is_some_and(|(frame, _)| !self.is_hidden(frame)) {
+            self.remove_frame(io, addr);
+        }
+        let caches = self.frames.capacity() > 0
+            && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));
+        let action = if caches { Action::Read } else { Action::Scan };
+        self.send_request(io, server, addr, action, readers.len())
+    }
+
+    fn send_write(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        waiter: &mut Waiter<F::Page>,
+    ) -> InFlight {
+        let Operation::Write { ref page, if_version, placement } = waiter.operation else {
+            unreachable!("the first waiter is no reader")
+        };
+        if Guard::WriterHidesFrame.holds() {
+            self.remove_frame(io, addr);
+        }
+        let shard = self.shard_of(addr);
+        let sent = waiter.write.get_or_insert_with(|| {
+            let number = self.next_number();
+            let shard = self.shard(shard);
+            shard.unconfirmed.push_back(number);
+            let checksum = page.as_deref().map_or(0, |bytes| checksum(bytes));
+            SentWrite {
+                number,
+                checksum,
+                after: shard.seen.max(shard.entry.floor),
+                open_attempts: 0,
+            }
+        });
+        let write = Write {
+            number: sent.number,
+            confirmed_below: self.shard(shard).unconfirmed[0],
+            retry_after: (sent.open_attempts > 0).then_some(sent.after),
+            if_version,
+            placement: match placement {
+                Placement::Keep if self.frames.capacity() == 0 => Placement::Evict,
+                placement => placement,
+            },
+            content: page
+                .as_deref()
+                .map(|it| Content { checksum: sent.checksum, bytes: Bytes(it) }),
+        };
+        sent.open_attempts += 1;
+        self.send_request(io, server, addr, Action::Write(write), 1)
+    }
+}
