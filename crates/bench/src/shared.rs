@@ -1,7 +1,7 @@
 //! Memory that the node processes of one host share. The only `unsafe` of this crate is here.
 //!
-//! It has a cache line for each node's place in a trace, then a ledger entry for each page. It has
-//! no name in any directory, so it goes when the last process does.
+//! It has a cache line for each node, then a ledger entry for each page. It has no name in any
+//! directory, so it goes when the last process does.
 
 use std::fs::File;
 use std::io;
@@ -48,6 +48,11 @@ impl Shared {
     /// For each node, the position in the trace of its next access.
     pub fn positions(&self) -> impl Iterator<Item = &AtomicU64> {
         self.words()[..self.ledger_start].iter().step_by(WORDS_PER_LINE)
+    }
+
+    /// The lowest of a node's write numbers that has not been acknowledged.
+    pub fn oldest_open_write(&self, node: usize) -> Option<&AtomicU64> {
+        self.words()[..self.ledger_start].get(node * WORDS_PER_LINE + 1)
     }
 
     pub fn ledger(&self) -> &[[AtomicU64; WORDS_PER_ENTRY]] {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_client::{Completion, Page, Placement, Queue, Request, Response, Result, Volume};
 use onecopy_net::clock;
+use onecopy_wire::block::mix;
 use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashSet;
 use slab::Slab;
@@ -27,8 +28,6 @@ const MAX_BACKLOG: usize = 32;
 const WAKE_EARLY: Duration = Duration::from_micros(150);
 /// How soon to ask again a feed that is waiting for another node.
 const FEED_RETRY: Duration = Duration::from_micros(20);
-/// A write's number is its node's above this bit, and a count below.
-const WRITE_COUNT_BITS: u32 = 48;
 
 /// What lasts from one phase to the next.
 pub(super) struct Driver<'a> {
@@ -38,7 +37,6 @@ pub(super) struct Driver<'a> {
     requests: Slab<Pending>,
     pages_in_flight: FxHashSet<u32>,
     schedule_seed: u64,
-    last_write: u64,
     buffer: Box<Block>,
 }
 
@@ -53,15 +51,13 @@ struct Pending {
 
 impl<'a> Driver<'a> {
     pub fn new(volume: Volume, judge: Judge<'a>, shape: Shape) -> Result<Self> {
-        let node_bits = u64::from(shape.node) << WRITE_COUNT_BITS;
         Ok(Self {
             queue: volume.client().queue(MAX_DEPTH as usize)?,
             volume,
             judge,
             requests: Slab::with_capacity(MAX_DEPTH as usize),
             pages_in_flight: FxHashSet::default(),
-            schedule_seed: shape.seed ^ node_bits,
-            last_write: node_bits,
+            schedule_seed: shape.seed ^ mix(shape.node.into()),
             buffer: Box::new(ZERO_BLOCK),
         })
     }
@@ -173,17 +169,18 @@ impl Run<'_, '_> {
     fn make(&mut self, access: Access, due: Option<Time>) -> Result<bool> {
         let driver = &mut *self.driver;
         let (addr, floor) = (driver.judge.addr(access.page), driver.judge.floor(access.page));
+        let mut write = 0;
         let request = match access.op {
             Op::Read => Request::Read(addr.block()),
             Op::Scan => Request::Scan(addr.block()),
             Op::Write => {
-                driver.last_write += 1;
-                Stamp { addr, write: driver.last_write }.fill(&mut driver.buffer);
+                write = driver.judge.open_write();
+                Stamp { addr, write }.fill(&mut driver.buffer);
                 Request::Write(addr.block(), &driver.buffer[..], self.placement.into())
             }
         };
         let now = clock::now();
-        let pending = Pending { access, due: due.unwrap_or(now), floor, write: driver.last_write };
+        let pending = Pending { access, due: due.unwrap_or(now), floor, write };
         self.tally.lateness.record(now - pending.due);
         let is_read = access.op != Op::Write;
         if is_read && let Some(page) = driver.volume.cached(addr.block()) {

@@ -3,27 +3,35 @@
 //! Checking a block means reading 8 KiB that may be in no processor cache. So an answer is timed
 //! first and stays pinned, and is checked when the node has nothing more urgent to do.
 
-use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::SeqCst;
 
 use onecopy_client::Page;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use super::ledger::Entry;
+use crate::shared::Shared;
 use crate::tally::Faults;
+
+/// A write's number is its node's above this bit, and a count from one below.
+const WRITE_COUNT_BITS: u32 = 48;
 
 pub(super) struct Judge<'a> {
     volume: VolumeId,
     /// The block that each page stands for, unless it is the block of the same number.
     blocks: Option<&'a [u64]>,
-    ledger: &'a [[AtomicU64; 2]],
+    shared: &'a Shared,
+    last_write: u64,
+    /// Writes that were started and not acknowledged. One that failed stays, as it may yet apply.
+    open_writes: BTreeSet<u64>,
     /// Pages read, each with the floor that was taken before its request.
     backlog: VecDeque<(u32, Version, Page)>,
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(volume: VolumeId, blocks: Option<&'a [u64]>, ledger: &'a [[AtomicU64; 2]]) -> Self {
-        Self { volume, blocks, ledger, backlog: VecDeque::new() }
+    pub fn new(volume: VolumeId, blocks: Option<&'a [u64]>, shared: &'a Shared, node: u32) -> Self {
+        let (last_write, open_writes) = (u64::from(node) << WRITE_COUNT_BITS, BTreeSet::new());
+        Self { volume, blocks, shared, last_write, open_writes, backlog: VecDeque::new() }
     }
 
     pub fn addr(&self, page: u32) -> BlockAddr {
@@ -35,11 +43,28 @@ impl<'a> Judge<'a> {
         self.entry(page).floor()
     }
 
+    /// A number that no other write of the run has.
+    pub fn open_write(&mut self) -> u64 {
+        self.last_write += 1;
+        self.open_writes.insert(self.last_write);
+        self.last_write
+    }
+
     /// At once, so that every read that starts from now on is held to this write.
-    pub fn written(&self, page: u32, floor: Version, at: Version, write: u64, faults: &mut Faults) {
+    pub fn written(
+        &mut self,
+        page: u32,
+        floor: Version,
+        at: Version,
+        write: u64,
+        faults: &mut Faults,
+    ) {
         if let Err(wrong) = self.entry(page).check_write(floor, at, write) {
             faults.wrong_answer(format!("write of block {}: {wrong}", self.addr(page).block()));
         }
+        self.open_writes.remove(&write);
+        let oldest = self.open_writes.first().map_or(self.last_write + 1, |&write| write);
+        self.shared.oldest_open_write(writer(write)).expect("it is ours").store(oldest, SeqCst);
     }
 
     pub fn read(&mut self, page: u32, floor: Version, answer: Page) {
@@ -57,7 +82,12 @@ impl<'a> Judge<'a> {
             && let Some((page, floor, answer)) = self.backlog.pop_front()
         {
             let addr = self.addr(page);
-            if let Err(wrong) = self.entry(page).check_read(addr, floor, answer.version(), &answer)
+            let is_entered = |write| {
+                let oldest = self.shared.oldest_open_write(writer(write));
+                oldest.is_none_or(|oldest| write < oldest.load(SeqCst))
+            };
+            if let Err(wrong) =
+                self.entry(page).check_read(addr, floor, answer.version(), &answer, is_entered)
             {
                 let (block, source) = (addr.block(), answer.source());
                 faults.wrong_answer(format!("read of block {block} from {source:?}: {wrong}"));
@@ -66,6 +96,10 @@ impl<'a> Judge<'a> {
     }
 
     fn entry(&self, page: u32) -> Entry<'a> {
-        Entry(&self.ledger[page as usize])
+        Entry(&self.shared.ledger()[page as usize])
     }
+}
+
+fn writer(write: u64) -> usize {
+    (write >> WRITE_COUNT_BITS) as usize
 }

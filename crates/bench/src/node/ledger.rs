@@ -22,6 +22,8 @@ pub(crate) enum Wrong {
     Stale { got: Version, floor: Version },
     #[error("it pairs version and write as {got:x?}, and an earlier answer as {known:x?}")]
     Mismatch { got: (Version, u64), known: (Version, u64) },
+    #[error("it is stale: version {got} has the contents of an earlier write")]
+    Revived { got: Version },
 }
 
 /// A page's version and write. Both start at zero, and no two writes have the same number.
@@ -33,17 +35,22 @@ impl Entry<'_> {
         Version(self.0[0].load(SeqCst))
     }
 
-    /// Checks what a read returned.
+    /// Checks what a read returned. `is_entered` may claim only writes that have been checked.
     pub fn check_read(
         &self,
         addr: BlockAddr,
         floor: Version,
         version: Version,
         block: &Block,
+        is_entered: impl FnOnce(u64) -> bool,
     ) -> Result<(), Wrong> {
         let stamp = Stamp::verify(block, addr)?;
         if version < floor {
             return Err(Wrong::Stale { got: version, floor });
+        }
+        // The second look is needed, as the write may have entered just after the first.
+        if version > self.floor() && is_entered(stamp.write) && version > self.floor() {
+            return Err(Wrong::Revived { got: version });
         }
         self.observe(version, stamp.write)
     }
@@ -97,7 +104,7 @@ mod tests {
         let entry = Entry(&Default::default());
         entry.check_write(entry.floor(), Version(1), 101).unwrap();
         entry.check_write(entry.floor(), Version(2), 102).unwrap();
-        entry.check_read(ADDR, entry.floor(), Version(version), block)
+        entry.check_read(ADDR, entry.floor(), Version(version), block, |write| write <= 102)
     }
 
     #[test]
@@ -132,8 +139,10 @@ mod tests {
 
     #[test]
     fn a_write_applied_twice_is_caught() {
-        let again = read_after_two_writes(3, &contents(ADDR, 102));
-        assert!(matches!(again, Err(Wrong::Mismatch { .. })));
+        for write in [101, 102] {
+            let again = read_after_two_writes(3, &contents(ADDR, write));
+            assert_eq!(again, Err(Wrong::Revived { got: Version(3) }));
+        }
     }
 
     #[test]
@@ -142,9 +151,9 @@ mod tests {
         let (old, new) = (contents(ADDR, 101), contents(ADDR, 102));
         entry.check_write(entry.floor(), Version(1), 101).unwrap();
         let early = entry.floor();
-        entry.check_read(ADDR, entry.floor(), Version(2), &new).unwrap();
-        assert_eq!(entry.check_read(ADDR, early, Version(1), &old), Ok(()));
-        let late = entry.check_read(ADDR, entry.floor(), Version(1), &old);
+        entry.check_read(ADDR, entry.floor(), Version(2), &new, |_| false).unwrap();
+        assert_eq!(entry.check_read(ADDR, early, Version(1), &old, |_| true), Ok(()));
+        let late = entry.check_read(ADDR, entry.floor(), Version(1), &old, |_| true);
         assert_eq!(late, Err(Wrong::Stale { got: Version(1), floor: Version(2) }));
     }
 

@@ -55,7 +55,7 @@ fn obey(setup: &Setup, orders: &Receiver<Order>, out: &mut impl Write) -> Result
             (Feed::Replay(Replay::new(accesses, shape.node, &shared)), Some(&blocks[..]))
         }
     };
-    let judge = Judge::new(volume.id(), blocks, shared.ledger());
+    let judge = Judge::new(volume.id(), blocks, &shared, shape.node);
     let mut driver = Driver::new(volume, judge, shape)?;
     send(out, &Reply::Done(Box::default()))?;
 
