@@ -3,6 +3,7 @@
 //! Results go to standard output, as tables or as JSON, and everything else to standard error. A
 //! failure exits non-zero with its cause and the next step.
 
+mod bench;
 mod block;
 mod copies;
 mod demo;
@@ -55,6 +56,10 @@ enum Command {
     Where(block::Target),
     /// Check that every cached copy is the only one and current, and that mirrors agree
     Audit,
+    /// Put load on the cluster, check every answer and time every wait
+    Bench(onecopy_bench::Options),
+    #[command(name = onecopy_bench::NODE_COMMAND, hide = true)]
+    BenchNode,
     /// Stop waiting for a server that will never return
     ///
     /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
@@ -75,6 +80,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Status(options) => status::run(options, global),
         Command::Where(target) => copies::locate(target, global),
         Command::Audit => copies::audit(global),
+        Command::Bench(options) => bench::run(&options, global),
+        Command::BenchNode => onecopy_bench::serve_node(),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
     }
