@@ -30,7 +30,7 @@ mod handshake;
 mod links;
 mod poller;
 pub mod socket;
-mod spin;
+pub mod spin;
 
 pub use error::NetError;
 pub use links::{HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};

@@ -13,8 +13,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::clock;
-use crate::spin::Spin;
+use crate::{clock, spin};
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
@@ -64,7 +63,8 @@ pub struct Poller {
     shared: Arc<Shared>,
     timer: OwnedFd,
     timer_set_for: Time,
-    spin: Spin,
+    spin: Duration,
+    spin_until: Time,
     ready: Vec<Ready>,
 }
 
@@ -81,7 +81,8 @@ impl Poller {
             shared: Arc::new(Shared { epoll, bell, state: AtomicU8::new(AWAKE) }),
             timer,
             timer_set_for: Time::ZERO,
-            spin: Spin::new(spin),
+            spin,
+            spin_until: Time::ZERO,
             ready: Vec::with_capacity(MAX_READY),
         })
     }
@@ -100,7 +101,7 @@ impl Poller {
     /// Notes real work, after which more is likely. Heartbeats and timers should not call this, so
     /// that an idle process sleeps.
     pub fn stay_awake(&mut self, now: Time) {
-        self.spin.note_work(now);
+        self.spin_until = now + self.spin;
     }
 
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
@@ -115,12 +116,11 @@ impl Poller {
         self.collect(Some(&NO_TIME))?;
         while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
             let now = clock::now();
-            let spin_from = self.spin.start(now, exact);
+            let spin_from = self.spin_from(now, exact);
             if now >= exact.min(rough) {
                 break;
             } else if now >= spin_from {
-                std::thread::yield_now();
-                self.spin.note_yield(now, clock::now());
+                spin::give_way(now);
                 self.collect(Some(&NO_TIME))?;
             } else {
                 self.sleep(spin_from.min(rough))?;
@@ -129,6 +129,17 @@ impl Poller {
         // Acquires what every waker so far wrote before it called.
         self.shared.state.swap(AWAKE, Ordering::AcqRel);
         Ok(&self.ready)
+    }
+
+    /// When to start spinning. Until then the thread may sleep.
+    fn spin_from(&self, now: Time, exact: Time) -> Time {
+        if !spin::pays(now) {
+            exact
+        } else if now < self.spin_until {
+            now
+        } else {
+            Time(exact.0.saturating_sub(self.spin.as_nanos() as u64))
+        }
     }
 
     fn sleep(&mut self, deadline: Time) -> io::Result<()> {

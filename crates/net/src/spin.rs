@@ -1,13 +1,16 @@
-//! Decides when an event loop polls instead of sleeping.
+//! Lets a thread poll only while that pays.
 //!
 //! Waking a sleeping core takes longer than a whole RAM hit, so a loop polls for a bounded time
 //! after real work. Between polls it yields, which lets many loops share a core. But a thread that
 //! computes keeps a yielded core for its whole time slice, whereas a sleeper's wake-up would preempt
-//! it. So a yield that lasts long turns polling off, for longer each time that it happens.
+//! it. So after a yield that lasted long a thread rests from polling, for longer each time.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use onecopy_wire::Time;
+
+use crate::clock;
 
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
@@ -17,40 +20,35 @@ const LONGEST_REST: Duration = Duration::from_secs(1);
 /// A long yield this soon after a rest shows that the core is still crowded.
 const PROBATION: Duration = Duration::from_millis(20);
 
-pub(crate) struct Spin {
-    span: Duration,
-    until: Time,
-    rest: Duration,
-    rest_until: Time,
+thread_local!(static REST: Cell<Rest> = const { Cell::new(Rest::NONE) });
+
+/// Whether this thread should poll now, or rather sleep.
+pub fn pays(now: Time) -> bool {
+    now >= REST.get().until
 }
 
-impl Spin {
-    pub fn new(span: Duration) -> Self {
-        Self { span, until: Time::ZERO, rest: SHORTEST_REST, rest_until: Time::ZERO }
-    }
+/// Offers the core to other threads between two polls. `now` must be a fresh reading.
+pub fn give_way(now: Time) {
+    std::thread::yield_now();
+    REST.set(REST.get().after_yield(now, clock::now()));
+}
 
-    pub fn note_work(&mut self, now: Time) {
-        self.until = now + self.span;
-    }
+#[derive(Clone, Copy)]
+struct Rest {
+    length: Duration,
+    until: Time,
+}
 
-    /// When to start polling for a deadline that a sleep would overshoot. Not after `now` if the
-    /// loop should poll now.
-    pub fn start(&self, now: Time, exact: Time) -> Time {
-        if now < self.rest_until {
-            exact
-        } else if now < self.until {
-            now
-        } else {
-            Time(exact.0.saturating_sub(self.span.as_nanos() as u64))
+impl Rest {
+    const NONE: Self = Self { length: SHORTEST_REST, until: Time::ZERO };
+
+    fn after_yield(self, from: Time, to: Time) -> Self {
+        if to - from < LONG_YIELD {
+            return self;
         }
-    }
-
-    pub fn note_yield(&mut self, from: Time, to: Time) {
-        if to - from >= LONG_YIELD {
-            let still_crowded = from - self.rest_until < PROBATION;
-            self.rest = if still_crowded { LONGEST_REST.min(self.rest * 4) } else { SHORTEST_REST };
-            self.rest_until = to + self.rest;
-        }
+        let still_crowded = from - self.until < PROBATION;
+        let length = if still_crowded { LONGEST_REST.min(self.length * 4) } else { SHORTEST_REST };
+        Self { length, until: to + length }
     }
 }
 
@@ -58,37 +56,24 @@ impl Spin {
 mod tests {
     use super::*;
 
-    const SPAN: Duration = Duration::from_micros(50);
     const SLICE: Duration = Duration::from_millis(4);
     const START: Time = Time(1_000_000_000);
 
-    fn polls_after_work(spin: &mut Spin, now: Time) -> bool {
-        spin.note_work(now);
-        spin.start(now, Time::NEVER) <= now
+    #[test]
+    fn a_short_yield_starts_no_rest() {
+        assert!(Rest::NONE.after_yield(START, START + LONG_YIELD / 2).until < START);
     }
 
     #[test]
-    fn polls_only_just_after_work_and_just_before_an_exact_deadline() {
-        let mut spin = Spin::new(SPAN);
-        assert!(polls_after_work(&mut spin, START));
-        assert_eq!(spin.start(START + SPAN, START + SLICE) + SPAN, START + SLICE);
-    }
-
-    #[test]
-    fn loses_little_time_to_a_thread_that_computes_and_polls_again_once_it_is_gone() {
-        let (mut spin, mut now, mut lost) = (Spin::new(SPAN), START, Duration::ZERO);
+    fn little_time_is_lost_to_a_thread_that_computes_and_it_is_forgotten_once_gone() {
+        let (mut rest, mut now, mut lost) = (Rest::NONE, START, Duration::ZERO);
         while now - START < Duration::from_secs(10) {
-            if polls_after_work(&mut spin, now) {
-                spin.note_yield(now, now + SLICE);
-                (now, lost) = (now + SLICE, lost + SLICE);
-            }
-            now = now + SPAN;
+            rest = rest.after_yield(now, now + SLICE);
+            (now, lost) = (rest.until, lost + SLICE);
         }
         assert!(lost < Duration::from_millis(100), "{lost:?}");
 
-        now = now + LONGEST_REST + PROBATION;
-        assert!(polls_after_work(&mut spin, now));
-        spin.note_yield(now, now + SLICE);
-        assert!(polls_after_work(&mut spin, now + SLICE + SHORTEST_REST));
+        let later = now + PROBATION;
+        assert_eq!(rest.after_yield(later, later + SLICE).length, SHORTEST_REST);
     }
 }

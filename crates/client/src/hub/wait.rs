@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 
-use onecopy_net::clock;
+use onecopy_net::{clock, spin};
 use onecopy_wire::Time;
 
 use super::Hub;
@@ -92,8 +92,8 @@ impl<'a> Waiter<'a> {
             let now = clock::now();
             if now >= deadline {
                 return false;
-            } else if now < poll_until {
-                thread::yield_now();
+            } else if now < poll_until && spin::pays(now) {
+                spin::give_way(now);
             } else if !self.sleep_on_sockets(deadline) {
                 return self.park(deadline);
             }
