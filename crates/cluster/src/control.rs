@@ -1,14 +1,25 @@
 //! An operator's blocking calls to the coordinators.
-#![allow(unused_variables, dead_code)]
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use onecopy_protocol::map_rules::{LossReport, Refusal};
+use onecopy_protocol::map_rules::{
+    Action, LossReport, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
+};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::{ClusterMap, Volume, Volumes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterFile};
+use crate::connection::Connection;
+use crate::messages::{Answer, Call};
+use crate::race::Racers;
+use crate::{Address, ClusterFile, CoordinatorEntry};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest pause after losing a compare-and-swap to another operator.
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
 
 /// Why a call to the coordinators failed.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +30,9 @@ pub enum ControlError {
     /// No majority answered in time. A change may still take effect.
     #[error("no majority of the coordinators answers ({0}); start them, or check the cluster file")]
     Unavailable(String),
+    /// The coordinators will not talk to this caller, such as one of another cluster or release.
+    #[error("{0}")]
+    Rejected(String),
 }
 
 /// What a coordinator is doing.
@@ -58,70 +72,186 @@ pub struct CoordinatorStatus {
 /// change that was acknowledged before it, and applies at most once.
 #[derive(Clone, Debug)]
 pub struct Control {
+    racers: Arc<Racers>,
     timeout: Duration,
 }
 
 impl Control {
     /// Dials nobody yet. Calls give up after 10 seconds.
     pub fn new(file: &ClusterFile) -> Self {
-        todo!()
+        Self { racers: Arc::new(Racers::new(file)), timeout: DEFAULT_TIMEOUT }
     }
+
     /// Sets how long a call may take.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout }
+        Self { timeout, ..self }
     }
+
     /// The whole map.
     pub fn map(&self) -> Result<ClusterMap, ControlError> {
-        todo!()
+        match self.racers.race(Call::Map, self.deadline())? {
+            Answer::Map(map) => Ok(map),
+            _ => Err(wrong_answer()),
+        }
     }
+
     /// Every volume.
     pub fn volumes(&self) -> Result<Volumes, ControlError> {
-        todo!()
+        match self.racers.race(Call::Volumes, self.deadline())? {
+            Answer::Volumes(volumes) => Ok(volumes),
+            _ => Err(wrong_answer()),
+        }
     }
+
     /// The volume called `name`.
     pub fn volume(&self, name: &str) -> Result<Volume, ControlError> {
-        todo!()
+        Ok(self
+            .volumes()?
+            .named(name)
+            .cloned()
+            .ok_or_else(|| Refusal::NoSuchVolume(name.to_owned()))?)
     }
+
     /// Makes a volume, with the victim cache on.
     pub fn create_volume(&self, name: &str, blocks: u64) -> Result<Volume, ControlError> {
-        todo!()
+        self.edit(name, VolumeEdit::Create(blocks))
     }
+
     /// Changes a volume's size. After a shrink, discard past the end and call `finish_shrink`.
     pub fn resize_volume(&self, name: &str, blocks: u64) -> Result<Volume, ControlError> {
-        todo!()
+        self.edit(name, VolumeEdit::Resize(blocks))
     }
+
     /// Lets a volume grow again. `revision` is that of the volumes before the discards began; if it
     /// has moved, this fails with [`Refusal::Stale`].
     pub fn finish_shrink(&self, name: &str, revision: u64) -> Result<Volume, ControlError> {
-        todo!()
+        let action = volume_action(name, VolumeEdit::FinishShrink)?;
+        let order = Order { id: rand::random(), basis: revision, action };
+        as_volume(self.execute(order, self.deadline())?)
     }
+
     /// Turns a volume's victim cache on or off.
     pub fn set_victim_cache(&self, name: &str, on: bool) -> Result<Volume, ControlError> {
-        todo!()
+        self.edit(name, VolumeEdit::VictimCache(on))
     }
+
     /// Deletes a volume, and returns what it was.
     pub fn delete_volume(&self, name: &str) -> Result<Volume, ControlError> {
-        todo!()
+        self.edit(name, VolumeEdit::Delete)
     }
+
     /// What declaring `server` lost would mean. Changes nothing.
     pub fn at_risk(&self, server: ServerId) -> Result<LossReport, ControlError> {
-        todo!()
+        Ok(LossReport::of(&self.map()?, server)?)
     }
+
     /// Declares a stopped server lost. Shards at risk stay as they are unless `accept_loss`.
     pub fn declare_lost(
         &self,
         server: ServerId,
         accept_loss: bool,
     ) -> Result<LossReport, ControlError> {
-        todo!()
+        as_loss(self.order(Action::DeclareLost { server, accept_loss })?)
     }
+
     /// Lets `server` lead the shards that only it held, though its disk is old or empty.
     pub fn accept_disk_loss(&self, server: ServerId) -> Result<LossReport, ControlError> {
-        todo!()
+        as_loss(self.order(Action::AcceptDiskLoss(server))?)
     }
+
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
-        todo!()
+        thread::scope(|scope| {
+            let ask = |entry| scope.spawn(move || self.status_of(entry));
+            let asked: Vec<_> = self.racers.coordinators.iter().map(ask).collect();
+            asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+        })
     }
+
+    fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
+        let (pid, state, problem) =
+            match Connection::call(self.racers.cluster, entry, &Call::Status, deadline) {
+                Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
+                Ok(_) => unreachable(wrong_answer().to_string()),
+                Err(failure) => unreachable(failure.to_string()),
+            };
+        let leader = state == CoordinatorState::Leader;
+        CoordinatorStatus {
+            id: entry.id,
+            address: entry.address.clone(),
+            pid,
+            leader,
+            state,
+            problem,
+        }
+    }
+
+    fn deadline(&self) -> Instant {
+        crate::connection::after(self.timeout)
+    }
+
+    fn edit(&self, name: &str, edit: VolumeEdit) -> Result<Volume, ControlError> {
+        as_volume(self.order(volume_action(name, edit)?)?)
+    }
+
+    /// Carries out `action` on whatever the map is by then.
+    fn order(&self, action: Action) -> Result<Outcome, ControlError> {
+        let deadline = self.deadline();
+        let mut order = Order { id: rand::random(), basis: self.basis(&action, deadline)?, action };
+        loop {
+            match self.execute(order.clone(), deadline) {
+                Err(ControlError::Refused(Refusal::Stale)) => {}
+                result => return result,
+            }
+            thread::sleep(MAX_BACKOFF.mul_f64(rand::random()));
+            let basis = self.basis(&order.action, deadline)?;
+            // The order may have applied unseen, and its receipt be gone by now.
+            if basis.abs_diff(order.basis) >= RECEIPTS as u64 {
+                return Err(ControlError::Unavailable("the order's outcome is unknown".into()));
+            }
+            order.basis = basis;
+        }
+    }
+
+    fn basis(&self, action: &Action, deadline: Instant) -> Result<u64, ControlError> {
+        match self.racers.race(Call::Basis(action.clone()), deadline)? {
+            Answer::Basis(basis) => Ok(basis),
+            _ => Err(wrong_answer()),
+        }
+    }
+
+    fn execute(&self, order: Order, deadline: Instant) -> Result<Outcome, ControlError> {
+        match self.racers.race(Call::Execute(order), deadline)? {
+            Answer::Executed(result) => Ok(result?),
+            _ => Err(wrong_answer()),
+        }
+    }
+}
+
+fn volume_action(name: &str, edit: VolumeEdit) -> Result<Action, Refusal> {
+    check_volume_name(name)?;
+    Ok(Action::Volume { name: name.to_owned(), edit })
+}
+
+fn as_volume(outcome: Outcome) -> Result<Volume, ControlError> {
+    match outcome {
+        Outcome::Volume(volume) => Ok(volume),
+        Outcome::Loss(_) => Err(wrong_answer()),
+    }
+}
+
+fn as_loss(outcome: Outcome) -> Result<LossReport, ControlError> {
+    match outcome {
+        Outcome::Loss(report) => Ok(report),
+        Outcome::Volume(_) => Err(wrong_answer()),
+    }
+}
+
+fn wrong_answer() -> ControlError {
+    ControlError::Rejected(
+        "a coordinator's answer does not fit the call; run one release everywhere".into(),
+    )
 }

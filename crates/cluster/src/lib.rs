@@ -5,10 +5,13 @@
 //! committed parts of the map ever come out of this crate, and no call waits without a limit.
 
 mod address;
+mod connection;
 mod control;
 mod data_dir;
 mod file;
 mod link;
+pub mod messages;
+mod race;
 pub mod units;
 
 pub use onecopy_protocol::map_rules::{LossReport, Refusal};

@@ -1,13 +1,27 @@
 //! Follows the map in the background, and carries a server's proposals.
-#![allow(unused_variables)]
+//!
+//! A link stays connected to every coordinator, and each says when it begins to lead. So a new
+//! leader is known the moment that it is elected, whatever became of the old one.
 
-use std::time::Duration;
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use onecopy_wire::ServerId;
-use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::{ClusterId, ServerId, frame};
+use parking_lot::{Condvar, Mutex};
+use rustix::net::SendFlags;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, ControlError};
+use crate::connection::{Connection, Failure, after};
+use crate::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, Position, Purpose, Reign, ToLink};
+use crate::{ClusterFile, ControlError, CoordinatorEntry};
+
+/// A coordinator that has been silent for this long is dialled again.
+const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 /// Which shards' changes a watcher hears of. It always hears of the volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +32,39 @@ pub enum Interest {
     Server(ServerId),
 }
 
+impl Interest {
+    /// Whether changes to this shard are of interest.
+    pub fn covers(self, entry: &ShardEntry) -> bool {
+        match self {
+            Self::Everything => true,
+            Self::Server(server) => entry.home.contains(&server),
+        }
+    }
+}
+
 /// A standing connection to the coordinators. Dropping it ends its threads.
-pub struct MapLink {}
+pub struct MapLink(Arc<Shared>);
+
+struct Shared {
+    cluster: ClusterId,
+    coordinators: Vec<CoordinatorEntry>,
+    interest: Interest,
+    /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
+    on_update: Mutex<Box<dyn FnMut(MapUpdate) + Send>>,
+    state: Mutex<State>,
+    /// Signalled at the first map, at a failure, and when the link is dropped.
+    changed: Condvar,
+}
+
+struct State {
+    first_map: Option<ClusterMap>,
+    position: Option<Position>,
+    /// For each coordinator, its connection, and its reign if it says that it leads.
+    lines: Vec<Option<(Arc<TcpStream>, Option<Reign>)>>,
+    /// For each coordinator, why the first map has not come from it.
+    failures: Vec<Failure>,
+    dropped: bool,
+}
 
 impl MapLink {
     /// Starts the threads and returns at once. They call `on_update` with every change that follows
@@ -29,17 +74,143 @@ impl MapLink {
         interest: Interest,
         on_update: impl FnMut(MapUpdate) + Send + 'static,
     ) -> Self {
-        todo!()
+        let count = file.coordinators.len();
+        let shared = Arc::new(Shared {
+            cluster: file.id,
+            coordinators: file.coordinators.clone(),
+            interest,
+            on_update: Mutex::new(Box::new(on_update)),
+            state: Mutex::new(State {
+                first_map: None,
+                position: None,
+                lines: vec![None; count],
+                failures: (0..count).map(|_| Failure::Silent).collect(),
+                dropped: false,
+            }),
+            changed: Condvar::new(),
+        });
+        for index in 0..count {
+            let shared = Arc::clone(&shared);
+            thread::Builder::new()
+                .name("map-link".into())
+                .spawn(move || shared.stay_connected(index))
+                .expect("the system can start a thread");
+        }
+        Self(shared)
     }
 
     /// Waits for the first map, which is whole whatever the interest. May be called again.
     pub fn first_map(&self, timeout: Duration) -> Result<ClusterMap, ControlError> {
-        todo!()
+        let deadline = after(timeout);
+        let mut state = self.0.state.lock();
+        loop {
+            if let Some(map) = &state.first_map {
+                return Ok(map.clone());
+            }
+            let error = ControlError::from_failures(&self.0.coordinators, &state.failures);
+            if matches!(error, ControlError::Rejected(_)) || Instant::now() >= deadline {
+                return Err(error);
+            }
+            self.0.changed.wait_until(&mut state, deadline);
+        }
     }
 
-    /// Queues proposals for the leader, and never blocks. Their shards' entries, changed or not,
+    /// Sends proposals to the leader, and never blocks. Their shards' entries, changed or not,
     /// come back as an update. They may be lost, so repeat those that still matter.
     pub fn propose(&self, proposals: &[Proposal]) {
-        todo!()
+        let state = self.0.state.lock();
+        let leader = state.lines.iter().flatten().max_by_key(|(_, reign)| reign);
+        if let Some((stream, Some(_))) = leader {
+            for batch in proposals.chunks(MAX_PROPOSALS) {
+                send_or_hang_up(stream, &FromLink::Propose(batch.to_vec()));
+            }
+        }
+    }
+}
+
+impl Drop for MapLink {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.dropped = true;
+        for (stream, _) in state.lines.iter().flatten() {
+            let _ = stream.shutdown(Shutdown::Both);
+        }
+        self.0.changed.notify_all();
+    }
+}
+
+impl Shared {
+    fn stay_connected(&self, index: usize) {
+        let mut pause = FIRST_PAUSE;
+        let mut warned = None;
+        loop {
+            let Err(failure) = self.listen(index) else { return };
+            if failure.needs_operator() && warned != Some(failure.to_string()) {
+                let CoordinatorEntry { id, address } = &self.coordinators[index];
+                tracing::warn!("coordinator {id} at {address}: {failure}");
+                warned = Some(failure.to_string());
+            }
+            let mut state = self.state.lock();
+            state.lines[index] = None;
+            state.failures[index] = failure;
+            self.changed.notify_all();
+            // At random, so that a thousand links do not dial a restarted coordinator at once.
+            let wait = pause.mul_f64(rand::random_range(0.5..1.0));
+            self.changed.wait_while_for(&mut state, |state| !state.dropped, wait);
+            if state.dropped {
+                return;
+            }
+            pause = (pause * 5 / 4).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// Serves one connection until it fails, or the link is dropped.
+    fn listen(&self, index: usize) -> Result<(), Failure> {
+        let to = &self.coordinators[index];
+        let mut connection = Connection::open(self.cluster, to, Purpose::Link, after(SILENCE))?;
+        let stream = connection.stream();
+        self.state.lock().lines[index] = Some((Arc::clone(&stream), None));
+        while !self.state.lock().dropped {
+            match connection.receive(after(SILENCE))? {
+                ToLink::Leading(reign) => {
+                    let mut state = self.state.lock();
+                    state.lines[index] = Some((Arc::clone(&stream), Some(reign)));
+                    let watch = FromLink::Watch { interest: self.interest, since: state.position };
+                    send_or_hang_up(&stream, &watch);
+                }
+                ToLink::NotLeading(reason) => {
+                    let mut state = self.state.lock();
+                    state.lines[index] = Some((Arc::clone(&stream), None));
+                    state.failures[index] = Failure::TryAgain(reason);
+                }
+                ToLink::Update(position, update) => self.deliver(position, update),
+                ToLink::StillHere => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver(&self, position: Position, update: MapUpdate) {
+        let mut state = self.state.lock();
+        state.position = state.position.max(Some(position));
+        if state.first_map.is_none() {
+            let volumes = update.volumes.unwrap_or_default();
+            state.first_map = Some(ClusterMap { shards: update.shards, volumes });
+            self.changed.notify_all();
+        } else {
+            drop(state);
+            (self.on_update.lock())(update);
+        }
+    }
+}
+
+/// The socket's buffer is the only queue. If it is full the coordinator has stopped reading, and
+/// the connection is made afresh. Callers hold the state's lock, so frames never interleave.
+fn send_or_hang_up(stream: &TcpStream, message: &FromLink) {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    let sent = rustix::net::send(stream, &bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    if sent != Ok(bytes.len()) {
+        let _ = stream.shutdown(Shutdown::Both);
     }
 }

@@ -60,6 +60,8 @@ pub enum Guard {
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.
     BehindDiskRefuses,
+    /// 19: a restarted coordinator catches up before it votes or acknowledges.
+    CoordinatorRecovers,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
     /// 20: a server whose disk hangs leaves service.

@@ -18,7 +18,7 @@ pub use self::volumes::{VolumeEdit, check_volume_name};
 use crate::guard::Guard;
 
 /// How many results are kept for operators who lost their answer and ask again.
-const RECEIPTS: usize = 1024;
+pub const RECEIPTS: usize = 1024;
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

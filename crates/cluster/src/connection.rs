@@ -1,0 +1,146 @@
+//! A blocking connection to one coordinator, on which no step waits past its deadline.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use onecopy_wire::ClusterId;
+use onecopy_wire::frame::{self, FrameError, PREFIX};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::CoordinatorEntry;
+use crate::messages::{Answer, Call, Hello, MAX_REPLY, Purpose, Reply, VERSION};
+
+/// A fresh dial gets through a healed network sooner than the kernel's next try would.
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why one coordinator gave no answer.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("not running")]
+    NotRunning,
+    #[error("no answer in time")]
+    Silent,
+    #[error("it hung up")]
+    HungUp,
+    #[error(transparent)]
+    Io(io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("{0}")]
+    Rejected(String),
+    #[error("{0}")]
+    TryAgain(String),
+}
+
+impl Failure {
+    /// Whether waiting is of no use, because someone must correct something.
+    pub fn needs_operator(&self) -> bool {
+        matches!(self, Self::Frame(_) | Self::Rejected(_))
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::ConnectionRefused => Self::NotRunning,
+            ErrorKind::TimedOut | ErrorKind::WouldBlock => Self::Silent,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Names each coordinator with what is wrong with it.
+pub(crate) fn describe<'a>(
+    problems: impl Iterator<Item = (&'a CoordinatorEntry, &'a str)>,
+) -> String {
+    let line = |(entry, problem): (&CoordinatorEntry, _)| {
+        format!("coordinator {} at {}: {problem}", entry.id, entry.address)
+    };
+    problems.map(line).collect::<Vec<_>>().join("; ")
+}
+
+pub(crate) struct Connection {
+    stream: Arc<TcpStream>,
+    received: Vec<u8>,
+}
+
+impl Connection {
+    pub fn open(
+        cluster: ClusterId,
+        to: &CoordinatorEntry,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Result<Self, Failure> {
+        let address = to.address.resolve()?;
+        let stream = TcpStream::connect_timeout(&address, left(deadline)?.min(DIAL_PATIENCE))?;
+        // The kernel may pick a dead coordinator's port for our own end, and so keep it from it.
+        if stream.local_addr()? == address {
+            return Err(Failure::NotRunning);
+        }
+        stream.set_nodelay(true)?;
+        stream.set_write_timeout(Some(left(deadline)?))?;
+        let mut connection = Self { stream: Arc::new(stream), received: Vec::new() };
+        connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
+        connection.receive::<()>(deadline)?;
+        Ok(connection)
+    }
+
+    /// Makes one call on a connection of its own.
+    pub fn call(
+        cluster: ClusterId,
+        to: &CoordinatorEntry,
+        call: &Call,
+        deadline: Instant,
+    ) -> Result<Answer, Failure> {
+        let mut connection = Self::open(cluster, to, Purpose::Call, deadline)?;
+        connection.send(call)?;
+        match connection.receive(deadline)? {
+            Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
+            answer => Ok(answer),
+        }
+    }
+
+    pub fn stream(&self) -> Arc<TcpStream> {
+        Arc::clone(&self.stream)
+    }
+
+    fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        frame::encode(message, &mut bytes);
+        (&*self.stream).write_all(&bytes)
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self, deadline: Instant) -> Result<T, Failure> {
+        let mut chunk = [0; 16 << 10];
+        loop {
+            if let Some(body) = frame::body(&self.received, MAX_REPLY)? {
+                let reply = frame::decode(body)?;
+                self.received = self.received[PREFIX + body.len()..].to_vec();
+                return match reply {
+                    Reply::Message(message) => Ok(message),
+                    Reply::Rejected(reason) => Err(Failure::Rejected(reason)),
+                };
+            }
+            self.stream.set_read_timeout(Some(left(deadline)?))?;
+            match (&*self.stream).read(&mut chunk) {
+                Ok(0) => return Err(Failure::HungUp),
+                Ok(count) => self.received.extend_from_slice(&chunk[..count]),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+fn left(deadline: Instant) -> Result<Duration, Failure> {
+    let left = deadline.saturating_duration_since(Instant::now());
+    if left.is_zero() { Err(Failure::Silent) } else { Ok(left) }
+}
+
+/// The deadline for a caller's timeout, which may be [`Duration::MAX`].
+pub(crate) fn after(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()))
+}

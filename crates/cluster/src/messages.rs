@@ -1,0 +1,126 @@
+//! What callers and coordinators say to each other, in the frames of [`onecopy_wire::frame`].
+//!
+//! The dialler sends a [`Hello`] and waits for a `Reply<()>`. Its [`Purpose`] decides what follows.
+//! Every frame from a coordinator is a [`Reply`], so it can say why before it hangs up.
+
+use std::time::Duration;
+
+use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_wire::ClusterId;
+use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
+use serde::{Deserialize, Serialize};
+
+use crate::{CoordinatorState, Interest};
+
+/// The version of these messages, and of those between coordinators.
+pub const VERSION: u16 = 1;
+/// The longest frame that a coordinator accepts from a caller.
+pub const MAX_REQUEST: usize = 64 << 10;
+/// The most proposals in one frame. So many fit [`MAX_REQUEST`].
+pub const MAX_PROPOSALS: usize = 512;
+/// The longest frame that a coordinator sends.
+pub const MAX_REPLY: usize = 128 << 20;
+/// How often a coordinator shows an idle link that it is still there.
+pub const KEEPALIVE: Duration = Duration::from_secs(1);
+
+/// The first frame of a connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The dialler's [`VERSION`]. It comes first in every version.
+    pub version: u16,
+    /// The cluster that the dialler means.
+    pub cluster: ClusterId,
+    /// The coordinator that the dialler means.
+    pub coordinator: u32,
+    /// What follows.
+    pub purpose: Purpose,
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// One [`Call`] and its [`Answer`].
+    Call,
+    /// [`FromLink`] and [`ToLink`], for as long as both processes live.
+    Link,
+    /// Another coordinator's requests.
+    Peer,
+}
+
+/// Any frame from a coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply<T> {
+    /// Why it hangs up, for a person to read. This keeps its encoding in every version.
+    Rejected(String),
+    /// The next message.
+    Message(T),
+}
+
+/// An operator's question or order. Only a leader that a majority confirms answers, except to
+/// [`Call::Status`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is named after its answer")]
+pub enum Call {
+    Status,
+    Map,
+    Volumes,
+    Basis(Action),
+    Execute(Order),
+}
+
+/// The answer to a [`Call`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// This coordinator cannot answer now, for this reason. An order may yet take effect.
+    TryAgain(String),
+    /// How this coordinator is.
+    Status {
+        /// Its process.
+        pid: u32,
+        /// What it is doing.
+        state: CoordinatorState,
+        /// What it waits for.
+        problem: Option<String>,
+    },
+    /// The whole map.
+    Map(ClusterMap),
+    /// Every volume.
+    Volumes(Volumes),
+    /// What an order for the action must name as its basis.
+    Basis(u64),
+    /// What became of the order.
+    Executed(Result<Outcome, Refusal>),
+}
+
+/// How far the map's history has got: an index into the coordinators' log.
+pub type Position = u64;
+
+/// Names a coordinator's time as leader. A later one is greater.
+pub type Reign = (u64, u32);
+
+/// From a [`crate::MapLink`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromLink {
+    /// Answers [`ToLink::Leading`]: asks for every change from now until the reign ends.
+    Watch {
+        /// Which changes.
+        interest: Interest,
+        /// What the link already has. Without it, the first update is the whole map.
+        since: Option<Position>,
+    },
+    /// A server's proposals.
+    Propose(Vec<Proposal>),
+}
+
+/// To a [`crate::MapLink`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToLink {
+    /// This coordinator has begun to lead.
+    Leading(Reign),
+    /// It does not lead, for this reason. Any watch has ended.
+    NotLeading(String),
+    /// Everything of interest that changed up to this position.
+    Update(Position, MapUpdate),
+    /// Nothing has changed.
+    StillHere,
+}

@@ -1,0 +1,105 @@
+//! Finds the leader by putting a call to every coordinator and taking the first answer.
+//!
+//! Only a leader that a majority confirms answers, and an order applies once however many copies
+//! arrive. So nobody has to be found dead first, and a frozen coordinator delays no call.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_wire::ClusterId;
+
+use crate::connection::{Connection, Failure, describe};
+use crate::messages::{Answer, Call};
+use crate::{ClusterFile, ControlError, CoordinatorEntry};
+
+/// How long the last winner runs alone, which spares the others most calls.
+const HEAD_START: Duration = Duration::from_millis(20);
+const ATTEMPT: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(25);
+
+type Report = (usize, Result<Answer, Failure>);
+
+#[derive(Debug)]
+pub(crate) struct Racers {
+    pub cluster: ClusterId,
+    pub coordinators: Vec<CoordinatorEntry>,
+    last_winner: AtomicUsize,
+}
+
+impl Racers {
+    pub fn new(file: &ClusterFile) -> Self {
+        Self {
+            cluster: file.id,
+            coordinators: file.coordinators.clone(),
+            last_winner: AtomicUsize::new(usize::MAX),
+        }
+    }
+
+    pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
+        // The runners stop when this is dropped.
+        let call = Arc::new(call);
+        let count = self.coordinators.len();
+        let (reports, inbox) = mpsc::sync_channel(count);
+        let favourite = self.last_winner.load(Ordering::Relaxed);
+        for (index, to) in self.coordinators.iter().cloned().enumerate() {
+            let (cluster, call, reports) = (self.cluster, Arc::downgrade(&call), reports.clone());
+            thread::spawn(move || {
+                if favourite < count && index != favourite {
+                    thread::sleep(HEAD_START);
+                }
+                run(cluster, index, &to, &call, &reports);
+            });
+        }
+        let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
+        while let Some(left) = deadline.checked_duration_since(Instant::now())
+            && let Ok((index, result)) = inbox.recv_timeout(left)
+        {
+            match result {
+                Ok(answer) => {
+                    self.last_winner.store(index, Ordering::Relaxed);
+                    return Ok(answer);
+                }
+                Err(failure) => failures[index] = failure,
+            }
+            if failures.iter().filter(|failure| failure.needs_operator()).count() > count / 2 {
+                break;
+            }
+        }
+        Err(ControlError::from_failures(&self.coordinators, &failures))
+    }
+}
+
+fn run(
+    cluster: ClusterId,
+    index: usize,
+    to: &CoordinatorEntry,
+    call: &Weak<Call>,
+    reports: &SyncSender<Report>,
+) {
+    while let Some(call) = call.upgrade().as_deref().cloned() {
+        let result = Connection::call(cluster, to, &call, Instant::now() + ATTEMPT);
+        let answered = result.is_ok();
+        if reports.send((index, result)).is_err() || answered {
+            return;
+        }
+        thread::sleep(PAUSE);
+    }
+}
+
+impl ControlError {
+    /// Sums up why each coordinator gave no answer.
+    pub(crate) fn from_failures(coordinators: &[CoordinatorEntry], failures: &[Failure]) -> Self {
+        let problems: Vec<_> = failures.iter().map(Failure::to_string).collect();
+        let all = coordinators.iter().zip(problems.iter().map(String::as_str));
+        let rejections = failures.iter().filter(|failure| failure.needs_operator()).count();
+        match failures.iter().position(Failure::needs_operator) {
+            Some(first) if rejections > failures.len() / 2 => {
+                Self::Rejected(describe(all.skip(first).take(1)))
+            }
+            _ => Self::Unavailable(describe(all)),
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Answers an operator's call.
+
+use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
+use tokio::time::timeout;
+
+use crate::consensus::PATIENCE;
+use crate::framed::{Ended, Framed};
+use crate::ledger::{Command, Ledger, unix_seconds};
+use crate::node::Node;
+
+pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
+    let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
+    framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
+}
+
+async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
+    match call {
+        Call::Status => {
+            let (state, problem) = node.state();
+            Ok(Answer::Status { pid: std::process::id(), state, problem })
+        }
+        Call::Map => read(node, |ledger| Answer::Map(ledger.state.map().clone())).await,
+        Call::Volumes => {
+            read(node, |ledger| Answer::Volumes(ledger.state.map().volumes.clone())).await
+        }
+        Call::Basis(action) => {
+            read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
+        }
+        // Without a reign the map may not be formed yet.
+        Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
+        Call::Execute(order) => {
+            let command = Command::Execute { order, unix_seconds: unix_seconds() };
+            let applied = node.commit(Some(command)).await?;
+            Ok(Answer::Executed(applied.expect("an order has an outcome")))
+        }
+    }
+}
+
+async fn read(node: &Node, look: impl FnOnce(&Ledger) -> Answer) -> Result<Answer, String> {
+    node.confirm().await?;
+    Ok(look(&node.machine.ledger.borrow()))
+}

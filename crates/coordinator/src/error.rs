@@ -1,0 +1,34 @@
+//! Why a coordinator cannot start, or cannot go on.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+
+use onecopy_cluster::{Address, DataDirError, FileError};
+
+/// Why a coordinator cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    #[error(
+        "cannot listen on {address}: {cause}; stop what uses that port, or change the cluster file"
+    )]
+    Listen { address: Address, cause: io::Error },
+    #[error("cannot use {path}: {cause}; repair the disk, or start with an empty directory")]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("{path} has format {found}, which this release cannot read; run the one that wrote it")]
+    Format { path: PathBuf, found: u32 },
+    #[error(
+        "the cluster was formed with coordinators {formed:?}, but its file lists {listed:?}; \
+         only their addresses can change, so restore the ids"
+    )]
+    OtherVoters { formed: BTreeSet<u32>, listed: BTreeSet<u32> },
+    #[error("the coordinator cannot go on: {0}; correct that, and start it again")]
+    Raft(String),
+    #[error("the system refused the coordinator a thread, a socket or a signal")]
+    System(#[from] io::Error),
+}

@@ -1,0 +1,87 @@
+//! A leader's standing work: telling the links that it leads, and committing their proposals.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use onecopy_cluster::messages::MAX_PROPOSALS;
+use onecopy_wire::map::Proposal;
+use openraft::rt::WatchReceiver;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::consensus::Raft;
+use crate::ledger::{Command, unix_seconds};
+use crate::node::{Node, fatal};
+
+/// How many frames of proposals may wait. When it is full, the links are not read.
+const QUEUE: usize = 1024;
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
+pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<(), Error> {
+    let mut metrics = raft.metrics();
+    loop {
+        let reign = {
+            let metrics = metrics.borrow_and_update();
+            metrics.running_state.as_ref().map_err(fatal)?;
+            let leader = metrics.vote.leader_id();
+            let caught_up = metrics.last_applied.is_some_and(|id| id.leader_id == *leader);
+            (metrics.state.is_leader() && caught_up).then_some((leader.term, leader.node_id))
+        };
+        if reign.is_some() && !node.machine.ledger.borrow().is_formed() {
+            if node.commit(Some(Command::Form(node.file.initial_map()?))).await.is_err() {
+                sleep(PAUSE).await;
+            }
+            continue;
+        }
+        let changed = node.reign.send_if_modified(|old| std::mem::replace(old, reign) != reign);
+        if changed && let Some((term, id)) = reign {
+            tracing::info!("coordinator {id} leads in term {term}");
+        }
+        metrics.changed().await.map_err(fatal)?;
+    }
+}
+
+type Submission = (Vec<Proposal>, oneshot::Sender<()>);
+
+/// Proposals on their way into the log. Those that arrive during one commit share the next.
+pub struct Proposals {
+    sender: mpsc::Sender<Submission>,
+    queue: Mutex<mpsc::Receiver<Submission>>,
+}
+
+impl Default for Proposals {
+    fn default() -> Self {
+        let (sender, queue) = mpsc::channel(QUEUE);
+        Self { sender, queue: Mutex::new(queue) }
+    }
+}
+
+impl Proposals {
+    /// Whether they are known to have been applied, with or without effect.
+    pub async fn submit(&self, proposals: Vec<Proposal>) -> bool {
+        let (done, applied) = oneshot::channel();
+        self.sender.send((proposals, done)).await.is_ok() && applied.await.is_ok()
+    }
+
+    pub async fn commit_in_batches(&self, node: &Node) -> Infallible {
+        let mut queue = self.queue.lock().await;
+        loop {
+            let (mut proposals, first) = queue.recv().await.expect("`self` has a sender");
+            let mut waiting = vec![first];
+            while proposals.len() < MAX_PROPOSALS
+                && let Ok((more, done)) = queue.try_recv()
+            {
+                proposals.extend(more);
+                waiting.push(done);
+            }
+            let command = Command::Propose { proposals, unix_seconds: unix_seconds() };
+            if node.commit(Some(command)).await.is_ok() {
+                for done in waiting {
+                    let _ = done.send(());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Serves one process's map link: says when we lead, pushes changes, and takes proposals.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use onecopy_cluster::Interest;
+use onecopy_cluster::messages::{
+    FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Position, ToLink,
+};
+use onecopy_wire::ShardId;
+use onecopy_wire::map::Proposal;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::framed::{Ended, Framed};
+use crate::node::Node;
+
+/// How many frames of one link's proposals may be uncommitted before it is no longer read.
+const IN_FLIGHT: usize = 32;
+/// Between a leader's tries to be confirmed for a watch.
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
+    let mut link = Link { node, framed, watch: None, last_sent: Instant::now() };
+    let mut reign = node.reign.subscribe();
+    let mut ledger = node.machine.ledger.subscribe();
+    let mut in_flight = FuturesUnordered::new();
+    link.announce().await?;
+    loop {
+        tokio::select! {
+            _ = reign.changed() => link.announce().await?,
+            _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
+            Some(shards) = in_flight.next() => link.push(shards).await?,
+            message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
+                match message? {
+                    FromLink::Watch { interest, since } => link.start(interest, since).await?,
+                    FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
+                        let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
+                        return Err(Ended::Rejected(reason));
+                    }
+                    FromLink::Propose(proposals) => in_flight.push(propose(node, proposals)),
+                }
+            }
+            () = sleep_until(link.last_sent + KEEPALIVE) => link.keep_alive().await?,
+        }
+    }
+}
+
+/// Returns the shards whose entries answer the proposals: none, unless a majority has seen them.
+async fn propose(node: &Node, proposals: Vec<Proposal>) -> BTreeSet<ShardId> {
+    let shards = proposals.iter().map(|proposal| proposal.shard).collect();
+    let leading = node.reign.borrow().is_some();
+    if leading && node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
+}
+
+struct Link<'a> {
+    node: &'a Node,
+    framed: &'a mut Framed,
+    /// What it wants, and how far it has been told.
+    watch: Option<(Interest, Option<Position>)>,
+    last_sent: Instant,
+}
+
+impl Link<'_> {
+    async fn announce(&mut self) -> Result<(), Ended> {
+        self.watch = None;
+        let reign = *self.node.reign.borrow();
+        match reign {
+            Some(reign) => self.send(ToLink::Leading(reign)).await,
+            None => self.send(ToLink::NotLeading(self.node.why_not_leading())).await,
+        }
+    }
+
+    async fn keep_alive(&mut self) -> Result<(), Ended> {
+        let leading = self.node.reign.borrow().is_some();
+        // The reason for not leading may have changed, and a link that waits shows it.
+        if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
+    }
+
+    async fn start(&mut self, interest: Interest, since: Option<Position>) -> Result<(), Ended> {
+        let covered = || since.is_some_and(|it| it <= self.node.machine.ledger.borrow().position());
+        // A first map must be fresh. And only a true leader can say that a link is ahead of it.
+        if !covered() {
+            if let Err(reason) = self.node.confirm().await {
+                self.send(ToLink::NotLeading(reason)).await?;
+                sleep(PAUSE).await;
+                return self.announce().await;
+            }
+            if since.is_some() && !covered() {
+                return Err(Ended::Rejected(
+                    "its map is older than one that this process has seen, so every coordinator's \
+                     disk was set back; stop them, and restore the newest of their directories"
+                        .into(),
+                ));
+            }
+        }
+        self.watch = Some((interest, since));
+        self.push(BTreeSet::new()).await
+    }
+
+    /// Sends what has changed, and the entries of `asked` whether they have or not.
+    async fn push(&mut self, mut asked: BTreeSet<ShardId>) -> Result<(), Ended> {
+        let Some((interest, since)) = &mut self.watch else { return Ok(()) };
+        let (position, update) = {
+            let ledger = self.node.machine.ledger.borrow();
+            let mut update = ledger.changes(*since, *interest);
+            for entry in &update.shards {
+                asked.remove(&entry.shard);
+            }
+            let shards = &ledger.state.map().shards;
+            update.shards.extend(asked.iter().filter_map(|shard| shards.get(shard.0 as usize)));
+            (ledger.position(), update)
+        };
+        *since = Some(position);
+        if update.shards.is_empty() && update.volumes.is_none() {
+            return Ok(());
+        }
+        self.send(ToLink::Update(position, update)).await
+    }
+
+    async fn send(&mut self, message: ToLink) -> Result<(), Ended> {
+        self.last_sent = Instant::now();
+        self.framed.reply(message).await
+    }
+}

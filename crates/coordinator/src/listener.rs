@@ -1,0 +1,119 @@
+//! Accepts connections, checks who calls, and keeps their number bounded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onecopy_cluster::messages::{Hello, Purpose, VERSION};
+use onecopy_wire::frame::{self, FrameError};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::framed::{Ended, Framed};
+use crate::node::Node;
+use crate::{Error, calls, links, peers};
+
+const MAX_CALLERS: u64 = 8192;
+/// Connections that callers cannot take, so that a crowd never locks the other coordinators out.
+const SPARE: usize = 128;
+/// Descriptors for the log, the runtimes and our own dials.
+const OWN_FILES: u64 = 64;
+const MAX_HELLO: usize = 4096;
+const HELLO_PATIENCE: Duration = Duration::from_secs(3);
+
+pub async fn accept(
+    node: &Arc<Node>,
+    listener: std::net::TcpListener,
+    callers: &Handle,
+    open_files: u64,
+) -> Result<(), Error> {
+    let listener = TcpListener::from_std(listener)?;
+    let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
+    let sockets = Arc::new(Semaphore::new(limit + SPARE));
+    let seats = Arc::new(Semaphore::new(limit));
+    let door = Door { node: Arc::clone(node), callers: callers.clone(), seats, limit };
+    loop {
+        let socket = Arc::clone(&sockets).acquire_owned().await.expect("it is never closed");
+        match listener.accept().await.and_then(|(stream, _)| Framed::new(stream)) {
+            Ok(framed) => drop(tokio::spawn(door.clone().admit(framed, socket))),
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Door {
+    node: Arc<Node>,
+    callers: Handle,
+    seats: Arc<Semaphore>,
+    limit: usize,
+}
+
+impl Door {
+    async fn admit(self, mut framed: Framed, socket: OwnedSemaphorePermit) {
+        let result = match self.greet(&mut framed).await {
+            Ok((Purpose::Peer, _)) => peers::serve(&self.node, &mut framed).await,
+            Ok((purpose, seat)) => {
+                let framed = framed.handed_over();
+                self.callers.spawn(async move {
+                    let _held = (socket, seat);
+                    let Ok(mut framed) = framed.await else { return };
+                    let result = match purpose {
+                        Purpose::Link => links::serve(&self.node, &mut framed).await,
+                        _ => calls::serve(&self.node, &mut framed).await,
+                    };
+                    framed.finish(result).await;
+                });
+                return;
+            }
+            Err(ended) => Err(ended),
+        };
+        framed.finish(result).await;
+    }
+
+    async fn greet(
+        &self,
+        framed: &mut Framed,
+    ) -> Result<(Purpose, Option<OwnedSemaphorePermit>), Ended> {
+        let purpose = self.check(&timeout(HELLO_PATIENCE, framed.body(MAX_HELLO)).await??)?;
+        let full = |_| {
+            Ended::Rejected(format!(
+                "it has {} callers already, which is its limit; stop some, or try again",
+                self.limit
+            ))
+        };
+        let seat = (purpose != Purpose::Peer).then(|| Arc::clone(&self.seats).try_acquire_owned());
+        let seat = seat.transpose().map_err(full)?;
+        framed.reply(()).await?;
+        Ok((purpose, seat))
+    }
+
+    fn check(&self, hello: &[u8]) -> Result<Purpose, Ended> {
+        // The rest of another version's hello may not decode.
+        let (version, _) = postcard::take_from_bytes::<u16>(hello).map_err(FrameError::from)?;
+        if version != VERSION {
+            return Err(Ended::Rejected(format!(
+                "it speaks version {VERSION}, and the caller {version}; \
+                 run the same onecopy release on both"
+            )));
+        }
+        let Hello { cluster, coordinator, purpose, .. } = frame::decode(hello)?;
+        let (our_cluster, our_id) = (self.node.file.id, self.node.id);
+        if cluster != our_cluster {
+            return Err(Ended::Rejected(format!(
+                "it belongs to cluster {our_cluster}, not {cluster}; \
+                 use that cluster's file, or correct the address"
+            )));
+        }
+        if coordinator != our_id {
+            return Err(Ended::Rejected(format!(
+                "coordinator {our_id} answers there, not {coordinator}; check the cluster file"
+            )));
+        }
+        Ok(purpose)
+    }
+}

@@ -1,0 +1,197 @@
+//! The one file that holds a coordinator's vote, snapshot and log.
+//!
+//! ```text
+//! file   = "onecopyC" format:u32 record*
+//! record = length:u32 postcard[length] crc32c(length, postcard):u32
+//! ```
+//!
+//! The first record is an [`Image`], and the rest are [`Edit`]s to it. Each snapshot replaces the
+//! file, which bounds it. Any run of whole records from the start is a state that the coordinator
+//! once had, so a torn or corrupt record only makes the disk old, which recovery allows for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use onecopy_cluster::{DataDir, replace_file};
+use onecopy_wire::checksum;
+use onecopy_wire::frame::{self, PREFIX};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::Error;
+use crate::consensus::{Entry, LogId, Vote};
+use crate::ledger::Ledger;
+
+pub const NAME: &str = "map.log";
+const MAGIC: &[u8; 8] = b"onecopyC";
+const FORMAT: u32 = 1;
+/// When this many writes wait for a hung disk, Raft stalls, and another coordinator leads.
+const QUEUE: usize = 256;
+
+/// All that a coordinator stores.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub vote: Vote,
+    pub snapshot: Ledger,
+    /// By index. The first few may be in the snapshot too.
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Edit {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+}
+
+impl Image {
+    pub fn blank(voters: BTreeSet<u32>) -> Self {
+        Self::of(Vote::new(0, 0), Ledger::blank(voters))
+    }
+
+    pub fn of(vote: Vote, snapshot: Ledger) -> Self {
+        Self { vote, snapshot, entries: BTreeMap::new() }
+    }
+
+    /// How far it has got.
+    pub fn last(&self) -> LogId {
+        let last = self.entries.values().next_back().map(|entry| entry.log_id);
+        last.filter(|id| id.index > self.snapshot.position()).unwrap_or(self.snapshot.applied)
+    }
+
+    pub fn edit(&mut self, edit: Edit) {
+        match edit {
+            Edit::Vote(vote) => self.vote = vote,
+            Edit::Append(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
+            }
+            Edit::Truncate(from) => drop(self.entries.split_off(&from)),
+        }
+    }
+
+    /// Drops the entries up to and with `index`.
+    pub fn purge(&mut self, index: u64) {
+        self.entries = self.entries.split_off(&(index + 1));
+    }
+}
+
+/// What a directory holds.
+pub enum Found {
+    Nothing,
+    /// A file, but not even its snapshot can be read.
+    Damaged,
+    Image(Box<Image>),
+}
+
+pub fn read(path: &Path) -> Result<Found, Error> {
+    let bytes = match fs::read(path) {
+        Ok(bytes) => bytes,
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Found::Nothing),
+        Err(cause) => return Err(Error::Disk { path: path.into(), cause }),
+    };
+    let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let Some((format, mut rest)) = header else { return Ok(Found::Damaged) };
+    match u32::from_le_bytes(*format) {
+        FORMAT => {}
+        found => return Err(Error::Format { path: path.into(), found }),
+    }
+    let Some(mut image) = take_record::<Image>(&mut rest) else { return Ok(Found::Damaged) };
+    while let Some(edit) = take_record(&mut rest) {
+        image.edit(edit);
+    }
+    if !rest.is_empty() {
+        tracing::warn!("ignoring {} torn or corrupt bytes at the end of {path:?}", rest.len());
+    }
+    Ok(Found::Image(image.into()))
+}
+
+fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let body = frame::body(bytes, usize::MAX).ok()??;
+    let (framed, rest) = bytes.split_at(PREFIX + body.len());
+    let (stored, rest) = rest.split_first_chunk()?;
+    let whole = u32::from_le_bytes(*stored) == checksum(framed);
+    let record = whole.then(|| frame::decode(body))?.ok()?;
+    *bytes = rest;
+    Some(record)
+}
+
+fn record(content: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(content, &mut bytes);
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+/// A change to the file.
+pub enum Change {
+    Add(Vec<u8>),
+    Replace(Vec<u8>),
+}
+
+impl Change {
+    pub fn add(edit: &Edit) -> Self {
+        Self::Add(record(edit))
+    }
+
+    pub fn replace(image: &Image) -> Self {
+        Self::Replace([MAGIC, &FORMAT.to_le_bytes()[..], &record(image)].concat())
+    }
+}
+
+/// Told when a change is durable.
+pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Starts the thread that makes changes in order, with one sync for all that are waiting. The first
+/// must be a [`Change::Replace`]. After a failure it stops: a sync cannot be tried again.
+pub fn start_writer(dir: DataDir) -> io::Result<mpsc::Sender<(Change, Done)>> {
+    let (sender, mut queue) = mpsc::channel::<(Change, Done)>(QUEUE);
+    thread::Builder::new().name("map-log".into()).spawn(move || {
+        let mut writer = Writer { path: dir.path().join(NAME), file: None };
+        let mut batch = Vec::new();
+        while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
+            let result = writer.write(batch.iter().map(|(change, _)| change));
+            let report = |cause| io::Error::other(format!("{}: {cause}", writer.path.display()));
+            for (_, done) in batch.drain(..) {
+                done(result.as_ref().copied().map_err(report));
+            }
+            if result.is_err() {
+                break;
+            }
+        }
+        drop(dir);
+    })?;
+    Ok(sender)
+}
+
+struct Writer {
+    path: PathBuf,
+    file: Option<File>,
+}
+
+impl Writer {
+    fn write<'a>(&mut self, changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
+        let mut added = Vec::new();
+        for change in changes {
+            match change {
+                Change::Add(bytes) => added.extend_from_slice(bytes),
+                Change::Replace(bytes) => {
+                    // The new image holds whatever came before it.
+                    added.clear();
+                    replace_file(&self.path, bytes)?;
+                    self.file = Some(File::options().append(true).open(&self.path)?);
+                }
+            }
+        }
+        if added.is_empty() {
+            return Ok(());
+        }
+        let file = self.file.as_mut().expect("recovery replaced the file first");
+        file.write_all(&added)?;
+        file.sync_data()
+    }
+}

@@ -1,0 +1,88 @@
+//! Raft's state machine: applies committed entries to the [`Ledger`], and wakes its watchers.
+
+use std::io;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{
+    EntryPayload, Membership, RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership,
+};
+use tokio::sync::watch;
+
+use crate::consensus::{LogId, Types};
+use crate::ledger::Ledger;
+use crate::store::Store;
+
+#[derive(Clone)]
+pub struct Machine {
+    pub ledger: watch::Sender<Ledger>,
+    pub store: Store,
+}
+
+/// A ledger is its own snapshot.
+pub fn as_snapshot(ledger: Ledger) -> SnapshotOf<Types, Ledger> {
+    let last_membership = membership(&ledger);
+    let meta = SnapshotMeta { last_log_id: Some(ledger.applied), last_membership };
+    Snapshot { meta, snapshot: ledger }
+}
+
+fn membership(ledger: &Ledger) -> StoredMembershipOf<Types> {
+    let voters = Membership::new_with_defaults(vec![ledger.voters.clone()], []);
+    StoredMembership::new(Some(Ledger::origin()), voters)
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Ledger;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let ledger = self.ledger.borrow();
+        Ok((Some(ledger.applied), membership(&ledger)))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let command = match entry.payload {
+                EntryPayload::Normal(command) => Some(command),
+                _ => None,
+            };
+            let mut applied = None;
+            self.ledger.send_if_modified(|ledger| {
+                applied = ledger.apply(entry.log_id, command);
+                ledger.last_change() == ledger.position()
+            });
+            if let Some(responder) = responder {
+                responder.send(applied);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, new: Ledger) -> io::Result<()> {
+        self.store.save_snapshot(new.clone()).await?;
+        self.ledger.send_replace(new);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Ledger>>> {
+        Ok(Some(as_snapshot(self.store.image().snapshot.clone())))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Ledger;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Ledger>> {
+        let ledger = self.ledger.borrow().clone();
+        self.store.save_snapshot(ledger.clone()).await?;
+        Ok(as_snapshot(ledger))
+    }
+}

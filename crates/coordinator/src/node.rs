@@ -1,0 +1,138 @@
+//! One coordinator: what its tasks share, and its life from recovery to a fatal error.
+
+use std::sync::{Arc, OnceLock};
+
+use onecopy_cluster::messages::Reign;
+use onecopy_cluster::{ClusterFile, CoordinatorState};
+use onecopy_protocol::guard::Guard;
+use openraft::rt::WatchReceiver;
+use openraft::{Instant, ReadPolicy};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
+use crate::leading::{self, Proposals};
+use crate::ledger::{Applied, Command};
+use crate::machine::Machine;
+use crate::peers::Dialler;
+use crate::store::Store;
+use crate::{Error, recovery};
+
+const NO_MAJORITY: &str = "it has no majority behind it";
+
+pub struct Node {
+    pub file: Arc<ClusterFile>,
+    pub id: u32,
+    /// Tells this process from an earlier one with the same id.
+    pub run: u64,
+    pub machine: Machine,
+    /// What keeps recovery from ending.
+    pub obstacle: Mutex<String>,
+    /// Set while it leads and its ledger is up to date.
+    pub reign: watch::Sender<Option<Reign>>,
+    pub proposals: Proposals,
+    raft: OnceLock<Raft>,
+}
+
+impl Node {
+    pub fn new(file: ClusterFile, id: u32, store: Store) -> Self {
+        let ledger = watch::Sender::new(store.image().snapshot.clone());
+        Self {
+            file: Arc::new(file),
+            id,
+            run: rand::random(),
+            machine: Machine { ledger, store },
+            obstacle: Mutex::new("it has only just started".into()),
+            reign: watch::Sender::new(None),
+            proposals: Proposals::default(),
+            raft: OnceLock::new(),
+        }
+    }
+
+    /// Returns only if the coordinator cannot go on.
+    pub async fn run(&self) -> Result<(), Error> {
+        let store = self.machine.store.clone();
+        let image = if Guard::CoordinatorRecovers.holds() {
+            recovery::recover(self).await
+        } else {
+            store.image().clone()
+        };
+        tracing::info!("coordinator {} starts from entry {}", self.id, image.last());
+        self.machine.ledger.send_replace(image.snapshot.clone());
+        store.adopt(image).await.map_err(fatal)?;
+
+        let config = Arc::new(consensus::config(self.file.coordinators.len()));
+        let dialler = Dialler(Arc::clone(&self.file));
+        let raft = Raft::new(self.id, config, dialler, store, self.machine.clone()).await;
+        let raft = raft.map_err(fatal)?;
+        let raft = self.raft.get_or_init(|| raft);
+        // With a pre-vote, this disturbs no leader. Without one to wait for, it saves a timeout.
+        raft.trigger().elect(true).await.map_err(fatal)?;
+        tokio::select! {
+            result = leading::announce_reigns(self, raft) => result,
+            never = self.proposals.commit_in_batches(self) => match never {},
+        }
+    }
+
+    /// Raft, once recovery has ended.
+    pub fn raft(&self) -> Result<&Raft, String> {
+        self.raft.get().ok_or_else(|| format!("it does not vote yet: {}", self.obstacle.lock()))
+    }
+
+    /// Commits and applies an entry. After an error it may still commit.
+    pub async fn commit(&self, command: Option<Command>) -> Result<Applied, String> {
+        let raft = self.raft()?;
+        let write = async {
+            match command {
+                Some(command) => raft.client_write(command).await,
+                None => raft.write_blank().await,
+            }
+        };
+        match timeout(PATIENCE, write).await {
+            Ok(Ok(written)) => Ok(written.data),
+            Ok(Err(_)) | Err(_) => Err(self.why_not_leading()),
+        }
+    }
+
+    /// Succeeds once the ledger holds everything that any leader committed before this call.
+    pub async fn confirm(&self) -> Result<(), String> {
+        let read = self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex);
+        match timeout(PATIENCE, read).await {
+            Ok(Ok(_)) if self.machine.ledger.borrow().is_formed() => Ok(()),
+            _ => Err(self.why_not_leading()),
+        }
+    }
+
+    pub fn why_not_leading(&self) -> String {
+        match self.state() {
+            (_, Some(problem)) => problem,
+            (CoordinatorState::Leader, None) => NO_MAJORITY.into(),
+            (_, None) => "it follows another".into(),
+        }
+    }
+
+    /// What it is doing, and what it waits for.
+    pub fn state(&self) -> (CoordinatorState, Option<String>) {
+        let metrics = match self.raft() {
+            Ok(raft) => raft.metrics(),
+            Err(obstacle) => return (CoordinatorState::Recovering, Some(obstacle)),
+        };
+        let metrics = metrics.borrow_watched();
+        let (state, last_contact) = if metrics.state.is_leader() {
+            (CoordinatorState::Leader, metrics.last_quorum_acked)
+        } else {
+            (CoordinatorState::Follower, metrics.last_leader_contact)
+        };
+        let alone = self.file.coordinators.len() == 1 && metrics.state.is_leader();
+        if alone || last_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE) {
+            (state, None)
+        } else {
+            (CoordinatorState::NoMajority, Some("it hears from no majority".into()))
+        }
+    }
+}
+
+pub fn fatal(cause: impl ToString) -> Error {
+    Error::Raft(cause.to_string())
+}

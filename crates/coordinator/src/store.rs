@@ -1,0 +1,151 @@
+//! Raft's log: an [`Image`] in memory, whose every change goes to the file in the same order.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use onecopy_cluster::DataDir;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Error;
+use crate::consensus::{Entry, LogId, Types, Vote};
+use crate::ledger::Ledger;
+use crate::log_file::{self, Change, Done, Edit, Found, Image};
+
+#[derive(Clone)]
+pub struct Store {
+    image: Arc<Mutex<Image>>,
+    writer: mpsc::Sender<(Change, Done)>,
+    /// Whether the file was unreadable at the start. Unlike a missing one, it shows that there
+    /// was a cluster.
+    pub was_damaged: bool,
+}
+
+impl Store {
+    /// Reads the directory, and changes nothing in it until [`Self::adopt`].
+    pub fn open(dir: DataDir, voters: &BTreeSet<u32>) -> Result<Self, Error> {
+        let path = dir.path().join(log_file::NAME);
+        let found = log_file::read(&path)?;
+        let was_damaged = matches!(found, Found::Damaged);
+        if was_damaged {
+            tracing::warn!("{path:?} is damaged, and will be replaced from another coordinator");
+        }
+        let image = match found {
+            Found::Image(image) => *image,
+            Found::Nothing | Found::Damaged => Image::blank(voters.clone()),
+        };
+        if image.snapshot.voters != *voters {
+            return Err(Error::OtherVoters {
+                formed: image.snapshot.voters,
+                listed: voters.clone(),
+            });
+        }
+        let writer = log_file::start_writer(dir)?;
+        Ok(Self { image: Arc::new(Mutex::new(image)), writer, was_damaged })
+    }
+
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.image.lock()
+    }
+
+    /// Replaces everything, before Raft starts.
+    pub async fn adopt(&self, mut adopted: Image) -> io::Result<()> {
+        adopted.purge(adopted.snapshot.position());
+        self.change_durably(|image| {
+            *image = adopted;
+            Change::replace(image)
+        })
+        .await
+    }
+
+    pub async fn save_snapshot(&self, snapshot: Ledger) -> io::Result<()> {
+        self.change_durably(|image| {
+            // One that was being built may finish after a newer one has been installed.
+            if snapshot.position() > image.snapshot.position() {
+                image.snapshot = snapshot;
+            }
+            Change::replace(image)
+        })
+        .await
+    }
+
+    async fn change(&self, make: impl FnOnce(&mut Image) -> Change, done: Done) -> io::Result<()> {
+        let slot = self.writer.reserve().await.map_err(|_| writer_stopped())?;
+        let mut image = self.image();
+        slot.send((make(&mut image), done));
+        Ok(())
+    }
+
+    async fn change_durably(&self, make: impl FnOnce(&mut Image) -> Change) -> io::Result<()> {
+        let (done, result) = oneshot::channel();
+        self.change(make, Box::new(|result| drop(done.send(result)))).await?;
+        result.await.map_err(|_| writer_stopped())?
+    }
+}
+
+fn writer_stopped() -> io::Error {
+    io::Error::other("an earlier write to the disk failed")
+}
+
+fn editing(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
+    move |image| {
+        let change = Change::add(&edit);
+        image.edit(edit);
+        change
+    }
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.image().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.image().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Self;
+
+    /// Raft asks only when it starts, just after [`Store::adopt`] has purged up to the snapshot.
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image();
+        let last_purged_log_id = Some(image.snapshot.applied);
+        Ok(LogState { last_purged_log_id, last_log_id: Some(image.last()) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.change_durably(editing(Edit::Vote(*vote))).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let edit = Edit::Append(entries.into_iter().collect());
+        self.change(editing(edit), Box::new(|result| flushed.io_completed(result))).await
+    }
+
+    async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        self.change_durably(editing(Edit::Truncate(last_kept.next_index()))).await
+    }
+
+    /// The file sheds them at the next snapshot.
+    async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
+        self.image().purge(last_purged.index);
+        Ok(())
+    }
+}

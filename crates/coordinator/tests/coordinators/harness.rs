@@ -1,0 +1,231 @@
+//! Starts, kills and freezes coordinators, and watches the map as a server would.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest, MapLink};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::{Incarnation, Member, ShardId, Version};
+use parking_lot::{Condvar, Mutex};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+/// Far more than anything takes, even on a loaded machine.
+pub const EVENTUALLY: Duration = Duration::from_secs(60);
+
+/// Not a test: the harness runs this binary again with this name, to have a process to signal.
+#[test]
+#[ignore = "the entry point of the coordinators that the other tests start"]
+fn coordinator_process() {
+    let Ok(id) = env::var("COORDINATOR_ID") else { return };
+    let filter = env::var("ONECOPY_LOG").unwrap_or("warn,openraft=off".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).init();
+    thread::spawn(|| {
+        let _ = io::stdin().read_line(&mut String::new());
+        std::process::exit(2);
+    });
+    let file = ClusterFile::load("cluster.toml").unwrap();
+    let run = || onecopy_coordinator::run(&file, id.parse().unwrap(), Path::new(&id)).unwrap();
+    #[cfg(debug_assertions)]
+    if env::var("TRUST_DISK").is_ok_and(|value| value == "true") {
+        return onecopy_protocol::guard::Guard::CoordinatorRecovers.without(run);
+    }
+    run();
+}
+
+pub struct Cluster {
+    pub file: ClusterFile,
+    pub control: Control,
+    /// Switches the recovery guard off in the coordinators started from now on.
+    pub trust_disk: bool,
+    dir: TempDir,
+    children: Vec<Option<Child>>,
+}
+
+impl Cluster {
+    /// Starts nothing yet. The servers exist only in the file.
+    pub fn new(coordinators: usize, servers: u16) -> Self {
+        // A loopback address of its own keeps other tests off the ports of killed coordinators.
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let ports: Vec<_> =
+            (0..coordinators).map(|_| TcpListener::bind((&*host, 0)).unwrap()).collect();
+        let file = ClusterFile::new(
+            ports.iter().map(|port| Address::from(port.local_addr().unwrap())),
+            (1..=servers).map(|port| format!("{host}:{port}").parse().unwrap()),
+        );
+        let dir = TempDir::new().unwrap();
+        file.save(dir.path().join("cluster.toml")).unwrap();
+        let control = Control::new(&file).with_timeout(EVENTUALLY);
+        let children = (0..coordinators).map(|_| None).collect();
+        Self { file, control, trust_disk: false, dir, children }
+    }
+
+    pub fn running(coordinators: usize, servers: u16) -> Self {
+        let mut cluster = Self::new(coordinators, servers);
+        cluster.ids().for_each(|id| cluster.start(id));
+        cluster.settle();
+        cluster
+    }
+
+    pub fn ids(&self) -> std::ops::Range<u32> {
+        0..self.children.len() as u32
+    }
+
+    pub fn start(&mut self, id: u32) {
+        let child = Command::new(env::current_exe().unwrap())
+            .args(["--ignored", "--nocapture", "--exact", "harness::coordinator_process"])
+            .env("COORDINATOR_ID", id.to_string())
+            .env("TRUST_DISK", self.trust_disk.to_string())
+            .current_dir(self.dir.path())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .spawn();
+        assert!(self.children[id as usize].replace(child.unwrap()).is_none());
+    }
+
+    pub fn pid(&self, id: u32) -> Pid {
+        Pid::from_child(self.children[id as usize].as_ref().unwrap())
+    }
+
+    pub fn freeze(&self, id: u32) {
+        kill_process(self.pid(id), Signal::STOP).unwrap();
+    }
+
+    pub fn thaw(&self, id: u32) {
+        kill_process(self.pid(id), Signal::CONT).unwrap();
+    }
+
+    pub fn stop(&mut self, id: u32, signal: Signal) -> ExitStatus {
+        kill_process(self.pid(id), signal).unwrap();
+        let mut child = self.children[id as usize].take().unwrap();
+        let _keeps_it_from_exiting_by_itself = child.stdin.take();
+        child.wait().unwrap()
+    }
+
+    pub fn kill(&mut self, id: u32) {
+        let status = self.stop(id, Signal::KILL);
+        assert_eq!(status.code(), None, "coordinator {id} had exited by itself");
+    }
+
+    pub fn data(&self, id: u32) -> PathBuf {
+        self.dir.path().join(id.to_string())
+    }
+
+    pub fn log(&self, id: u32) -> PathBuf {
+        self.data(id).join("map.log")
+    }
+
+    pub fn wipe(&self, id: u32) {
+        fs::remove_dir_all(self.data(id)).unwrap();
+    }
+
+    /// Waits until one leads and all the others follow. Returns the leader, then the rest.
+    pub fn settle(&self) -> Vec<u32> {
+        eventually("one leader, and followers", || {
+            let all = self.control.coordinators();
+            let having = |state| all.iter().filter(move |it| it.state == state).map(|it| it.id);
+            let leader = having(CoordinatorState::Leader).take(1);
+            let ids: Vec<_> = leader.chain(having(CoordinatorState::Follower)).collect();
+            (ids.len() == all.len() && all[ids[0] as usize].leader).then_some(ids)
+        })
+    }
+
+    pub fn volume_names(&self) -> Vec<String> {
+        self.control.volumes().unwrap().by_id.into_values().map(|volume| volume.name).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for child in self.children.iter_mut().flatten() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(started.elapsed() < EVENTUALLY, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// A link, with a record of all that it has delivered.
+pub struct Watcher {
+    pub link: MapLink,
+    first: ClusterMap,
+    heard: Arc<(Mutex<Vec<MapUpdate>>, Condvar)>,
+}
+
+impl Watcher {
+    pub fn new(file: &ClusterFile, interest: Interest) -> Self {
+        let heard = Arc::new((Mutex::new(Vec::new()), Condvar::new()));
+        let record = Arc::clone(&heard);
+        let link = MapLink::start(file, interest, move |update| {
+            record.0.lock().push(update);
+            record.1.notify_all();
+        });
+        Self { first: link.first_map(EVENTUALLY).unwrap(), link, heard }
+    }
+
+    pub fn updates(&self) -> Vec<MapUpdate> {
+        self.heard.0.lock().clone()
+    }
+
+    /// The newest of everything that it has heard.
+    pub fn map(&self) -> ClusterMap {
+        let mut map = self.first.clone();
+        for update in self.updates() {
+            for entry in update.shards {
+                let known = &mut map.shards[entry.shard.0 as usize];
+                if entry.revision > known.revision {
+                    *known = entry;
+                }
+            }
+            if let Some(volumes) = update.volumes.filter(|it| it.revision > map.volumes.revision) {
+                map.volumes = volumes;
+            }
+        }
+        map
+    }
+
+    pub fn first_entry(&self, shard: ShardId) -> ShardEntry {
+        self.first.shards[shard.0 as usize]
+    }
+
+    /// Repeats a proposal until the shard's revision has moved, and returns its entry.
+    pub fn swap(&self, proposal: Proposal) -> ShardEntry {
+        let moved =
+            |it: &&ShardEntry| it.shard == proposal.shard && it.revision > proposal.revision;
+        let (started, mut repeat) = (Instant::now(), Instant::now());
+        let mut heard = self.heard.0.lock();
+        loop {
+            if let Some(entry) = heard.iter().rev().take(4096).flat_map(|it| &it.shards).find(moved)
+            {
+                return *entry;
+            }
+            assert!(started.elapsed() < EVENTUALLY, "no answer to {proposal:?}");
+            if repeat <= Instant::now() {
+                self.link.propose(&[proposal]);
+                repeat = Instant::now() + Duration::from_millis(100);
+            }
+            self.heard.1.wait_until(&mut heard, repeat);
+        }
+    }
+}
+
+/// Proposes that a run of the shard's first server lead it alone.
+pub fn takeover(entry: &ShardEntry, incarnation: u64) -> Proposal {
+    let primary = Member { server: entry.home[0], incarnation: Incarnation(incarnation) };
+    let change = Change::Members { primary, mirror: None, position: Version::ZERO };
+    Proposal { shard: entry.shard, revision: entry.revision, change }
+}
