@@ -10,7 +10,7 @@ use onecopy_launch::{LocalCluster, Spec};
 use serde_json::json;
 
 use crate::global::Global;
-use crate::output::{remark, table};
+use crate::output::{or_dash, remark, table};
 use crate::stop::Stop;
 use crate::up::wait_until_serving;
 
@@ -70,5 +70,6 @@ fn comparison(off: &Report, on: &Report) -> String {
         row("wrong answers", &|it| it.wrong_answers.to_string()),
     ];
     let table = table(["victim cache", "off", "on"], 1, rows);
-    format!("\n{table}")
+    let audit = |report: &Report| or_dash(report.audit.as_ref());
+    format!("\n{table}\n\naudit, cache off: {}\naudit, cache on:  {}", audit(off), audit(on))
 }

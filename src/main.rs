@@ -17,10 +17,12 @@ mod up;
 mod volume;
 
 use std::io::{self, IsTerminal};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use onecopy_wire::ServerId;
 use tracing_subscriber::EnvFilter;
 
 use crate::global::Global;
@@ -43,6 +45,8 @@ enum Command {
     Up(up::Options),
     /// Write the cluster file for a list of hosts
     Init(init::Options),
+    /// Run one storage server, until SIGINT or SIGTERM
+    Server(Process),
     /// Make, list, resize and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
@@ -69,11 +73,25 @@ enum Command {
     AcceptLoss(loss::Options),
 }
 
+/// One process of the cluster file.
+#[derive(clap::Args)]
+struct Process {
+    /// Its id in the cluster file
+    #[arg(long, value_name = "K")]
+    id: u32,
+    /// Its data directory. One that is empty or old is brought up to date from the others
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
 fn run(command: Command, global: &Global) -> Result<()> {
     match command {
         Command::Demo => demo::run(global),
         Command::Up(options) => up::run(options),
         Command::Init(options) => init::run(options, global),
+        Command::Server(Process { id, data }) => {
+            Ok(onecopy_server::run(&global.cluster_file()?, ServerId(id), &data)?)
+        }
         Command::Volume(command) => volume::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),
@@ -89,7 +107,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
 
 fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
-    log_to_stderr();
+    let is_service = matches!(command, Command::Server(_));
+    log_to_stderr(if is_service { "warn,onecopy=info" } else { "warn" });
     match run(command, &global) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -99,8 +118,8 @@ fn main() -> ExitCode {
     }
 }
 
-fn log_to_stderr() {
-    let filter = EnvFilter::try_from_env("ONECOPY_LOG").unwrap_or_else(|_| "warn".into());
+fn log_to_stderr(usual_filter: &str) {
+    let filter = EnvFilter::try_from_env("ONECOPY_LOG").unwrap_or_else(|_| usual_filter.into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(io::stderr().is_terminal())
