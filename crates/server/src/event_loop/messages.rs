@@ -29,7 +29,7 @@ impl EventLoop {
         if let ToServer::Inspected(number, page) = message {
             return self.relays.answer(link, number, page, &mut self.machine.net.links);
         }
-        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness(..));
+        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
         let now = self.machine.apply(|server, io| {
             server.on_node_message(io, ConnId(link.0), message);
             io.now
