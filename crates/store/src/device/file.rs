@@ -1,0 +1,106 @@
+//! The device as one file.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use onecopy_wire::BLOCK_SIZE;
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate, statfs};
+
+use super::aio::Aio;
+use super::{Buffer, Device, Slot, byte_offset};
+use crate::error::Unusable;
+
+/// The file's name in the data directory.
+pub const FILE_NAME: &str = "blocks";
+
+/// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
+pub struct FileDevice {
+    file: File,
+    kind: &'static str,
+    /// `None` on tmpfs.
+    aio: Option<Mutex<Aio>>,
+}
+
+impl FileDevice {
+    /// Makes a file that starts with `buffers`. A crash leaves all of it or none.
+    pub fn create(path: &Path, buffers: &[Buffer]) -> io::Result<()> {
+        let draft = path.with_added_extension("new");
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        buffers.iter().try_for_each(|buffer| file.write_all(&buffer.0))?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let kind = file_system(path)?;
+        let direct = kind != "tmpfs";
+        let flags = if direct { libc::O_DIRECT } else { 0 };
+        let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
+        // Whoever made the file may have died before its name was durable.
+        File::open(path.with_file_name("."))?.sync_all()?;
+        Ok(Self { file, kind, aio: direct.then(Aio::new).transpose()?.map(Mutex::new) })
+    }
+
+    /// Keeps other stores out for as long as the file is open.
+    pub fn lock(&self) -> Result<(), Unusable> {
+        self.file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Unusable::InUse,
+            TryLockError::Error(cause) => Unusable::Io(cause),
+        })
+    }
+}
+
+impl Device for FileDevice {
+    fn kind(&self) -> &'static str {
+        self.kind
+    }
+
+    fn is_memory(&self) -> bool {
+        self.aio.is_none()
+    }
+
+    fn slots(&self) -> io::Result<Slot> {
+        Slot::try_from(self.file.metadata()?.len() / BLOCK_SIZE as u64)
+            .map_err(|_| io::ErrorKind::FileTooLarge.into())
+    }
+
+    fn grow(&self, slots: Slot) -> io::Result<()> {
+        let from = byte_offset(self.slots()?);
+        match byte_offset(slots).saturating_sub(from) {
+            0 => Ok(()),
+            more => Ok(fallocate(&self.file, FallocateFlags::empty(), from, more)?),
+        }
+    }
+
+    fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
+        self.file.read_exact_at(&mut into.0, byte_offset(slot))
+    }
+
+    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
+        match &self.aio {
+            Some(aio) => aio.lock().write(&self.file, slots, buffers),
+            None => (slots.iter().zip(buffers))
+                .try_for_each(|(&slot, from)| self.file.write_all_at(&from.0, byte_offset(slot))),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+fn file_system(path: &Path) -> io::Result<&'static str> {
+    Ok(match statfs(path)?.f_type {
+        libc::TMPFS_MAGIC => "tmpfs",
+        libc::EXT4_SUPER_MAGIC => "ext4",
+        libc::XFS_SUPER_MAGIC => "xfs",
+        libc::BTRFS_SUPER_MAGIC => "btrfs",
+        libc::OVERLAYFS_SUPER_MAGIC => "overlay",
+        libc::FUSE_SUPER_MAGIC => "fuse",
+        _ => "other",
+    })
+}

@@ -1,0 +1,47 @@
+//! The seam between the store and its medium. Every call blocks.
+
+mod aio;
+mod file;
+
+use std::io;
+
+pub use file::{FILE_NAME, FileDevice};
+use onecopy_wire::{BLOCK_SIZE, Block};
+
+/// The number of an 8 KiB piece of the device.
+pub type Slot = u32;
+
+/// A slot's bytes, aligned for direct I/O.
+#[derive(Clone)]
+#[repr(C, align(4096))]
+pub struct Buffer(pub Block);
+
+impl Buffer {
+    pub const ZERO: Self = Self([0; BLOCK_SIZE]);
+}
+
+/// An array of slots that can grow.
+pub trait Device: Send + Sync {
+    /// The file system's name.
+    fn kind(&self) -> &'static str;
+
+    /// Whether calls only copy memory, so that any thread may make them.
+    fn is_memory(&self) -> bool;
+
+    /// How many slots there are.
+    fn slots(&self) -> io::Result<Slot>;
+
+    /// Sets space aside, so that no write below `slots` can run out of it.
+    fn grow(&self, slots: Slot) -> io::Result<()>;
+
+    fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()>;
+
+    /// Writes each buffer to its slot. Until the next sync, a power cut may keep any part of any.
+    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+}
+
+fn byte_offset(slot: Slot) -> u64 {
+    u64::from(slot) * BLOCK_SIZE as u64
+}

@@ -1,0 +1,112 @@
+//! The places of blocks, a stripe at a time, in 14 bytes each.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::{Term, Version};
+
+use crate::device::Slot;
+use crate::format::{Body, Location, Place, STRIPE};
+
+/// A version packs into 48 bits if its sequence fits this many, and its term the rest.
+const SEQUENCE_BITS: u32 = 36;
+/// Stands for a version that does not pack.
+const WIDE: u64 = (1 << 48) - 1;
+// No block is in a head's slot.
+const ZEROS: Slot = 0;
+const SPOILED: Slot = 1;
+
+pub type LeafId = u32;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[repr(C, packed(2))]
+struct Packed {
+    version_low: u32,
+    version_high: u16,
+    slot: Slot,
+    checksum: u32,
+}
+
+impl Packed {
+    fn version(self) -> u64 {
+        u64::from(self.version_high) << 32 | u64::from(self.version_low)
+    }
+}
+
+/// Leaves, each with the places of one stripe.
+#[derive(Default)]
+pub struct Leaves {
+    /// Once this is large, growing it remaps its pages and copies nothing.
+    leaves: Vec<[Packed; STRIPE]>,
+    unused: Vec<LeafId>,
+    wide: BTreeMap<(LeafId, usize), Version>,
+}
+
+impl Leaves {
+    pub fn len(&self) -> usize {
+        self.leaves.len() - self.unused.len()
+    }
+
+    /// A leaf of unwritten blocks.
+    pub fn add(&mut self) -> LeafId {
+        self.unused.pop().unwrap_or_else(|| {
+            self.leaves.push(Default::default());
+            LeafId::try_from(self.leaves.len() - 1).expect("a terabyte of index")
+        })
+    }
+
+    /// Gives a leaf back, and returns what it held.
+    pub fn remove(&mut self, leaf: LeafId) -> [Place; STRIPE] {
+        self.unused.push(leaf);
+        std::array::from_fn(|at| self.replace(leaf, at, Place::default()))
+    }
+
+    pub fn is_unwritten(&self, leaf: LeafId) -> bool {
+        self.leaves[leaf as usize] == [Packed::default(); STRIPE]
+    }
+
+    pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
+        std::array::from_fn(|at| self.get(leaf, at))
+    }
+
+    pub fn get(&self, leaf: LeafId, at: usize) -> Place {
+        let packed = self.leaves[leaf as usize][at];
+        let version = match packed.version() {
+            WIDE => self.wide[&(leaf, at)],
+            bits => {
+                let start = Version::start_of(Term((bits >> SEQUENCE_BITS) as u32));
+                Version(start.0 + bits % (1 << SEQUENCE_BITS))
+            }
+        };
+        let body = match packed.slot {
+            ZEROS => Body::Zeros,
+            SPOILED => Body::Spoiled,
+            slot => Body::At(Location { slot, checksum: packed.checksum }),
+        };
+        Place { version, body }
+    }
+
+    pub fn replace(&mut self, leaf: LeafId, at: usize, place: Place) -> Place {
+        let old = self.get(leaf, at);
+        let bits = pack(place.version);
+        if bits == WIDE {
+            self.wide.insert((leaf, at), place.version);
+        } else if pack(old.version) == WIDE {
+            self.wide.remove(&(leaf, at));
+        }
+        let (slot, checksum) = match place.body {
+            Body::Zeros => (ZEROS, 0),
+            Body::Spoiled => (SPOILED, 0),
+            Body::At(Location { slot, checksum }) => (slot, checksum),
+        };
+        self.leaves[leaf as usize][at] =
+            Packed { version_low: bits as u32, version_high: (bits >> 32) as u16, slot, checksum };
+        old
+    }
+}
+
+fn pack(version: Version) -> u64 {
+    if version.sequence() >> SEQUENCE_BITS != 0 {
+        return WIDE;
+    }
+    (u64::from(version.term().0) << SEQUENCE_BITS | version.sequence()).min(WIDE)
+}

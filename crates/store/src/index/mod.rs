@@ -1,0 +1,178 @@
+//! Every published block's place, in the order that resync asks for: shard, region, address.
+//!
+//! The regions cut even a full-size server into sorted lists of a few thousand stripes, so no table
+//! is ever rehashed, and a volume is dropped by unhooking its lists.
+
+mod leaves;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaves::{LeafId, Leaves};
+use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+
+use crate::format::{Place, STRIPE};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RunKey {
+    shard: ShardId,
+    region: u16,
+    volume: VolumeId,
+}
+
+impl RunKey {
+    fn new(shard: ShardId, region: usize, addr: BlockAddr) -> Self {
+        Self { shard, region: region as u16, volume: addr.volume() }
+    }
+}
+
+/// One volume's part of a region.
+#[derive(Default)]
+struct Run {
+    digest: u64,
+    /// In address order.
+    stripes: Vec<StripeRef>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct StripeRef {
+    stripe: u64,
+    leaf: LeafId,
+}
+
+impl Run {
+    fn find(&self, addr: BlockAddr) -> Result<usize, usize> {
+        self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
+    }
+
+    fn insert(&mut self, at: usize, entry: StripeRef) {
+        // Doubling would waste half a byte a block.
+        if self.stripes.len() == self.stripes.capacity() {
+            self.stripes.reserve_exact(self.stripes.len() / 8 + 2);
+        }
+        self.stripes.insert(at, entry);
+    }
+}
+
+/// A stripe's place in the index's order. The default is before all others.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    pub shard: ShardId,
+    pub region: usize,
+    pub addr: BlockAddr,
+}
+
+#[derive(Default)]
+pub struct Index {
+    runs: BTreeMap<RunKey, Run>,
+    leaves: Leaves,
+    volumes: BTreeSet<VolumeId>,
+    /// Of dropped volumes. Their leaves and slots are given back bit by bit.
+    dropped: Vec<Run>,
+}
+
+impl Index {
+    pub fn stripe_count(&self) -> usize {
+        self.leaves.len()
+    }
+
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.volumes.iter().copied()
+    }
+
+    pub fn get(&self, shard: ShardId, addr: BlockAddr) -> Place {
+        let run = self.runs.get(&RunKey::new(shard, addr.region(), addr));
+        let leaf = run.and_then(|run| Some(run.stripes[run.find(addr).ok()?].leaf));
+        leaf.map_or_else(Place::default, |leaf| self.leaves.get(leaf, within_stripe(addr)))
+    }
+
+    /// Returns the block's old place.
+    pub fn replace(&mut self, shard: ShardId, addr: BlockAddr, place: Place) -> Place {
+        let mut places = [place];
+        self.swap(shard, addr, &mut places);
+        places[0]
+    }
+
+    /// Exchanges `places` with those of the blocks from `first` on, which lie in one stripe.
+    pub fn swap(&mut self, shard: ShardId, first: BlockAddr, places: &mut [Place]) {
+        let run = self.runs.entry(RunKey::new(shard, first.region(), first)).or_insert_with(|| {
+            self.volumes.insert(first.volume());
+            Run::default()
+        });
+        let at = run.find(first).unwrap_or_else(|at| {
+            run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
+            at
+        });
+        let leaf = run.stripes[at].leaf;
+        for (addr, place) in addresses(first).zip(places) {
+            let old = self.leaves.replace(leaf, within_stripe(addr), *place);
+            run.digest ^= addr.digest(old.version) ^ addr.digest(place.version);
+            *place = old;
+        }
+        if self.leaves.is_unwritten(leaf) {
+            self.leaves.remove(run.stripes.remove(at).leaf);
+        }
+    }
+
+    pub fn digests(&self, shard: ShardId) -> Vec<u64> {
+        let mut digests = vec![0; REGIONS];
+        let runs = self.runs.range(RunKey { shard, ..RunKey::default() }..);
+        for (key, run) in runs.take_while(|(key, _)| key.shard == shard) {
+            digests[usize::from(key.region)] ^= run.digest;
+        }
+        digests
+    }
+
+    /// Every stripe from the one at `from` on, with a cursor at its first block.
+    pub fn stripes(&self, from: Cursor) -> impl Iterator<Item = (Cursor, [Place; STRIPE])> {
+        let first_key = RunKey::new(from.shard, from.region, from.addr);
+        self.runs.range(first_key..).flat_map(move |(&key, run)| {
+            let skip =
+                if key == first_key { run.find(from.addr).unwrap_or_else(|at| at) } else { 0 };
+            run.stripes[skip..].iter().map(move |entry| {
+                let addr = BlockAddr(entry.stripe * STRIPE_BLOCKS);
+                let cursor = Cursor { shard: key.shard, region: key.region.into(), addr };
+                (cursor, self.leaves.places(entry.leaf))
+            })
+        })
+    }
+
+    /// The written and discarded blocks of a region, at or above `from.addr`.
+    pub fn region(&self, from: Cursor) -> impl Iterator<Item = (BlockAddr, Place)> {
+        self.stripes(from)
+            .take_while(move |(at, _)| (at.shard, at.region) == (from.shard, from.region))
+            .flat_map(|(at, places)| addresses(at.addr).zip(places))
+            .filter(move |&(addr, place)| addr >= from.addr && place.version != Version::ZERO)
+    }
+
+    /// Hides the volume's blocks at once. [`Self::reap`] gives up their places.
+    pub fn drop_volume(&mut self, volume: VolumeId) {
+        self.volumes.remove(&volume);
+        let runs = self.runs.extract_if(.., |key, _| key.volume == volume);
+        self.dropped.extend(runs.map(|(_, run)| run));
+    }
+
+    pub fn has_dropped(&self) -> bool {
+        !self.dropped.is_empty()
+    }
+
+    /// Removes one stripe of a dropped volume.
+    pub fn reap(&mut self) -> Option<[Place; STRIPE]> {
+        loop {
+            match self.dropped.last_mut()?.stripes.pop() {
+                Some(entry) => return Some(self.leaves.remove(entry.leaf)),
+                None => self.dropped.pop(),
+            };
+        }
+    }
+}
+
+/// From `first` to the end of its stripe.
+pub fn addresses(first: BlockAddr) -> impl Iterator<Item = BlockAddr> {
+    (first.0..=first.0 | (STRIPE_BLOCKS - 1)).map(BlockAddr)
+}
+
+fn within_stripe(addr: BlockAddr) -> usize {
+    (addr.0 % STRIPE_BLOCKS) as usize
+}

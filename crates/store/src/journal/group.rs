@@ -1,0 +1,36 @@
+//! The writes of one commit.
+
+use std::io;
+
+use onecopy_protocol::disk::Ticket;
+
+use crate::device::{Buffer, Device, Slot};
+
+/// Blocks, journal pages and a head, which one flush makes durable.
+#[derive(Default)]
+pub struct Group {
+    pub commit: u64,
+    /// The last record staged before it was closed.
+    pub ticket: Ticket,
+    pub slots: Vec<Slot>,
+    pub buffers: Vec<Buffer>,
+}
+
+impl Group {
+    /// Adds a write, of zeros unless the caller changes them.
+    pub fn add(&mut self, slot: Slot) -> &mut Buffer {
+        self.slots.push(slot);
+        self.buffers.push_mut(Buffer::ZERO)
+    }
+
+    pub fn fits(&self, capacity: Slot) -> bool {
+        self.slots.iter().all(|&slot| slot < capacity)
+    }
+
+    /// Blocks until the group is durable. The order of its writes does not matter, as recovery
+    /// checks all of them against the head.
+    pub fn commit_to(&self, device: &dyn Device) -> io::Result<()> {
+        device.write(&self.slots, &self.buffers)?;
+        device.sync()
+    }
+}

@@ -1,0 +1,66 @@
+//! Reads the journal back, checking every page against the one before and the last against the head.
+
+use std::collections::VecDeque;
+
+use crate::device::{Buffer, Device, Slot};
+use crate::error::Unusable;
+use crate::format::{Entry, Head, PAGE_BYTES, Page, Position};
+
+const BROKEN_CHAIN: Unusable = Unusable::Damaged("a page of its journal is not what was written");
+const MALFORMED: Unusable = Unusable::Damaged("its journal holds a malformed entry");
+
+pub struct Reader<'a> {
+    pub device: &'a dyn Device,
+    pub head: &'a Head,
+}
+
+impl Reader<'_> {
+    /// Visits every entry from `at`, where a group begins. Returns the slots of the pages read.
+    /// After an error, what was visited is not to be trusted.
+    pub fn read(
+        &self,
+        mut at: Position,
+        mut visit: impl FnMut(Entry<'_>),
+    ) -> Result<VecDeque<Slot>, Unusable> {
+        let mut pages = VecDeque::new();
+        let mut buffer = Box::new(Buffer::ZERO);
+        let mut stream = Vec::new();
+        while at.page() < self.head.end.page() {
+            self.device.read(at.slot, &mut buffer)?;
+            let page = Page::decode(&buffer).filter(|(page, _)| page.link == at.link);
+            let (page, link) = page.ok_or(BROKEN_CHAIN)?;
+            stream.extend(&page.bytes[at.within_page()..]);
+            visit_whole_groups(&mut stream, &mut visit)?;
+            pages.push_back(at.slot);
+            at = Position { offset: (at.page() + 1) * PAGE_BYTES as u64, slot: page.next, link };
+        }
+        let end = self.head.end;
+        if (at.slot, at.link) != (end.slot, end.link) || at.offset > end.offset {
+            return Err(BROKEN_CHAIN);
+        }
+        stream.extend(&self.head.tail[at.within_page()..]);
+        visit_whole_groups(&mut stream, &mut visit)?;
+        if stream.is_empty() { Ok(pages) } else { Err(MALFORMED) }
+    }
+}
+
+/// Leaves in `stream` the part of a group whose end has not been read yet.
+fn visit_whole_groups(
+    stream: &mut Vec<u8>,
+    visit: &mut impl FnMut(Entry<'_>),
+) -> Result<(), Unusable> {
+    let mut unread = &stream[..];
+    while let Some((&length, rest)) = unread.split_first_chunk()
+        && let Some((mut entries, rest)) =
+            rest.split_at_checked(u32::from_le_bytes(length) as usize)
+    {
+        while !entries.is_empty() {
+            let entry;
+            (entry, entries) = postcard::take_from_bytes(entries).map_err(|_| MALFORMED)?;
+            visit(entry);
+        }
+        unread = rest;
+    }
+    stream.drain(..stream.len() - unread.len());
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! What the store does in each turn of its server's loop: hands out jobs and takes in results.
+
+use std::io;
+use std::time::Duration;
+
+use onecopy_wire::Time;
+
+use super::Store;
+use crate::device::Slot;
+use crate::error::StoreError;
+use crate::fault::{self, Fault};
+use crate::format::Place;
+use crate::workers::{Done, Job};
+
+/// After this long without a commit, an empty one follows if it would do any good.
+pub const SEAL_DELAY: Duration = Duration::from_millis(10);
+const GROWTH_RETRY: Duration = Duration::from_millis(100);
+/// A dropped volume is taken apart this many stripes a turn, while few slots wait to be freed.
+const REAPS_PER_TURN: usize = 64;
+const REAP_BELOW_RETIRED: usize = 1 << 16;
+
+/// Attempts to make the file larger.
+#[derive(Default)]
+pub struct Growth {
+    running: bool,
+    /// The last one found no space.
+    pub refused: bool,
+    pub retry_at: Time,
+}
+
+impl Store {
+    /// Submits what was staged or asked for, and collects completions. Call it once each turn of
+    /// the loop, with a fresh time. An error is fatal.
+    pub fn poll(&mut self, now: Time) -> Result<(), StoreError> {
+        self.fault = fault::injected(&self.path);
+        if self.fault == Some(Fault::Hang) {
+            return self.check();
+        }
+        self.collect(now);
+        self.check()?;
+        while let Some(read) = self.reads.admit(now) {
+            self.workers.submit(Job::Read(read));
+        }
+        self.reclaim();
+        if self.close_deadline().is_some_and(|deadline| deadline <= now) {
+            self.close_group();
+        }
+        self.submit_writes(now);
+        // A device in memory has already answered.
+        self.collect(now);
+        self.check()
+    }
+
+    /// When to call `poll` and `next_read` even if the descriptor stays quiet. May be in the past.
+    pub fn deadline(&self) -> Option<Time> {
+        if self.fault == Some(Fault::Hang) {
+            return None;
+        }
+        let can_work = self.can_commit()
+            || self.can_reap()
+            || self.space.can_release(self.journal.durable_commit());
+        let work = can_work.then_some(Time::ZERO);
+        let deadlines = [work, self.reads.deadline(), self.close_deadline(), self.grow_deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Blocks until the closed groups are durable and the reserve is whole, as far as can be.
+    pub(super) fn finish_writing(&mut self) {
+        while self.failure.is_none() {
+            self.submit_writes(Time::ZERO);
+            if !self.committing && !self.growth.running {
+                return;
+            }
+            self.finish(self.workers.wait(), Time::ZERO);
+        }
+    }
+
+    pub(super) fn close_group(&mut self) {
+        self.unsealed = self.journal.open_bytes() > 0;
+        self.sweep.step(&self.catalog, &mut self.journal, &mut self.space);
+        self.journal.close_group(self.staged, &mut self.space);
+    }
+
+    /// The open group gathers records for as long as the device is busy with another.
+    fn close_deadline(&self) -> Option<Time> {
+        if self.journal.oldest().is_some() {
+            return None;
+        }
+        if self.journal.open_bytes() > 0 {
+            return Some(Time::ZERO);
+        }
+        let is_useful = self.unsealed
+            || self.space.retired_count() > 0
+            || self.sweep.is_due(&self.catalog, &self.journal);
+        is_useful.then(|| self.last_commit + SEAL_DELAY)
+    }
+
+    fn grow_deadline(&self) -> Option<Time> {
+        (self.space.is_short() && !self.growth.running).then_some(self.growth.retry_at)
+    }
+
+    fn can_commit(&self) -> bool {
+        !self.committing && self.journal.oldest().is_some_and(|g| g.fits(self.space.capacity()))
+    }
+
+    fn can_reap(&self) -> bool {
+        self.catalog.index.has_dropped() && self.space.retired_count() < REAP_BELOW_RETIRED
+    }
+
+    fn reclaim(&mut self) {
+        if self.can_reap() {
+            let stripes = std::iter::from_fn(|| self.catalog.index.reap()).take(REAPS_PER_TURN);
+            for slot in stripes.flatten().filter_map(Place::slot) {
+                self.space.retire(slot, self.journal.open_commit());
+            }
+        }
+        self.space.release(self.journal.durable_commit());
+    }
+
+    fn submit_writes(&mut self, now: Time) {
+        if self.can_commit()
+            && let Some(group) = self.journal.oldest()
+        {
+            self.committing = true;
+            self.workers.submit(Job::Commit(group.clone()));
+        }
+        if self.grow_deadline().is_some_and(|deadline| deadline <= now) {
+            self.growth.running = true;
+            match self.space.next_capacity() {
+                Some(slots) => self.workers.submit(Job::Grow(slots)),
+                None => self.grown(Err(io::ErrorKind::FileTooLarge.into()), now),
+            }
+        }
+    }
+
+    fn collect(&mut self, now: Time) {
+        while let Some(done) = self.workers.finished() {
+            self.finish(done, now);
+        }
+    }
+
+    fn finish(&mut self, done: Done, now: Time) {
+        match done {
+            Done::Read(read) => {
+                read.pinned.into_iter().for_each(|slot| self.space.unpin(slot));
+                self.reads.hold(read);
+            }
+            Done::Commit(Ok(())) if self.fault == Some(Fault::FailSync) => {
+                self.failure = Some("fsync failed, as the fault file asked".to_owned());
+            }
+            Done::Commit(Ok(())) => {
+                self.durable = self.journal.committed();
+                (self.committing, self.last_commit) = (false, now);
+            }
+            Done::Commit(Err(cause)) => self.failure = Some(cause.to_string()),
+            Done::Grow(result) => self.grown(result, now),
+        }
+    }
+
+    fn grown(&mut self, result: io::Result<Slot>, now: Time) {
+        use io::ErrorKind::{FileTooLarge, Interrupted, QuotaExceeded, StorageFull};
+        self.growth.running = false;
+        match result {
+            Ok(slots) => {
+                self.space.grown(slots);
+                self.growth = Growth::default();
+            }
+            Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+                if !self.growth.refused {
+                    tracing::warn!(path = %self.path.display(), %cause, "the disk is full");
+                }
+                (self.growth.refused, self.growth.retry_at) = (true, now + GROWTH_RETRY);
+            }
+            Err(cause) if cause.kind() == Interrupted => {}
+            Err(cause) => self.failure = Some(format!("fallocate: {cause}")),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Does the device's blocking calls: on threads, or at once if the device is memory.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::device::{Device, Slot};
+use crate::journal::Group;
+use crate::reads::FinishedRead;
+
+/// How many reads can be at a real device at once.
+const READERS: usize = 16;
+
+pub enum Job {
+    Read(FinishedRead),
+    Commit(Arc<Group>),
+    Grow(Slot),
+}
+
+pub enum Done {
+    Read(FinishedRead),
+    Commit(io::Result<()>),
+    Grow(io::Result<Slot>),
+}
+
+impl Job {
+    fn run(self, device: &dyn Device) -> Done {
+        match self {
+            Self::Read(read) => Done::Read(read.load(device)),
+            Self::Commit(group) => Done::Commit(group.commit_to(device)),
+            Self::Grow(slots) => Done::Grow(device.grow(slots).map(|()| slots)),
+        }
+    }
+}
+
+struct Queues {
+    reads: Sender<Job>,
+    writes: Sender<Job>,
+}
+
+/// The channels need no bound of their own: the store has out at most one commit, one growth and
+/// its queue depth of reads.
+pub struct Workers {
+    device: Arc<dyn Device>,
+    /// `None` if jobs run at once.
+    queues: Option<Queues>,
+    threads: Vec<JoinHandle<()>>,
+    finish: Sender<Done>,
+    finished: Receiver<Done>,
+    signal: Arc<OwnedFd>,
+}
+
+impl Workers {
+    pub fn start(device: Arc<dyn Device>) -> io::Result<Self> {
+        let (finish, finished) = unbounded();
+        let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let mut workers =
+            Self { device, queues: None, threads: Vec::new(), finish, finished, signal };
+        if !workers.device.is_memory() {
+            let reads = workers.spawn("store-read", READERS)?;
+            workers.queues = Some(Queues { reads, writes: workers.spawn("store-write", 1)? });
+        }
+        Ok(workers)
+    }
+
+    fn spawn(&mut self, name: &str, count: usize) -> io::Result<Sender<Job>> {
+        let (queue, jobs) = unbounded::<Job>();
+        for _ in 0..count {
+            let (jobs, finish) = (jobs.clone(), self.finish.clone());
+            let (device, signal) = (self.device.clone(), self.signal.clone());
+            self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+                for job in jobs {
+                    finish.send(job.run(&*device)).expect("the store outlives its threads");
+                    rustix::io::write(&signal, &1u64.to_ne_bytes())
+                        .expect("the count is far from full");
+                }
+            })?);
+        }
+        Ok(queue)
+    }
+
+    pub fn device(&self) -> &dyn Device {
+        &*self.device
+    }
+
+    pub fn submit(&self, job: Job) {
+        let sent = match (&self.queues, &job) {
+            (None, _) => self.finish.send(job.run(&*self.device)).is_ok(),
+            (Some(queues), Job::Read(_)) => queues.reads.send(job).is_ok(),
+            (Some(queues), _) => queues.writes.send(job).is_ok(),
+        };
+        assert!(sent, "the store's threads have died");
+    }
+
+    pub fn finished(&self) -> Option<Done> {
+        self.finished.try_recv().ok()
+    }
+
+    /// Blocks until a job is done.
+    pub fn wait(&self) -> Done {
+        self.finished.recv().expect("this holds a sender")
+    }
+}
+
+impl AsFd for Workers {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.signal.as_fd()
+    }
+}
+
+/// Waits, so that no write lands after the file has been opened again.
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.queues = None;
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has said why.
+            let _ = thread.join();
+        }
+    }
+}
