@@ -3,12 +3,12 @@
 
 mod command;
 
-use std::ops::{Deref, DerefMut};
-use std::path::Path;
+use std::ops::{Deref, DerefMut, Range};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use onecopy_client::{Client, Options};
+use onecopy_client::{Client, Options, Placement, Volume};
 use onecopy_launch::{LocalCluster, Role, Spec};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 use tempfile::TempDir;
@@ -106,6 +106,28 @@ pub fn server(id: u32) -> Role {
 /// A block's worth of bytes that names `number` and `round` throughout.
 pub fn pattern(number: u64, round: u32) -> Vec<u8> {
     format!("<block {number} round {round}>").bytes().cycle().take(BLOCK_SIZE).collect()
+}
+
+/// Writes each block's [`pattern`] for `round`.
+#[track_caller]
+pub fn fill(volume: &Volume, blocks: Range<u64>, round: u32, placement: Placement) {
+    let contents = Vec::from_iter(blocks.clone().map(|block| pattern(block, round)));
+    volume.write_many(blocks.zip(contents.iter().map(Vec::as_slice)), placement).unwrap();
+}
+
+/// Checks that each block holds its [`pattern`] for `round`.
+#[track_caller]
+pub fn assert_holds(volume: &Volume, blocks: Range<u64>, round: u32) {
+    for (block, page) in blocks.clone().zip(volume.read_many(blocks).unwrap()) {
+        let found = String::from_utf8_lossy(&page[..40]);
+        assert!(page[..] == pattern(block, round), "block {block} of round {round} is {found:?}");
+    }
+}
+
+/// Every file under `dir`.
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
 /// Waits until `condition` holds.

@@ -6,12 +6,9 @@ use onecopy_cluster::ClusterFile;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 use serde::Serialize;
 
-use crate::findings::{Cache, Trial};
+use crate::findings::{Cache, CopyId};
 use crate::plan::Reach;
 use crate::scanner::{Scanner, Unreachable};
-
-/// How often to look while a block keeps moving under the scan.
-const LOOKS: usize = 50;
 
 /// Where a block is. The field names are those of `where --json`.
 #[derive(Clone, Debug, Serialize)]
@@ -67,22 +64,19 @@ pub enum Holder {
 pub fn locate(file: &ClusterFile, addr: BlockAddr) -> Location {
     let mut scanner = Scanner::new(file);
     let plan = scanner.every_cache(&Reach::Blocks(BTreeSet::from([addr])));
-    let mut scan = scanner.scan(&plan);
-    // A block that was met twice on its way is looked for again. Real duplicates stay.
-    for _ in 1..LOOKS {
-        let mut trial = Trial::new(&scan);
-        if trial.open.is_empty() {
-            break;
-        }
-        scan = scanner.scan(&plan);
-        trial.recheck(&scan, std::time::Duration::ZERO);
-        if !trial.proved.is_empty() {
-            break;
+    let scan = scanner.scan(&plan);
+    let mut found = Vec::from_iter(scan.copies());
+    if found.len() > 1 {
+        let again = scanner.scan(&plan);
+        let lasting = |(copy, _): &&(CopyId, _)| again.copies().any(|(other, _)| other == *copy);
+        if found.iter().filter(lasting).count() < 2 {
+            // It moved during the scan, and was met twice. Each sighting was true in its moment.
+            found = Vec::from_iter(found.into_iter().max_by_key(|(copy, _)| copy.token));
         }
     }
     let committed = scan.committed.get(&addr).copied();
     let committed = committed.or_else(|| Some(scanner.committed(vec![addr]).pop()?.1));
-    let copies = scan.copies().map(|(copy, row)| match copy.cache {
+    let copies = found.into_iter().map(|(copy, row)| match copy.cache {
         Cache::Ram(server) => CachedCopy {
             tier: Tier::Ram,
             node: Holder::Server(server),

@@ -1,0 +1,206 @@
+//! Servers that answer a tool's questions over real sockets, from a state that a test makes up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use onecopy_cluster::{Address, ClusterFile};
+use onecopy_wire::frame::{self, Greeting};
+use onecopy_wire::inspect::*;
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::*;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub const COMMITTED: Version = Version(7);
+/// Small, so that small caches take several pages.
+const PAGE_ROWS: usize = 50;
+
+/// The server whose RAM, or the database node whose frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Ram(ServerId),
+    Node(NodeId),
+}
+
+#[derive(Default)]
+pub struct World {
+    pub map: ClusterMap,
+    pub caches: BTreeMap<Place, BTreeMap<BlockAddr, FrameRow>>,
+    pub directories: BTreeMap<ServerId, BTreeMap<BlockAddr, DirectoryRow>>,
+    pub frozen: BTreeSet<Place>,
+    pub overcounting: Option<Place>,
+    pub outdated_disk: Option<(ServerId, ShardId)>,
+    /// Blocks that move to their other place, under a new token, after every question.
+    pub restless: Vec<BlockAddr>,
+    nodes: u64,
+    tokens: u64,
+}
+
+pub struct Fake {
+    pub file: ClusterFile,
+    pub world: Arc<Mutex<World>>,
+}
+
+pub fn block(number: u64) -> BlockAddr {
+    BlockAddr::new(VolumeId(1), number)
+}
+
+fn member(server: ServerId) -> Member {
+    Member { server, incarnation: Incarnation(1) }
+}
+
+impl Fake {
+    /// A sound cluster, in which even blocks are in storage RAM and odd ones in database nodes.
+    pub fn start(servers: usize, nodes: u64, blocks: u64) -> Self {
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+        let listen = |_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let listeners = Vec::from_iter((0..servers).map(listen));
+        let addresses = listeners.iter().map(|it| Address::from(it.local_addr().unwrap()));
+        let file = ClusterFile::new([], addresses);
+        let mut world = World { map: file.initial_map().unwrap(), nodes, ..World::default() };
+        for entry in &mut world.map.shards {
+            let [primary, mirror] = entry.home.map(|server| Some(member(server)));
+            *entry = ShardEntry { revision: 1, term: Term(1), primary, mirror, ..*entry };
+        }
+        (0..blocks).for_each(|number| world.put(block(number), number % 2 == 0));
+        let world = Arc::new(Mutex::new(world));
+        for (server, listener) in (0..).map(ServerId).zip(listeners) {
+            let world = world.clone();
+            thread::spawn(move || {
+                for stream in listener.incoming().flatten() {
+                    let world = world.clone();
+                    thread::spawn(move || serve(stream, server, &world));
+                }
+            });
+        }
+        Self { file, world }
+    }
+
+    pub fn change<T>(&self, change: impl FnOnce(&mut World) -> T) -> T {
+        change(&mut self.world.lock().unwrap())
+    }
+}
+
+fn serve(mut stream: TcpStream, server: ServerId, world: &Mutex<World>) -> io::Result<()> {
+    let mut reply = Vec::new();
+    read_frame(&mut stream)?;
+    if world.lock().unwrap().frozen.contains(&Place::Ram(server)) {
+        return read_frame(&mut stream).map(drop);
+    }
+    frame::encode(&Greeting::Welcome(member(server)), &mut reply);
+    loop {
+        stream.write_all(&std::mem::take(&mut reply))?;
+        let query = frame::decode(&read_frame(&mut stream)?).unwrap();
+        let mut world = world.lock().unwrap();
+        frame::encode(&world.answer(server, query), &mut reply);
+        for addr in world.restless.clone() {
+            let from = world.place_of(addr);
+            world.caches.get_mut(&from).unwrap().remove(&addr);
+            world.put(addr, matches!(from, Place::Node(_)));
+        }
+    }
+}
+
+fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut prefix = [0; frame::PREFIX];
+    stream.read_exact(&mut prefix)?;
+    let mut body = vec![0; u32::from_le_bytes(prefix) as usize];
+    stream.read_exact(&mut body).map(|()| body)
+}
+
+impl World {
+    pub fn primary(&self, addr: BlockAddr) -> ServerId {
+        self.map.locate(addr).home[0]
+    }
+
+    /// Where the directory has the block.
+    pub fn place_of(&self, addr: BlockAddr) -> Place {
+        let primary = self.primary(addr);
+        self.directories[&primary][&addr].holder.map_or(Place::Ram(primary), Place::Node)
+    }
+
+    /// The copy that the directory lists.
+    pub fn frame(&mut self, addr: BlockAddr) -> &mut FrameRow {
+        let place = self.place_of(addr);
+        self.caches.get_mut(&place).unwrap().get_mut(&addr).unwrap()
+    }
+
+    /// Makes and lists a copy, and leaves any earlier one where it is.
+    pub fn put(&mut self, addr: BlockAddr, in_ram: bool) {
+        self.tokens += 1;
+        let (primary, token) = (self.primary(addr), Token(self.tokens));
+        let holder = (!in_ram).then_some(NodeId(addr.block() / 2 % self.nodes));
+        let directory = self.directories.entry(primary).or_default();
+        directory.insert(addr, DirectoryRow { addr, token, holder });
+        let row = FrameRow { addr, token, version: COMMITTED, readable: true, intact: true };
+        let place = self.place_of(addr);
+        self.caches.entry(place).or_default().insert(addr, row);
+    }
+
+    fn answer(&self, server: ServerId, query: Query) -> Answer {
+        match query {
+            Query::Status => Answer::Status(Box::new(self.status(server))),
+            Query::Ram(scope) => self.frames(Place::Ram(server), scope),
+            Query::Frames(node, scope) => self.frames(Place::Node(node), scope),
+            Query::Directory(scope) => {
+                let (rows, next) = page(self.directories.get(&server), scope);
+                Answer::Directory { rows, next }
+            }
+            Query::Versions(blocks) => Answer::Versions(vec![Some(COMMITTED); blocks.len()]),
+            Query::Digests(shard) => {
+                Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
+            }
+            Query::PastEnd { .. } => unreachable!("only a shrink asks this"),
+        }
+    }
+
+    fn frames(&self, place: Place, scope: Scope) -> Answer {
+        if self.frozen.contains(&place) {
+            return Answer::Unavailable("the node is silent".into());
+        }
+        let (rows, next) = page(self.caches.get(&place), scope);
+        let held = self.caches.get(&place).map_or(0, BTreeMap::len) as u64;
+        let counted = held + u64::from(self.overcounting == Some(place));
+        Answer::Frames(FramePage { rows, next, counted })
+    }
+
+    fn status(&self, server: ServerId) -> ServerStatus {
+        let stored = self.map.shards.iter().filter(|entry| entry.home.contains(&server));
+        let shard = |&entry: &ShardEntry| {
+            let duty = if entry.home[0] == server { Duty::Serving } else { Duty::Mirroring };
+            ShardStatus { entry, duty, position: Some(COMMITTED), resync: None }
+        };
+        let node = |id| NodeStatus { node: NodeId(id), label: "db\x1b[2J".into(), connected: true };
+        ServerStatus {
+            member: member(server),
+            pid: 1,
+            cpu_micros: 0,
+            device: "none".into(),
+            disk_full: false,
+            disk_hung: false,
+            ram_capacity: 1 << 20,
+            ram_blocks: 0,
+            counters: Counters::default(),
+            shards: stored.map(shard).collect(),
+            nodes: (0..self.nodes).map(node).collect(),
+        }
+    }
+}
+
+fn page<Row: Copy>(
+    all: Option<&BTreeMap<BlockAddr, Row>>,
+    scope: Scope,
+) -> (Vec<Row>, Option<u64>) {
+    let Some(all) = all else { return Default::default() };
+    match scope {
+        Scope::Block(addr) => (Vec::from_iter(all.get(&addr).copied()), None),
+        Scope::Page(cursor) => {
+            let mut rest = all.range(BlockAddr(cursor)..);
+            let rows = rest.by_ref().take(PAGE_ROWS).map(|(_, &row)| row).collect();
+            (rows, rest.next().map(|(addr, _)| addr.0))
+        }
+    }
+}

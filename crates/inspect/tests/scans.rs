@@ -1,0 +1,88 @@
+//! The whole of each tool, against servers in which a test has planted damage.
+
+mod fake;
+
+use fake::{COMMITTED, Fake, Place, block};
+use onecopy_inspect::{Audit, Holder, ServerState, Tier, Verdict, audit, locate, status};
+use onecopy_wire::{NodeId, ServerId, ShardId, Version};
+
+fn damage(audit: &Audit) -> [u64; 4] {
+    [audit.duplicates, audit.stale, audit.miscounted, audit.diverged]
+}
+
+#[test]
+fn a_sound_cluster_is_counted_exactly() {
+    let fake = Fake::start(3, 2, 1000);
+    fake.change(|world| world.frame(block(1)).readable = false);
+    let audit = audit(&fake.file);
+    assert!(audit.is_clean(), "{audit:?}");
+    assert_eq!([audit.copies, audit.ram_copies, audit.hidden], [999, 500, 1]);
+    assert_eq!([audit.servers, audit.database_nodes, audit.shards_compared], [3, 2, 24]);
+}
+
+#[test]
+fn blocks_that_move_after_every_question_raise_no_alarm() {
+    let fake = Fake::start(3, 2, 1000);
+    fake.change(|world| world.restless = (0..1000).step_by(3).map(block).collect());
+    for _ in 0..10 {
+        let audit = audit(&fake.file);
+        assert!(audit.is_clean(), "{audit:?}");
+        assert!(locate(&fake.file, block(3)).copies.len() <= 1);
+    }
+}
+
+#[test]
+fn each_kind_of_damage_is_found_among_moving_blocks() {
+    let fake = Fake::start(3, 2, 1000);
+    fake.change(|world| {
+        world.restless = (100..1000).step_by(3).map(block).collect();
+        // A second copy, which also leaves the first unlisted.
+        world.put(block(1), true);
+        world.frame(block(2)).version = Version(COMMITTED.0 - 1);
+        world.frame(block(3)).intact = false;
+        let holder = world.place_of(block(5));
+        world.caches.get_mut(&holder).unwrap().remove(&block(5));
+        world.outdated_disk = Some((world.map.shards[4].home[1], ShardId(4)));
+    });
+    let audit = audit(&fake.file);
+    assert_eq!(damage(&audit), [1, 2, 2, 1], "{audit:?}");
+    assert_eq!(audit.findings.len(), 6);
+    let tiers = Vec::from_iter(locate(&fake.file, block(1)).copies.iter().map(|copy| copy.tier));
+    assert_eq!(tiers, [Tier::Ram, Tier::Database]);
+}
+
+#[test]
+fn a_counter_that_disagrees_with_the_slots_is_found() {
+    let fake = Fake::start(2, 1, 300);
+    fake.change(|world| world.overcounting = Some(Place::Node(NodeId(0))));
+    assert_eq!(damage(&audit(&fake.file)), [0, 0, 1, 0]);
+}
+
+#[test]
+fn silent_processes_are_named_and_not_taken_for_empty() {
+    let fake = Fake::start(3, 2, 1000);
+    fake.change(|world| world.frozen = [Place::Ram(ServerId(1)), Place::Node(NodeId(1))].into());
+    let audit = audit(&fake.file);
+    assert!(!audit.is_clean() && !audit.found_damage(), "{audit:?}");
+    let names = Vec::from_iter(audit.unreachable.iter().map(|it| it.node.as_str()));
+    assert_eq!(names, ["server 1", r"database node 0000000000000001 (db\u{1b}[2J)"]);
+
+    let status = status(&fake.file);
+    assert_eq!((status.verdict, status.healthy), (Verdict::Unavailable, false));
+    assert_eq!(status.servers[1].state, ServerState::Silent);
+    let codes = Vec::from_iter(status.warnings.iter().map(|warning| warning.code));
+    assert_eq!(codes, ["not-serving", "unprotected", "no-leader", "server-silent"]);
+}
+
+#[test]
+fn one_stale_copy_is_found_among_a_thousand_processes() {
+    let fake = Fake::start(750, 250, 200_000);
+    fake.change(|world| world.frame(block(123_457)).version = Version(1));
+    let audit = audit(&fake.file);
+    assert_eq!((damage(&audit), audit.copies), ([0, 1, 0, 0], 200_000), "{audit:?}");
+    assert_eq!([audit.servers, audit.database_nodes], [750, 250]);
+
+    let location = locate(&fake.file, block(4));
+    assert_eq!(location.version, Some(COMMITTED));
+    assert_eq!(location.copies[0].node, Holder::Server(location.primary.unwrap()));
+}

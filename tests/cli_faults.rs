@@ -1,0 +1,221 @@
+//! What an operator sees and does when servers, disks and coordinators fail.
+
+mod common;
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use common::{TestCluster, eventually, pattern, server};
+use onecopy_client::Placement;
+use onecopy_launch::Role;
+use serde_json::{Value, json};
+
+const BLOCKS: Range<u64> = 0..1024;
+
+/// Two servers, so that each stores every block, and a volume `db` written in round 0.
+fn filled_pair() -> TestCluster {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 8MiB").ok();
+    fill(&cluster, BLOCKS, 0);
+    cluster
+}
+
+fn fill(cluster: &TestCluster, blocks: Range<u64>, round: u32) {
+    common::fill(&cluster.client(0).volume("db").unwrap(), blocks, round, Placement::Uncached);
+}
+
+#[track_caller]
+fn assert_holds(cluster: &TestCluster, blocks: Range<u64>, round: u32) {
+    common::assert_holds(&cluster.client(0).volume("db").unwrap(), blocks, round);
+}
+
+fn status(cluster: &TestCluster) -> Value {
+    cluster.onecopy("status").json()
+}
+
+fn total(cluster: &TestCluster, counter: &str) -> u64 {
+    let status = status(cluster);
+    status["servers"].as_array().unwrap().iter().map(|it| it[counter].as_u64().unwrap()).sum()
+}
+
+fn rejoin(cluster: &mut TestCluster, role: Role) {
+    cluster.restart(role).unwrap();
+    cluster.settle();
+}
+
+/// Copies the directory of a stopped process.
+fn back_up(cluster: &TestCluster, role: Role) -> PathBuf {
+    let (data, backup) = (cluster.data_dir(role), cluster.dir().join("backup"));
+    for file in common::files(data) {
+        let copy = backup.join(file.strip_prefix(data).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+    backup
+}
+
+/// Kills a process, and leaves it the disk in `backup`, or an empty one.
+fn swap_disk(cluster: &mut TestCluster, role: Role, backup: Option<&Path>) {
+    cluster.kill(role);
+    fs::remove_dir_all(cluster.data_dir(role)).unwrap();
+    if let Some(backup) = backup {
+        fs::rename(backup, cluster.data_dir(role)).unwrap();
+    }
+}
+
+/// Leaves round 1 on server 0 alone, with both servers stopped.
+fn strand_writes_on_server_0(cluster: &mut TestCluster) {
+    cluster.kill(server(1));
+    fill(cluster, BLOCKS, 1);
+    cluster.kill(server(0));
+}
+
+#[test]
+fn a_killed_server_is_reported_then_catches_up_on_what_it_missed() {
+    let mut cluster = filled_pair();
+    cluster.kill(server(0));
+    fill(&cluster, 0..100, 1);
+    eventually("the mirror serves", || status(&cluster)["verdict"] == "degraded");
+    let screen = cluster.onecopy("status").ok();
+    assert!(screen.starts_with("DEGRADED"), "{screen}");
+    assert!(
+        screen.contains("lack a second copy, since 20") && screen.contains("server 0: not run")
+    );
+    let audit = cluster.onecopy("audit --json").fails("could not reach");
+    let audit: Value = serde_json::from_str(&audit).unwrap();
+    assert_eq!(audit["unreachable"][0]["node"], "server 0");
+
+    rejoin(&mut cluster, server(0));
+    assert!((100..200).contains(&total(&cluster, "resync_copies")));
+    assert_eq!(cluster.onecopy("audit").json()["shards_compared"], 16);
+    cluster.kill(server(1));
+    assert_holds(&cluster, 0..100, 1);
+    assert_holds(&cluster, 100..BLOCKS.end, 0);
+}
+
+#[test]
+fn a_frozen_server_is_reported_and_its_stale_ram_is_never_read() {
+    let mut cluster = filled_pair();
+    common::fill(&cluster.client(0).volume("db").unwrap(), BLOCKS, 1, Placement::Evict);
+    assert!(status(&cluster)["servers"][0]["ram_blocks"].as_u64() > Some(0));
+    cluster.freeze(server(0)).unwrap();
+    assert_eq!(status(&cluster)["servers"][0]["state"], "silent");
+    fill(&cluster, BLOCKS, 2);
+    cluster.thaw(server(0)).unwrap();
+    assert_holds(&cluster, BLOCKS, 2);
+    cluster.settle();
+    assert_holds(&cluster, BLOCKS, 2);
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_are_brought_up_to_date() {
+    let mut cluster = filled_pair();
+    cluster.kill(server(0));
+    let old = back_up(&cluster, server(0));
+    rejoin(&mut cluster, server(0));
+    fill(&cluster, BLOCKS, 1);
+    // Each disk is refilled from the other, so the data survives only if both resyncs are whole.
+    for (role, disk) in [(server(0), Some(old.as_path())), (server(1), None)] {
+        swap_disk(&mut cluster, role, disk);
+        rejoin(&mut cluster, role);
+        cluster.onecopy("audit").ok();
+    }
+    cluster.kill(server(0));
+    assert_holds(&cluster, BLOCKS, 1);
+}
+
+#[test]
+fn a_corrupt_block_is_repaired_from_the_mirror() {
+    let mut cluster = filled_pair();
+    let primary = cluster.onecopy("where db 500").json()["primary"].as_u64().unwrap() as u32;
+    let (block, mut flipped) = (pattern(500, 0), 0);
+    for path in common::files(cluster.data_dir(server(primary))) {
+        let bytes = fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(block.len()).position(|window| window == block) {
+            let file = File::options().write(true).open(path).unwrap();
+            file.write_all_at(b"rot", offset as u64 + 4000).unwrap();
+            file.sync_all().unwrap();
+            flipped += 1;
+        }
+    }
+    assert!(flipped > 0);
+    assert_eq!(cluster.onecopy("read db 500").bytes(), block);
+    eventually("the repair is counted", || total(&cluster, "repairs") == 1);
+    cluster.kill(server(1 - primary));
+    assert_holds(&cluster, BLOCKS, 0);
+}
+
+#[test]
+fn a_server_that_never_returns_from_a_power_cut_is_declared_lost() {
+    let mut cluster = filled_pair();
+    cluster.onecopy("declare-lost 1 --yes").fails("server 1 is running");
+    cluster.onecopy("declare-lost 7 --yes").fails("server 7");
+    cluster.stop();
+    for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
+        cluster.restart(role).unwrap();
+    }
+    let waits = |status: &onecopy_inspect::Status| status.servers[0].pid.is_some();
+    cluster.wait_until(common::PATIENCE, |status| waits(status) && status.has_leader()).unwrap();
+    assert!(cluster.onecopy("status").ok().contains("declare-lost"));
+
+    cluster.onecopy("declare-lost 1").fails("repeat the command with --yes");
+    assert_eq!(cluster.onecopy("declare-lost 1 --dry-run").json()["at_risk"], json!([]));
+    assert_eq!(status(&cluster)["verdict"], "unavailable");
+    cluster.onecopy("declare-lost 1 --yes").ok();
+    assert_holds(&cluster, BLOCKS, 0);
+    swap_disk(&mut cluster, server(1), None);
+    rejoin(&mut cluster, server(1));
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn an_outdated_mirror_serves_only_once_the_loss_is_accepted() {
+    let mut cluster = filled_pair();
+    strand_writes_on_server_0(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || status(&cluster)["servers"][1]["state"] == "waiting");
+    assert!(cluster.onecopy("declare-lost 0 --dry-run").ok().contains("AT RISK"));
+    assert!(cluster.onecopy("declare-lost 0 --yes").ok().contains("16 shards stay unavailable"));
+    assert_eq!(status(&cluster)["verdict"], "unavailable");
+    cluster.onecopy("declare-lost 0 --yes --accept-data-loss").ok();
+    assert_holds(&cluster, BLOCKS, 0);
+}
+
+#[test]
+fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
+    let mut cluster = filled_pair();
+    cluster.onecopy("accept-loss 0 --yes").fails("no loss to accept");
+    strand_writes_on_server_0(&mut cluster);
+    swap_disk(&mut cluster, server(0), None);
+    cluster.restart(server(0)).unwrap();
+    eventually("it knows", || status(&cluster)["servers"][0]["state"] == "behind");
+    assert!(cluster.onecopy("status").ok().contains("accept-loss"));
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
+    cluster.onecopy("accept-loss 0").fails("AT RISK");
+    cluster.onecopy("accept-loss 0 --yes").ok();
+    eventually("it serves", || status(&cluster)["verdict"] == "degraded");
+    assert_eq!(cluster.onecopy("read db 0").bytes(), onecopy_wire::ZERO_BLOCK);
+}
+
+#[test]
+fn reads_writes_status_and_audit_go_on_without_coordinators() {
+    let mut cluster = filled_pair();
+    let volume = cluster.client(1 << 20).volume("db").unwrap();
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    common::fill(&volume, BLOCKS, 1, Placement::Keep);
+    common::assert_holds(&volume, BLOCKS, 1);
+    let status = status(&cluster);
+    assert_eq!(
+        (&status["healthy"], &status["warnings"][0]["code"]),
+        (&json!(true), &json!("no-leader"))
+    );
+    cluster.onecopy("audit").ok();
+
+    swap_disk(&mut cluster, Role::Coordinator(0), None);
+    cluster.start_all().unwrap();
+    cluster.settle();
+    assert_eq!(cluster.onecopy("read db 9").bytes(), pattern(9, 1));
+}
