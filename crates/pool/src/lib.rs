@@ -13,6 +13,8 @@ mod index;
 mod leases;
 mod pool;
 mod rotation;
+mod striped;
 
 pub use arena::Page;
 pub use pool::{Pool, Reader};
+pub use striped::Striped;

@@ -122,11 +122,12 @@ impl Frames for Pool {
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Page, u8)> {
-        let header = self.index().remove(addr)?;
-        let (hits, index) = (header.close(), header.label().frame);
+        let index = self.index().remove(addr)?.label().frame;
+        let (frame, page) = self.frames[index as usize].take().expect("it was in the index");
+        let hits = page.close();
         self.rotation.remove(index);
         self.vacant.push(index);
-        self.frames[index as usize].take().map(|(frame, page)| (frame, page, hits))
+        Some((frame, page, hits))
     }
 
     fn get(&self, addr: BlockAddr) -> Option<(Frame, Page)> {
@@ -168,7 +169,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         // Readers may outlive the pool, and an open buffer must never lose its frame's pin.
         for (_, page) in self.frames.iter().flatten() {
-            page.header().close();
+            page.close();
         }
     }
 }

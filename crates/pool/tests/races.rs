@@ -55,6 +55,16 @@ fn race<R: FnMut(&Reader) -> bool>(
 
 #[test]
 fn a_hit_is_its_own_block_whole_and_never_one_removed_before_it() {
+    replace_under_readers(0);
+}
+
+#[test]
+fn a_hit_on_a_hot_frame_is_as_safe_though_the_frame_does_not_count_it() {
+    replace_under_readers(255);
+}
+
+/// The owner hits each new frame `warmth` times itself.
+fn replace_under_readers(warmth: usize) {
     const BLOCKS: u64 = 4;
     let mut pool = Pool::new(BLOCKS as usize, 1).unwrap();
     pool.set_lease(lease(1), Time::NEVER);
@@ -64,6 +74,7 @@ fn a_hit_is_its_own_block_whole_and_never_one_removed_before_it() {
         pool.remove(BlockAddr(block));
         newest[block as usize].store(version, SeqCst);
         replace(pool, block, version, 1);
+        (0..warmth).for_each(|_| drop(pool.hit(BlockAddr(block), Time(0))));
     };
     let new_reader = || {
         let (mut block, mut pins) = (0, VecDeque::new());
@@ -73,7 +84,7 @@ fn a_hit_is_its_own_block_whole_and_never_one_removed_before_it() {
             let Some((version, page)) = reader.hit(BlockAddr(block), Time(0)) else { return false };
             assert!(version.0 >= floor && version.0 % BLOCKS == block);
             pins.push_back((block, version, page));
-            if pins.len() > 2 {
+            if pins.len() > 2 + warmth / 32 {
                 let (block, version, page) = pins.pop_front().unwrap();
                 assert!(*page == content(block, version.0), "a pinned page changed");
             }
@@ -111,4 +122,23 @@ fn an_epoch_never_borrows_the_deadline_of_the_one_before_or_after() {
     };
     let read = |reader: &Reader| reader.hit(BlockAddr(0), Time(5)).is_some();
     assert_eq!(race(Pool::new(1, 1).unwrap(), step, || read), 0);
+}
+
+#[test]
+fn pins_on_a_hot_frame_outlive_it_and_its_pool_and_leak_no_buffer() {
+    let mut pool = Pool::new(1, 1).unwrap();
+    pool.set_lease(lease(1), Time::NEVER);
+    let (buffers, mut pins) = (pool.buffers(), VecDeque::new());
+    for version in 1..1000 {
+        replace(&mut pool, 0, version, 1);
+        let mut hits = (0..300).map(|_| pool.hit(BlockAddr(0), Time(0)).unwrap());
+        pins.extend(hits.nth(299));
+        if pins.len() > 4 {
+            let (version, page) = pins.pop_front().unwrap();
+            assert!(*page == content(0, version.0), "a pinned page changed");
+        }
+    }
+    assert_eq!(pool.buffers(), buffers);
+    drop(pool);
+    assert!(pins.iter().all(|(version, page)| **page == content(0, version.0)));
 }

@@ -30,6 +30,7 @@ const REFERENCED: u64 = 1 << 46;
 /// Where the two saturating 8-bit counts of hits start.
 const ALL_HITS: u32 = 48;
 const RECENT_HITS: u32 = 56;
+const HOT: u64 = OPEN | REFERENCED | 0xff << ALL_HITS | 0xff << RECENT_HITS;
 
 fn count(state: u64, shift: u32) -> u8 {
     (state >> shift) as u8
@@ -106,7 +107,7 @@ impl Header {
     }
 
     /// Stops hits, and tells how many there were.
-    pub(crate) fn close(&self) -> u8 {
+    pub(super) fn close(&self) -> u8 {
         count(self.state.fetch_and(!OPEN, SeqCst), ALL_HITS)
     }
 
@@ -117,6 +118,12 @@ impl Header {
     pub(crate) fn take_referenced(&self) -> bool {
         self.state.load(Relaxed) & REFERENCED != 0
             && self.state.fetch_and(!REFERENCED, Relaxed) & REFERENCED != 0
+    }
+
+    /// Whether it is open, and another hit would leave nothing to record.
+    #[inline]
+    pub(super) fn is_open_and_hot(&self) -> bool {
+        self.state.load(SeqCst) & HOT == HOT
     }
 
     #[inline]

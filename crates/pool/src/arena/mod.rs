@@ -2,8 +2,9 @@
 //!
 //! An arena unmaps nothing until it is dropped, so a pointer to a header is valid for as long as
 //! the arena, even after its buffer was freed and used again. Every buffer in use holds one count
-//! of its arena. Pins are counted in the buffer alone, so hits on different blocks share no write.
+//! of its arena. A pin touches only its buffer or its thread's claim, so hits share few writes.
 
+mod claims;
 mod header;
 mod page;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use claims::Claims;
 pub(crate) use header::{Header, Label};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use onecopy_wire::{BLOCK_SIZE, Block};
@@ -47,6 +49,7 @@ pub(crate) struct Arena {
     chunks: Mutex<Vec<Chunk>>,
     /// Freed buffers. Any thread pushes, and the allocator takes all at once, which avoids ABA.
     freed: Link,
+    claims: Claims,
 }
 
 impl Arena {

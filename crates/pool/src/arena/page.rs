@@ -7,10 +7,15 @@ use std::sync::Arc;
 
 use onecopy_wire::Block;
 
-use super::Header;
+use super::claims::Claim;
+use super::{Arena, Header};
 
 /// A pin on one block's immutable bytes. Cloning it copies nothing, and it may outlive its pool.
-pub struct Page(NonNull<Header>);
+pub struct Page {
+    header: NonNull<Header>,
+    /// Holds the pin, if the header does not count it.
+    claim: Option<NonNull<Claim>>,
+}
 
 // SAFETY: a page gives only shared access to bytes that do not change, and its count is atomic.
 unsafe impl Send for Page {}
@@ -21,7 +26,7 @@ impl Page {
     /// # Safety
     /// The buffer must be free and on no list, and hold one count of its arena.
     pub(super) unsafe fn fill(header: NonNull<Header>, bytes: &Block) -> Self {
-        let page = Self(header);
+        let page = Self { header, claim: None };
         // SAFETY: the buffer is mapped, and nobody can pin it until it is opened.
         unsafe { page.header().bytes.copy_from_nonoverlapping(bytes, 1) };
         page.header().pin_first();
@@ -31,13 +36,36 @@ impl Page {
     /// Pins whichever frame is open at `header` just now, and counts a hit on it.
     #[inline]
     pub(crate) fn hit(header: &Header) -> Option<Self> {
-        header.pin_if_open().then(|| Self(header.into()))
+        if header.is_open_and_hot()
+            && let Some(claim) = Self::arena_of(header).claims.stake(header)
+        {
+            let page = Self { header: header.into(), claim: Some(claim.into()) };
+            if header.is_open_and_hot() {
+                return Some(page);
+            }
+        }
+        header.pin_if_open().then(|| Self { header: header.into(), claim: None })
+    }
+
+    /// Stops hits on this page's frame, and tells how many there were.
+    pub(crate) fn close(&self) -> u8 {
+        let hits = self.header().close();
+        if hits == u8::MAX {
+            Self::arena_of(self.header()).claims.count(self.header());
+        }
+        hits
+    }
+
+    #[inline]
+    fn arena_of(header: &Header) -> &Arena {
+        // SAFETY: a header lies in its arena.
+        unsafe { &*header.arena }
     }
 
     #[inline]
     pub(crate) fn header(&self) -> &Header {
         // SAFETY: a pinned buffer keeps its arena alive.
-        unsafe { self.0.as_ref() }
+        unsafe { self.header.as_ref() }
     }
 
     #[cold]
@@ -62,14 +90,16 @@ impl Clone for Page {
     #[inline]
     fn clone(&self) -> Self {
         self.header().pin_again();
-        Self(self.0)
+        Self { header: self.header, claim: None }
     }
 }
 
 impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
-        if self.header().unpin() {
+        // SAFETY: a claim lies in the arena, which the frame's pin or the counted one keeps alive.
+        let counted = self.claim.is_none_or(|claim| unsafe { claim.as_ref() }.release());
+        if counted && self.header().unpin() {
             self.free();
         }
     }
