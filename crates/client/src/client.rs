@@ -1,6 +1,8 @@
 //! Starts and ends a database node.
 
 use std::fmt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -8,13 +10,12 @@ use std::time::Duration;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
-use onecopy_pool::{Pool, Reader};
+use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_protocol::node::{Node, NodeSettings};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BLOCK_SIZE, NodeId};
 use parking_lot::Mutex;
 
-use crate::counters::StripedCount;
 use crate::engine::{Engine, Identity};
 use crate::hub::{Hub, background};
 use crate::{Counters, Error, Options, Queue, Result, Volume};
@@ -34,7 +35,7 @@ pub(crate) struct Shared {
     pub hub: Arc<Hub>,
     pub pool: Reader,
     /// The hits that never reached the engine.
-    pub hits: StripedCount,
+    pub hits: Striped<AtomicU64>,
     id: NodeId,
     control: Control,
     threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
@@ -65,7 +66,7 @@ impl Client {
         Ok(Self(Arc::new(Shared {
             hub,
             pool,
-            hits: StripedCount::new(),
+            hits: Striped::default(),
             id,
             control: Control::new(file).with_timeout(options.connect_timeout),
             threads: Mutex::new(Some((background, link))),
@@ -103,7 +104,7 @@ impl Client {
     /// What the node has done so far.
     pub fn counters(&self) -> Counters {
         let mut counters = self.0.hub.with_engine(|engine| engine.counters());
-        counters.local_hits += self.0.hits.total();
+        counters.local_hits += self.0.hits.iter().map(|hits| hits.load(Relaxed)).sum::<u64>();
         counters
     }
 

@@ -1,9 +1,5 @@
 //! What a node has done.
 
-use std::array;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-
 use serde::{Deserialize, Serialize};
 
 /// Totals since the client connected. Reads count scans and prefetches too.
@@ -31,31 +27,4 @@ pub struct Counters {
     pub recalls: u64,
     /// Connections that ended, and dials that failed.
     pub disconnections: u64,
-}
-
-const STRIPES: usize = 64;
-
-/// Two cache lines, since a core fetches them in pairs.
-#[derive(Default)]
-#[repr(align(128))]
-struct Stripe(AtomicU64);
-
-/// A count that many threads raise without sharing a cache line.
-pub(crate) struct StripedCount([Stripe; STRIPES]);
-
-impl StripedCount {
-    pub fn new() -> Self {
-        Self(array::from_fn(|_| Stripe::default()))
-    }
-
-    #[inline]
-    pub fn add_one(&self) {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed));
-        self.0[STRIPE.with(|stripe| stripe % STRIPES)].0.fetch_add(1, Relaxed);
-    }
-
-    pub fn total(&self) -> u64 {
-        self.0.iter().map(|stripe| stripe.0.load(Relaxed)).sum()
-    }
 }

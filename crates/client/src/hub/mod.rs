@@ -7,14 +7,14 @@ mod attendance;
 pub(crate) mod background;
 mod wait;
 
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
-use std::{io, thread};
 
 use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
-use onecopy_net::{Poller, Waker, clock};
+use onecopy_net::{Poller, Waker, clock, spin};
 use onecopy_wire::Time;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
@@ -118,11 +118,13 @@ impl Hub {
         self.contenders.fetch_add(1, Relaxed);
         let poll_until = clock::now() + self.poll;
         let engine = loop {
-            thread::yield_now();
-            match self.engine.try_lock() {
-                Some(engine) => break engine,
-                None if clock::now() >= poll_until => break self.engine.lock(),
-                None => {}
+            let now = clock::now();
+            if now >= poll_until || !spin::pays(now) {
+                break self.engine.lock();
+            }
+            spin::give_way(now);
+            if let Some(engine) = self.engine.try_lock() {
+                break engine;
             }
         };
         self.contenders.fetch_sub(1, Relaxed);

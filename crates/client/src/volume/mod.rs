@@ -5,6 +5,7 @@ mod blocking;
 mod calls;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_net::clock;
 use onecopy_protocol::node::Operation;
@@ -62,7 +63,7 @@ impl Volume {
     #[inline]
     pub fn cached(&self, block: u64) -> Option<Page> {
         let (version, bytes) = self.client.0.pool.hit(self.addr(block)?, clock::now())?;
-        self.client.0.hits.add_one();
+        self.client.0.hits.mine().fetch_add(1, Relaxed);
         Some(Page { bytes, version, source: Source::Local })
     }
 
