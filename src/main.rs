@@ -47,6 +47,8 @@ enum Command {
     Init(init::Options),
     /// Run one storage server, until SIGINT or SIGTERM
     Server(Process),
+    /// Run one coordinator, until SIGINT or SIGTERM
+    Coordinator(Process),
     /// Make, list, resize and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
@@ -92,6 +94,9 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Server(Process { id, data }) => {
             Ok(onecopy_server::run(&global.cluster_file()?, ServerId(id), &data)?)
         }
+        Command::Coordinator(Process { id, data }) => {
+            Ok(onecopy_coordinator::run(&global.cluster_file()?, id, &data)?)
+        }
         Command::Volume(command) => volume::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),
@@ -107,8 +112,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
 
 fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
-    let is_service = matches!(command, Command::Server(_));
-    log_to_stderr(if is_service { "warn,onecopy=info" } else { "warn" });
+    let is_service = matches!(command, Command::Server(_) | Command::Coordinator(_));
+    log_to_stderr(if is_service { "warn,onecopy=info,openraft=off" } else { "warn" });
     match run(command, &global) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
