@@ -5,11 +5,13 @@
 
 mod bench;
 mod block;
+mod chaos;
 mod copies;
 mod demo;
 mod global;
 mod init;
 mod loss;
+mod nbd;
 mod output;
 mod status;
 mod stop;
@@ -56,6 +58,8 @@ enum Command {
     Read(block::Target),
     /// Write one block of 8192 bytes from standard input
     Write(block::WriteFlags),
+    /// Serve a volume over NBD, as a database node, until SIGINT or SIGTERM
+    Nbd(onecopy_nbd::Options),
     /// Show the cluster's health, and what to do about it
     Status(status::Options),
     /// Show a block's servers, its version and its cached copy
@@ -66,6 +70,8 @@ enum Command {
     Bench(onecopy_bench::Options),
     #[command(name = onecopy_bench::NODE_COMMAND, hide = true)]
     BenchNode,
+    /// Inject faults into a throwaway cluster under load, and check every promise
+    Chaos(onecopy_chaos::Options),
     /// Stop waiting for a server that will never return
     ///
     /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
@@ -100,11 +106,13 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Volume(command) => volume::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),
+        Command::Nbd(options) => nbd::run(&options, global),
         Command::Status(options) => status::run(options, global),
         Command::Where(target) => copies::locate(target, global),
         Command::Audit => copies::audit(global),
         Command::Bench(options) => bench::run(&options, global),
         Command::BenchNode => onecopy_bench::serve_node(),
+        Command::Chaos(options) => chaos::run(options, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
     }

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of it")]
 
 mod command;
+pub mod gateway;
 
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};

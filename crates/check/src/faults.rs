@@ -42,7 +42,7 @@ pub struct Fault<T = Time> {
     /// What it hit, for a person to read.
     #[serde(default)]
     pub target: String,
-    /// When it was in effect.
+    /// When it was injected.
     pub start: T,
     /// When it had been undone.
     pub end: T,

@@ -39,11 +39,11 @@ impl fmt::Display for Report {
         self.verdicts.iter().try_for_each(|verdict| verdict.fmt(f))?;
         if !self.resumptions.is_empty() {
             let (kind, count) = ("seconds, median / worst", "faults");
-            writeln!(f, "\n{kind:<24} {count}   reads resume  writes resume   wait healing")?;
+            writeln!(f, "\n{kind:<24} {count}   reads resume  writes resume   longest wait")?;
         }
-        for Resumption { kind, faults, reads, writes, healing } in &self.resumptions {
+        for Resumption { kind, faults, reads, writes, longest_wait } in &self.resumptions {
             write!(f, "{kind:<24} {faults:>6}")?;
-            for spread in [reads, writes, healing] {
+            for spread in [reads, writes, longest_wait] {
                 write!(f, "{:>8.2} /{:>5.2}", spread.median, spread.worst)?;
             }
             writeln!(f)?;

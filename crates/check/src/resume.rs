@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_wire::Time;
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 use crate::record::{Outcome, Via};
@@ -41,14 +42,14 @@ pub struct Resumption {
     pub reads: Spread,
     /// Until writes were acknowledged again.
     pub writes: Spread,
-    /// The longest wait while the cluster healed, from the fault's end to the next fault.
-    pub healing: Spread,
+    /// The longest wait of any caller, from the fault until the next, so with the healing.
+    pub longest_wait: Spread,
 }
 
 /// What one fault cost. Each array has reads first, then writes.
 struct Cost {
     resumed: [Duration; 2],
-    healing: Duration,
+    longest_wait: Duration,
 }
 
 /// The operations that reached storage, in order of their calls.
@@ -56,6 +57,8 @@ struct Timeline<'a> {
     evidence: &'a Evidence,
     events: Vec<&'a Event>,
     longest: Duration,
+    /// The blocks that anyone wrote.
+    written: FxHashSet<u32>,
 }
 
 /// Checks that nobody waited longer than [`RESUME_LIMIT`], and sums up each kind of fault.
@@ -87,7 +90,7 @@ pub(crate) fn check(evidence: &Evidence) -> (Verdict, Vec<Resumption>) {
         faults: costs.len(),
         reads: Spread::of(costs.iter().map(|cost| cost.resumed[0])),
         writes: Spread::of(costs.iter().map(|cost| cost.resumed[1])),
-        healing: Spread::of(costs.iter().map(|cost| cost.healing)),
+        longest_wait: Spread::of(costs.iter().map(|cost| cost.longest_wait)),
     };
     (verdict, by_kind.into_iter().map(sum_up).collect())
 }
@@ -98,7 +101,9 @@ impl<'a> Timeline<'a> {
         let mut events: Vec<_> = evidence.events.iter().filter(|event| !is_hit(event)).collect();
         events.sort_unstable_by_key(|event| event.call);
         let longest = events.iter().map(|event| event.done - event.call).max().unwrap_or_default();
-        Self { evidence, events, longest }
+        let writes = events.iter().filter(|event| event.outcome.is_write());
+        let written = writes.map(|event| event.block).collect();
+        Self { evidence, events, longest, written }
     }
 
     fn called_from(&self, time: Time) -> impl Iterator<Item = &'a Event> {
@@ -121,17 +126,18 @@ impl<'a> Timeline<'a> {
     /// fault's time still waits. A fault that leaves no server counts from its end.
     fn cost(&self, fault: &Fault, next: Time) -> Option<Cost> {
         let from = if fault.excused == Excused::Everybody { fault.end } else { fault.start };
-        let mut cost = Cost { resumed: self.first_answers(from)?, healing: Duration::ZERO };
+        let mut cost = Cost { resumed: self.first_answers(from)?, longest_wait: Duration::ZERO };
         let earliest = Time(from.0.saturating_sub(self.longest.as_nanos() as u64));
         for event in self.called_from(earliest).take_while(|event| event.call < next) {
             let wait = self.wait(event).min(event.done - from);
-            let is_healing = event.call > fault.end
-                || (fault.excused != Excused::Everybody && self.excuses(fault, event));
-            let longest = match is_healing {
-                true => &mut cost.healing,
-                false => &mut cost.resumed[usize::from(event.outcome.is_write())],
-            };
-            *longest = wait.max(*longest);
+            cost.longest_wait = wait.max(cost.longest_wait);
+            // A read may queue behind its node's write of the block, and then shows only that.
+            let is_write = event.outcome.is_write();
+            let is_telling = is_write || !self.written.contains(&event.block);
+            if is_telling && event.call <= fault.end && !self.excuses(fault, event) {
+                let resumed = &mut cost.resumed[usize::from(is_write)];
+                *resumed = wait.max(*resumed);
+            }
         }
         Some(cost)
     }

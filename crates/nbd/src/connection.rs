@@ -2,10 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::os::unix::net::UnixStream;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onecopy_client::Volume;
+use onecopy_net::{clock, spin};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_send_buffer_size;
@@ -55,12 +55,15 @@ fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<(
 
 impl Connection {
     fn run(mut self, spin: Duration) -> io::Result<()> {
-        let mut last_work = Instant::now();
+        let mut last_work = clock::now();
         while !(self.is_ending && self.jobs.is_empty() && self.outbound.is_empty()) {
-            if self.receive()? | self.jobs.advance(&mut self.outbound) | self.send()? {
-                last_work = Instant::now();
-            } else if last_work.elapsed() < spin {
-                thread::yield_now();
+            let progressed =
+                self.receive()? | self.jobs.advance(&mut self.outbound) | self.send()?;
+            let now = clock::now();
+            if progressed {
+                last_work = now;
+            } else if now - last_work < spin && spin::pays(now) {
+                spin::give_way(now);
             } else {
                 self.sleep()?;
             }

@@ -1,0 +1,195 @@
+//! How each kind of fault is made and undone.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use onecopy_check::record::Entry;
+use onecopy_check::{Excused, Fault};
+use onecopy_cluster::{Role, replace_file};
+use onecopy_net::clock;
+use onecopy_wire::{ServerId, Time};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::kind::Kind;
+use crate::network::{Party, Route};
+use crate::stage::Stage;
+
+/// The file in a data directory through which a debug build's disk is told to fail.
+const DISK_SWITCH: &str = "fault";
+/// Longer than a lease, so that every lease which depends on the victim runs out.
+const PAST_A_LEASE: Duration = Duration::from_millis(1600);
+
+/// One fault, from its injection until it is undone.
+pub struct Injection<'a> {
+    stage: &'a mut Stage,
+    kind: Kind,
+    hold: Duration,
+    server: Role,
+    node: Party,
+    /// Drawn at random below one, to vary the timing.
+    chance: f64,
+    start: Time,
+    victims: Vec<Party>,
+}
+
+impl<'a> Injection<'a> {
+    /// Draws the targets. Every kind draws alike, so a seed gives the same ones in any run.
+    pub fn plan(stage: &'a mut Stage, kind: Kind, hold: Duration, rng: &mut StdRng) -> Self {
+        let server = Role::Server(ServerId(rng.random_range(0..stage.servers().len() as u32)));
+        let (node, chance) = (Party::Node(rng.random_range(0..stage.nodes.len())), rng.random());
+        Self { stage, kind, hold, server, node, chance, start: Time::ZERO, victims: Vec::new() }
+    }
+
+    /// Injects the fault and undoes it. It is recorded even if the cluster fails to cope.
+    pub fn perform(mut self) -> Result<Fault> {
+        self.start = clock::now();
+        let result = self.act();
+        let fault = self.record(self.kind)?;
+        result.map(|()| fault)
+    }
+
+    fn act(&mut self) -> Result<()> {
+        let (server, node) = (Party::Cluster(self.server), self.node);
+        let leader = Party::Cluster(self.stage.leader);
+        let (servers, coordinators) = (self.stage.servers(), self.stage.coordinators());
+        let nodes = self.stage.database_nodes();
+        let everyone = [&servers[..], &coordinators, &nodes].concat();
+        match self.kind {
+            Kind::Kill => self.kill(&[server], || Ok(())),
+            Kind::KillWithLeader => self.kill(&[server, leader], || Ok(())),
+            Kind::KillNode => self.kill(&[node], || Ok(())),
+            Kind::KillLeader => self.kill(&[leader], || Ok(())),
+            Kind::Restart => self.kill(&[servers, coordinators].concat(), || Ok(())),
+            Kind::Flap => self.kill_in_resync(&[server]),
+            Kind::KillSurvivors => self.kill_in_resync(&without(&servers, &[server])),
+            Kind::Freeze | Kind::Stall => self.freeze(&[server]),
+            Kind::FreezeWithLeader => self.freeze(&[server, leader]),
+            Kind::FreezeNode => self.freeze(&[node]),
+            Kind::FreezeCoordinators => self.freeze(&coordinators),
+            Kind::Cut => self.cut(&[server], between(&[server], &everyone)),
+            Kind::CutOutbound => self.cut(&[server], routes(&[server], &everyone)),
+            Kind::CutInbound => self.cut(&[server], routes(&everyone, &[server])),
+            Kind::CutWithNode => self.cut(&[server, node], between(&[server, node], &everyone)),
+            Kind::CutFromServers => self.cut(&[server], between(&[server], &servers)),
+            Kind::CutFromNodes => self.cut(&[server], between(&[server], &nodes)),
+            Kind::CutNode => self.cut(&[node], between(&[node], &everyone)),
+            Kind::OldDisk => self.old_disk(self.server, Kind::Kill),
+            Kind::OldLeaderDisk => self.old_disk(self.stage.leader, Kind::KillLeader),
+            Kind::EmptyDisk => self.empty_disk(self.server),
+            Kind::EmptyLeaderDisk => self.empty_disk(self.stage.leader),
+            Kind::DiskHang => self.break_disk("hang"),
+            Kind::DiskFailSync => self.break_disk("fail-sync"),
+            Kind::DiskFull => self.break_disk("full"),
+        }
+    }
+
+    /// Lets the fault last until service has resumed, where that is promised.
+    fn endure(&mut self, victims: &[Party]) -> Result<()> {
+        self.victims = victims.into();
+        let least = match self.kind {
+            Kind::Stall | Kind::Restart => PAST_A_LEASE.mul_f64(self.chance),
+            Kind::FreezeCoordinators | Kind::DiskFull | Kind::FreezeNode | Kind::CutNode => {
+                PAST_A_LEASE
+            }
+            _ => Duration::ZERO,
+        };
+        if !matches!(self.kind, Kind::Stall | Kind::Restart) {
+            self.stage.await_service(victims)?;
+        }
+        sleep(self.start + least.max(self.hold) - clock::now());
+        Ok(())
+    }
+
+    fn kill(&mut self, victims: &[Party], while_dead: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.stage.kill(victims)?;
+        self.endure(victims).and(while_dead()).and(self.stage.revive(victims))
+    }
+
+    /// Kills the server and starts it again, then kills `second` while it may be catching up.
+    fn kill_in_resync(&mut self, second: &[Party]) -> Result<()> {
+        self.kill(&[Party::Cluster(self.server)], || Ok(()))?;
+        sleep(Duration::from_millis(400).mul_f64(self.chance));
+        self.stage.kill(second)?;
+        self.stage.revive(second)
+    }
+
+    fn freeze(&mut self, victims: &[Party]) -> Result<()> {
+        self.stage.freeze(victims)?;
+        self.endure(victims).and(self.stage.thaw(victims))
+    }
+
+    fn cut(&mut self, victims: &[Party], routes: Vec<Route>) -> Result<()> {
+        self.stage.network.cut(routes);
+        let endured = self.endure(victims);
+        self.stage.network.cut(Vec::new());
+        endured
+    }
+
+    fn empty_disk(&mut self, role: Role) -> Result<()> {
+        let disk = self.stage.cluster.data_dir(role).to_owned();
+        self.kill(&[Party::Cluster(role)], || Ok(fs::remove_dir_all(disk)?))
+    }
+
+    /// The disk is copied during a first kill, which is recorded as a fault of kind `first`.
+    fn old_disk(&mut self, role: Role, first: Kind) -> Result<()> {
+        let disk = self.stage.cluster.data_dir(role).to_owned();
+        let (copy, victim) = (disk.with_extension("old"), [Party::Cluster(role)]);
+        self.kill(&victim, || {
+            let status = Command::new("cp").arg("-a").args([&disk, &copy]).status()?;
+            ensure!(status.success(), "cannot copy {}", disk.display());
+            Ok(())
+        })?;
+        self.record(first)?;
+        self.stage.settle()?;
+        self.start = clock::now();
+        self.kill(&victim, || Ok(fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, &disk))?))
+    }
+
+    fn break_disk(&mut self, how: &str) -> Result<()> {
+        let switch = self.stage.cluster.data_dir(self.server).join(DISK_SWITCH);
+        let victim = [Party::Cluster(self.server)];
+        replace_file(&switch, how.as_bytes())?;
+        let endured = self.endure(&victim);
+        fs::remove_file(switch)?;
+        // A failed fsync ends a disk's service until an operator steps in.
+        if self.kind == Kind::DiskFailSync {
+            self.stage.kill(&victim)?;
+            self.stage.revive(&victim)?;
+        }
+        endured
+    }
+
+    fn record(&mut self, kind: Kind) -> Result<Fault> {
+        let names = |parties: &[Party]| Vec::from_iter(parties.iter().map(Party::to_string));
+        let hit_node = self.victims.contains(&self.node);
+        let excused = match kind {
+            Kind::Restart | Kind::KillSurvivors | Kind::DiskFull => Excused::Everybody,
+            _ if hit_node => Excused::Nodes(names(&[self.node])),
+            _ => Excused::Nobody,
+        };
+        let target =
+            if kind == Kind::Restart { "all".into() } else { names(&self.victims).join(", ") };
+        let (start, end) = (self.start, clock::now());
+        let fault = Fault { kind: kind.to_string(), target, start, end, excused };
+        self.stage.recorder.append(&Entry::Fault(fault.clone()))?;
+        Ok(fault)
+    }
+}
+
+fn without(parties: &[Party], others: &[Party]) -> Vec<Party> {
+    parties.iter().copied().filter(|party| !others.contains(party)).collect()
+}
+
+fn routes(senders: &[Party], receivers: &[Party]) -> Vec<Route> {
+    senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))).collect()
+}
+
+/// Both directions between `side` and those of `others` that are not on it.
+fn between(side: &[Party], others: &[Party]) -> Vec<Route> {
+    let others = without(others, side);
+    [routes(side, &others), routes(&others, side)].concat()
+}

@@ -1,0 +1,101 @@
+//! The kinds of fault, and the order in which a run takes them.
+
+use std::{fmt, iter};
+
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+/// A kind of fault. The comments are the command's help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// Kill a server
+    Kill,
+    /// Freeze a server
+    Freeze,
+    /// Freeze a server for about as long as its partners wait for it
+    Stall,
+    /// Kill a server, and again while it catches up
+    Flap,
+    /// Kill a server and the coordinators' leader at once
+    KillWithLeader,
+    /// Freeze a server and the coordinators' leader at once
+    FreezeWithLeader,
+    /// Kill a server, then all the others while it catches up
+    KillSurvivors,
+    /// Kill a database node
+    KillNode,
+    /// Freeze a database node
+    FreezeNode,
+    /// Kill the coordinators' leader
+    KillLeader,
+    /// Freeze every coordinator
+    FreezeCoordinators,
+    /// Cut a server off from everyone
+    Cut,
+    /// Hold back all that a server sends
+    CutOutbound,
+    /// Hold back all that is sent to a server
+    CutInbound,
+    /// Cut a server off together with one database node
+    CutWithNode,
+    /// Cut a server off from the other servers only
+    CutFromServers,
+    /// Cut a server off from the database nodes only
+    CutFromNodes,
+    /// Cut a database node off from everyone
+    CutNode,
+    /// Restart a server on an earlier copy of its disk
+    OldDisk,
+    /// Restart a server on an empty disk
+    EmptyDisk,
+    /// Restart the coordinators' leader on an earlier copy of its disk
+    OldLeaderDisk,
+    /// Restart the coordinators' leader on an empty disk
+    EmptyLeaderDisk,
+    /// Kill every server and coordinator at once
+    Restart,
+    /// Hang a server's disk (debug builds only)
+    DiskHang,
+    /// Fail a server's fsync (debug builds only)
+    DiskFailSync,
+    /// Fill a server's disk (debug builds only)
+    DiskFull,
+}
+
+impl Kind {
+    /// Every kind that this build can inject.
+    pub fn all() -> Vec<Self> {
+        Self::value_variants().iter().copied().filter(|kind| kind.is_available()).collect()
+    }
+
+    /// A release binary has no switch that makes its disk fail.
+    pub fn is_available(self) -> bool {
+        cfg!(debug_assertions)
+            || !matches!(self, Self::DiskHang | Self::DiskFailSync | Self::DiskFull)
+    }
+
+    pub fn needs_proxies(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            Cut | CutOutbound | CutInbound | CutWithNode | CutFromServers | CutFromNodes | CutNode
+        )
+    }
+
+    /// `count` faults, in shuffled rounds that each have all of `kinds`.
+    pub fn schedule(kinds: &[Self], count: usize, mut rng: impl Rng) -> impl Iterator<Item = Self> {
+        let round = move || {
+            let mut round = kinds.to_vec();
+            round.shuffle(&mut rng);
+            round
+        };
+        iter::repeat_with(round).flatten().take(count)
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no kind is skipped").get_name())
+    }
+}

@@ -1,0 +1,67 @@
+//! Runs real processes under load and faults, records what callers saw, and checks the promises.
+//!
+//! Faults hit only processes that the run itself started, one fault at a time, so each shard keeps
+//! a current disk. A fault lasts until service has resumed without it being undone. The seed fixes
+//! the faults and their targets, but not the timing of real processes.
+
+mod clock_sync;
+mod inject;
+mod kind;
+mod load;
+mod local;
+mod network;
+mod node;
+mod nodes;
+mod options;
+mod record;
+mod recording;
+mod stage;
+mod timeline;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result};
+use onecopy_check::{Evidence, Report};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
+
+pub use self::options::Options;
+use self::options::{CheckOptions, Command};
+
+/// Does what `onecopy chaos` was asked to. There is a report unless it only recorded.
+pub fn run(options: Options, cluster_file: Option<&Path>) -> Result<Option<Report>> {
+    match options.command {
+        None => local::run(&options.local).map(Some),
+        Some(Command::Check(options)) => check(&options).map(Some),
+        Some(Command::Record(options)) => record::run(&options, cluster_file).map(|()| None),
+        Some(Command::Node { task }) => node::run(&serde_json::from_str(&task)?).map(|()| None),
+    }
+}
+
+fn check(options: &CheckOptions) -> Result<Report> {
+    let evidence = Evidence::load(&options.dirs, options.faults.as_deref())?;
+    let path = options.timeline.clone().unwrap_or_else(|| options.dirs[0].join("timeline.svg"));
+    timeline::draw(&evidence, &path).with_context(|| format!("cannot write {}", path.display()))?;
+    eprintln!("the timeline is in {}", path.display());
+    Ok(onecopy_check::check(&evidence))
+}
+
+/// The first SIGINT or SIGTERM asks for an early end, and a second ends the process.
+struct Interruption(Arc<AtomicBool>);
+
+impl Interruption {
+    fn watch() -> Result<Self> {
+        let asked = Arc::<AtomicBool>::default();
+        for signal in [SIGINT, SIGTERM] {
+            flag::register_conditional_default(signal, asked.clone())?;
+            flag::register(signal, asked.clone())?;
+        }
+        Ok(Self(asked))
+    }
+
+    fn has_come(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}

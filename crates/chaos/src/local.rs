@@ -1,0 +1,107 @@
+//! A whole run on this machine: start, inject, read back, check.
+
+use std::{fs, mem, path, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use onecopy_check::{Report, Verdict};
+use onecopy_net::clock;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::Interruption;
+use crate::inject::Injection;
+use crate::kind::Kind;
+use crate::nodes::NodeProcess;
+use crate::options::{CheckOptions, LocalOptions};
+use crate::stage::Stage;
+
+struct Run<'a> {
+    options: &'a LocalOptions,
+    stage: Stage,
+    audits: Verdict,
+    audited: usize,
+}
+
+pub fn run(options: &LocalOptions) -> Result<Report> {
+    let kinds = if options.kinds.is_empty() { Kind::all() } else { options.kinds.clone() };
+    if let Some(kind) = kinds.iter().find(|kind| !kind.is_available()) {
+        bail!("only a debug build can inject {kind}; use `cargo run -- chaos`");
+    }
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u16>().into());
+    let dir =
+        path::absolute(options.dir.clone().unwrap_or_else(|| format!("chaos-{seed}").into()))?;
+    fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let is_new = fs::read_dir(&dir)?.next().is_none();
+    ensure!(is_new, "{} is not empty; remove it, or choose another --dir", dir.display());
+    eprintln!("seed {seed}; records and logs are in {}", dir.display());
+
+    let interruption = Interruption::watch()?;
+    let stage = Stage::start(&dir, options, kinds.iter().any(|kind| kind.needs_proxies()))?;
+    let mut run = Run { options, stage, audits: Verdict::on("P1, P4 audits"), audited: 0 };
+    let mut recovery = Verdict::on("P2 recovery");
+    recovery.examined = "every process ran on or came back, and every shard got in sync".into();
+    let injected = run.inject_all(&kinds, seed, &interruption);
+    let stopped = NodeProcess::finish(mem::take(&mut run.stage.nodes));
+    if let Err(error) = injected.and(stopped).and_then(|()| run.read_back()) {
+        recovery.violated(|| format!("{error:#}"));
+    }
+    if interruption.has_come() {
+        recovery.not_checked = Some("the run was interrupted before its last fault".into());
+    }
+    run.stage.cluster.stop();
+
+    let checked = crate::check(&CheckOptions { dirs: vec![dir], faults: None, timeline: None });
+    let mut report = checked.with_context(|| recovery.to_string())?;
+    run.audits.examined = format!("{} scans of every cache and of both mirrors", run.audited);
+    report.verdicts.extend([run.audits, recovery]);
+    if report.passed() {
+        run.stage.clear()?;
+    }
+    Ok(report)
+}
+
+impl Run<'_> {
+    fn inject_all(&mut self, kinds: &[Kind], seed: u64, stop: &Interruption) -> Result<()> {
+        let LocalOptions { faults, hold, calm, .. } = *self.options;
+        let (count, mut rng) = (faults.unwrap_or(kinds.len()), StdRng::seed_from_u64(seed));
+        let schedule = Kind::schedule(kinds, count, StdRng::from_rng(&mut rng));
+        self.stage.settle()?;
+        for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.has_come())) {
+            thread::sleep(calm);
+            let name = format!("fault {number} of {count}, {kind}");
+            let fault = Injection::plan(&mut self.stage, kind, hold, &mut rng).perform();
+            let fault = fault.with_context(|| format!("during {name}"))?;
+            let name = format!("{name} ({})", fault.target);
+            self.stage.settle().with_context(|| format!("after {name}"))?;
+            let (lasted, healed) = (fault.end - fault.start, clock::now() - fault.end);
+            eprintln!("{name}: lasted {lasted:.1?}, healed in {healed:.1?}");
+            self.audit(&name);
+        }
+        thread::sleep(calm);
+        self.audit("the load");
+        Ok(())
+    }
+
+    /// After a crash of every process, only what is on disk can answer.
+    fn read_back(&mut self) -> Result<()> {
+        let everyone = [self.stage.servers(), self.stage.coordinators()].concat();
+        self.stage.kill(&everyone)?;
+        self.stage.revive(&everyone)?;
+        self.stage.settle().context("after the last restart")?;
+        NodeProcess::read_back(self.stage.direct.clone())?;
+        self.audit("the last restart");
+        Ok(())
+    }
+
+    /// Only an audit that reached every process counts, but any may find damage. A killed node
+    /// stays on the servers' lists until its lease has run out, so some will not.
+    fn audit(&mut self, after: &str) {
+        let audit = onecopy_inspect::audit(self.stage.cluster.file());
+        self.audited += usize::from(audit.unreachable.is_empty());
+        if audit.found_damage() {
+            self.audits.violated(|| format!("after {after}:\n  {}", audit.findings.join("\n  ")));
+        }
+        let missed = audit.unreachable.first().map(|it| format!("{}: {}", it.node, it.cause));
+        self.audits.not_checked = missed.map(|it| format!("the last audit missed {it}"));
+    }
+}

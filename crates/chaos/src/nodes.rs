@@ -1,0 +1,95 @@
+//! A database node's process, as its parent sees it.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::Duration;
+use std::{env, io};
+
+use anyhow::{Context, Result, ensure};
+use onecopy_launch::spawn_tied;
+use onecopy_net::copy_log;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::node::Task;
+
+/// Far past the promised limit, so that a slow failover is measured instead of cut short.
+const PATIENCE: Duration = Duration::from_secs(45);
+
+/// Dropping it kills the process.
+pub struct NodeProcess {
+    pub task: Task,
+    child: Child,
+    line: UnixStream,
+}
+
+impl NodeProcess {
+    pub fn start(task: Task) -> Result<Self> {
+        let (line, theirs) = UnixStream::pair()?;
+        line.set_read_timeout(Some(PATIENCE))?;
+        let log = File::options().create(true).append(true).open(log_path(&task))?;
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["chaos", "node", &serde_json::to_string(&task)?]);
+        command.env(copy_log::ENV_VAR, &task.records).stderr(log);
+        command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        Ok(Self { child: spawn_tied(command).context("cannot start a node")?, line, task })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// Waits until each of `nodes` has read and written every shard.
+    pub fn await_service(nodes: &[&Self]) -> Result<()> {
+        let failed = |node: &Self| node.trouble("has stopped, or is not served");
+        for node in nodes {
+            (&node.line).write_all(b"?").with_context(|| failed(node))?;
+        }
+        nodes.iter().try_for_each(|it| (&it.line).read_exact(&mut [0]).with_context(|| failed(it)))
+    }
+
+    /// Ends the load of all `nodes`, and waits until their records are whole.
+    pub fn finish(nodes: Vec<Self>) -> Result<()> {
+        for node in &nodes {
+            node.line.shutdown(Shutdown::Write)?;
+        }
+        nodes.into_iter().try_for_each(|node| {
+            io::copy(&mut &node.line, &mut io::sink()).with_context(|| node.trouble("hangs"))?;
+            node.wait()
+        })
+    }
+
+    /// Reads every block through a new node, whose cache is empty.
+    pub fn read_back(task: Task) -> Result<()> {
+        Self::start(Task { load: None, ..task })?.wait()
+    }
+
+    fn wait(mut self) -> Result<()> {
+        let status = self.child.wait()?;
+        ensure!(status.success(), self.trouble(&format!("failed ({status})")));
+        Ok(())
+    }
+
+    fn trouble(&self, what: &str) -> String {
+        format!("{} {what}; see {}", self.task.name, log_path(&self.task).display())
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn log_path(task: &Task) -> PathBuf {
+    task.records.join("nodes.log")
+}

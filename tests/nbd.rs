@@ -1,0 +1,172 @@
+//! The NBD gateway, as a client on its socket sees it.
+
+mod common;
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::{fs, thread};
+
+use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, TRIM, WRITE, WRITE_ZEROES};
+use common::{TestCluster, server};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+
+const MIB: usize = 1 << 20;
+const SIZE: u64 = 64 << 20;
+const EIO: u64 = 5;
+const EINVAL: u64 = 22;
+const ENOSPC: u64 = 28;
+
+fn start() -> (TestCluster, Gateway) {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create disk --size 64MiB").ok();
+    let gateway = Gateway::start(&cluster, "disk");
+    (cluster, gateway)
+}
+
+#[test]
+fn the_handshake_offers_the_volume_and_survives_bad_options() {
+    let (_cluster, gateway) = start();
+    let mut client = gateway.greet();
+    assert_eq!(client.option(3, &[]), [(2, b"\0\0\0\x04disk".to_vec()), (1, vec![])]);
+    for (option, data, error) in [
+        (8, &b""[..], 1),
+        (3, b"data", 3),
+        (7, b"\xff\xff\xff\xffdisk\0\0", 3),
+        (7, b"\0\0\0\x04risk\0\0", 6),
+        (7, &vec![0; MIB], 9),
+    ] {
+        assert_eq!(client.option(option, data)[0].0, 1 << 31 | error);
+    }
+    let export = [&[0, 0][..], &SIZE.to_be_bytes(), &[0x01, 0x6d]].concat();
+    for info_then_go in [6, 7] {
+        assert_eq!(client.option(info_then_go, b"\0\0\0\x04disk\0\0")[0], (3, export.clone()));
+    }
+    assert_eq!(client.read(0, 3), [0; 3]);
+
+    let mut old_client = gateway.greet();
+    old_client.send_option(1, b"disk");
+    assert_eq!(old_client.take(10), export[2..]);
+    assert_eq!(old_client.read(SIZE - 1, 1), [0]);
+    let mut mistaken = gateway.greet();
+    mistaken.send_option(1, b"risk");
+    assert!(mistaken.is_closed());
+}
+
+#[test]
+fn random_requests_through_two_gateways_act_as_on_one_array() {
+    let (mut cluster, first) = start();
+    let second = Gateway::start(&cluster, "disk");
+    let mut clients = [first.connect(), first.connect(), second.connect()];
+    let (mut rng, mut model) = (StdRng::seed_from_u64(1), vec![0u8; 8 * MIB]);
+    for round in 0..400 {
+        if round == 300 {
+            cluster.kill(server(0));
+        }
+        let length = rng.random_range(0..if round % 40 == 0 { 5 * MIB } else { 40_000 });
+        let offset = rng.random_range(0..if length > MIB { 3 * MIB } else { 200_000 });
+        let (client, part) = (&mut clients[rng.random_range(0..3)], &mut model[offset..][..length]);
+        match [READ, READ, WRITE, WRITE, TRIM, WRITE_ZEROES][rng.random_range(0..6)] {
+            READ => assert!(client.read(offset as u64, length) == part, "round {round}"),
+            WRITE => {
+                rng.fill(part);
+                client.write(offset as u64, part);
+            }
+            clearing => {
+                part.fill(0);
+                assert_eq!(client.call(clearing, offset as u64, length, &[]), 0);
+            }
+        }
+    }
+    assert!(clients[2].read(0, model.len()) == model);
+}
+
+#[test]
+fn pipelined_writes_to_parts_of_one_block_never_undo_each_other() {
+    const WRITERS: usize = 4;
+    const BYTES: usize = 2000;
+    const ACROSS_TWO_BLOCKS: usize = 8192 - BYTES / 2;
+    let (cluster, first) = start();
+    let gateways = [first, Gateway::start(&cluster, "disk")];
+    let value = |index: usize| (index % 255 + 1) as u8;
+    thread::scope(|scope| {
+        for writer in 0..WRITERS {
+            let mut client = gateways[writer % 2].connect();
+            let indexes = Vec::from_iter((writer..BYTES).step_by(WRITERS));
+            scope.spawn(move || {
+                for batch in indexes.chunks(10) {
+                    for &index in batch {
+                        let (fua, offset) = (1, (ACROSS_TWO_BLOCKS + index) as u64);
+                        client.send(WRITE, fua, offset, 1, &[value(index)]);
+                    }
+                    batch.iter().for_each(|_| assert_eq!(client.reply().0, 0));
+                }
+            });
+        }
+    });
+    let written = gateways[0].connect().read(ACROSS_TWO_BLOCKS as u64, BYTES);
+    assert_eq!(written, Vec::from_iter((0..BYTES).map(value)));
+}
+
+#[test]
+fn bad_requests_get_an_error_and_change_nothing() {
+    let (cluster, gateway) = start();
+    let mut client = gateway.connect();
+    assert_eq!(client.call(READ, SIZE - 1, 2, &[]), EINVAL);
+    assert_eq!(client.call(READ, u64::MAX, 2, &[]), EINVAL);
+    assert_eq!(client.call(READ, 0, u32::MAX as usize, &[]), EINVAL);
+    assert_eq!(client.call(TRIM, SIZE, 1, &[]), EINVAL);
+    assert_eq!(client.call(99, 0, 1, &[]), EINVAL);
+    assert_eq!(client.call(WRITE, SIZE - 1, 2, b"no"), ENOSPC);
+    assert_eq!(client.call(WRITE, 0, 33 * MIB, &vec![1; 33 * MIB]), EINVAL);
+    client.send(WRITE, 1 << 9, 0, 2, b"no");
+    assert_eq!(client.reply(), (EINVAL, 0));
+    assert_eq!(client.call(FLUSH, 0, 0, &[]), 0);
+    assert_eq!([client.read(0, 2), client.read(SIZE - 2, 2)], [[0; 2]; 2]);
+
+    let mut garbled = gateway.connect();
+    garbled.0.write_all(&[7; 28]).unwrap();
+    assert!(garbled.is_closed());
+
+    assert_eq!(client.call(WRITE_ZEROES, 0, MIB, &[]), 0);
+    assert_eq!(cluster.onecopy("where disk 5").json()["version"], 0, "the volume stays thin");
+
+    let mut leaving = gateway.connect();
+    leaving.send(WRITE, 0, 9, 4, b"last");
+    leaving.send(DISCONNECT, 0, 0, 0, &[]);
+    assert_eq!((leaving.reply(), leaving.is_closed()), ((0, 9), true));
+    assert_eq!(client.read(9, 4), b"last");
+
+    cluster.onecopy("volume delete disk --yes").ok();
+    common::eventually("writes fail", || client.call(WRITE, 0, 2, b"no") == EIO);
+}
+
+#[test]
+fn a_client_that_takes_no_replies_holds_little_memory_and_stalls_nobody() {
+    let (_cluster, gateway) = start();
+    let mut greedy = gateway.connect();
+    (0..200).for_each(|_| greedy.send(READ, 0, 0, 16 * MIB, &[]));
+    assert_eq!(greedy.reply(), (0, 0));
+    assert_eq!(gateway.connect().read(0, 32 * MIB).len(), 32 * MIB);
+    let status = fs::read_to_string(format!("/proc/{}/status", gateway.process.id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let kib: usize = peak.trim_end_matches("kB").trim().parse().unwrap();
+    assert!(kib * 1024 < 160 * MIB, "{kib} KiB");
+}
+
+#[test]
+fn the_socket_is_private_and_only_a_dead_one_is_replaced() {
+    let (cluster, mut gateway) = start();
+    assert_eq!(fs::metadata(&gateway.socket).unwrap().permissions().mode() & 0o777, 0o600);
+    cluster.onecopy("nbd disk --socket").arg(&gateway.socket).fails("a running process listens");
+    cluster.onecopy("nbd disk --socket").arg(cluster.file_path()).fails("is not a socket");
+    cluster.onecopy("nbd risk --socket").arg(&gateway.socket).fails("no volume");
+    gateway.connect().write(5, b"kept");
+
+    gateway.end(Signal::KILL);
+    assert!(gateway.socket.exists());
+    gateway.restart(&cluster);
+    assert_eq!(gateway.connect().read(5, 4), b"kept");
+    assert!(gateway.end(Signal::TERM) && !gateway.socket.exists());
+}
