@@ -37,6 +37,8 @@ pub enum Unusable {
 }
 
 impl Unusable {
+    pub const CUT_SHORT: Self = Self::Damaged("the file is cut short");
+
     pub fn at(self, path: &Path) -> StoreError {
         let path = path.to_owned();
         match self {
@@ -51,7 +53,7 @@ impl Unusable {
 impl From<io::Error> for Unusable {
     fn from(cause: io::Error) -> Self {
         match cause.kind() {
-            io::ErrorKind::UnexpectedEof => Self::Damaged("the file is cut short"),
+            io::ErrorKind::UnexpectedEof => Self::CUT_SHORT,
             _ => Self::Io(cause),
         }
     }

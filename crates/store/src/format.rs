@@ -129,8 +129,12 @@ impl Head {
     pub fn decode(from: &Buffer) -> Result<Self, Unusable> {
         let payload = unseal(from, HEAD_MAGIC)?;
         let (start, end) = (Position::decode(&from.0[24..]), Position::decode(&from.0[40..]));
+        let commit = u64_at(&from.0, 16);
+        if commit.max(end.offset) > u64::MAX / 2 {
+            return Err(Unusable::Damaged("its head is malformed"));
+        }
         let tail = payload[..end.within_page()].to_vec();
-        Ok(Self { commit: u64_at(&from.0, 16), start, end, tail })
+        Ok(Self { commit, start, end, tail })
     }
 }
 

@@ -23,6 +23,8 @@ mod reads;
 mod recovery;
 mod space;
 mod store;
+#[cfg(test)]
+mod tests;
 mod workers;
 
 pub use damage::damage_block;

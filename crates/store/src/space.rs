@@ -6,6 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use crate::device::Slot;
+use crate::error::Unusable;
 use crate::format::HEADS;
 
 /// Free slots that the file keeps for writes on their way.
@@ -39,18 +40,26 @@ pub struct Space {
 }
 
 impl Space {
-    pub fn new(capacity: Slot, used: impl Iterator<Item = Slot>) -> Self {
+    /// The journal's next page may be the one slot past the file's end.
+    pub fn new(capacity: Slot, used: impl Iterator<Item = Slot>) -> Result<Self, Unusable> {
         let mut bitmap = Vec::new();
         let mut frontier = 0;
         for slot in (0..HEADS).chain(used) {
-            frontier = frontier.max(slot.saturating_add(1));
+            if slot > capacity.min(MAX_SLOTS) {
+                return Err(Unusable::CUT_SHORT);
+            }
+            frontier = frontier.max(slot + 1);
             bitmap.resize(frontier.div_ceil(WORD) as usize, u64::MAX);
-            bitmap[(slot / WORD) as usize] &= !(1 << (slot % WORD));
+            let (word, bit) = (&mut bitmap[(slot / WORD) as usize], 1 << (slot % WORD));
+            if *word & bit == 0 {
+                return Err(Unusable::Damaged("its journal gives one slot two uses"));
+            }
+            *word ^= bit;
         }
         if let (Some(last), 1..) = (bitmap.last_mut(), frontier % WORD) {
             *last &= (1 << (frontier % WORD)) - 1;
         }
-        Self {
+        Ok(Self {
             capacity,
             frontier,
             prepared: frontier,
@@ -58,7 +67,7 @@ impl Space {
             free: (0..).zip(bitmap).filter(|&(_, word)| word != 0).collect(),
             retired: VecDeque::new(),
             pins: FxHashMap::default(),
-        }
+        })
     }
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.

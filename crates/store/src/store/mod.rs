@@ -89,7 +89,7 @@ impl Store {
         let Recovered { head, pages, catalog } = found;
         let places = catalog.index.stripes(Cursor::default()).flat_map(|(_, places)| places);
         let used = places.filter_map(Place::slot).chain(pages.iter().copied());
-        let space = Space::new(device.slots()?, used.chain([head.end.slot]));
+        let space = Space::new(device.slots()?, used.chain([head.end.slot]))?;
         let mut store = Self {
             fault: fault::injected(&path),
             path,

@@ -1,0 +1,200 @@
+//! Uses a store as a server would, and checks every answer against the model.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use onecopy_protocol::disk::{Disk, Loaded, Ticket};
+use onecopy_wire::{BlockAddr, Term, Time, Version, VolumeId};
+use rand::Rng;
+
+use super::medium::Medium;
+use super::model::{Change, Model, SHARDS, bytes};
+use crate::{Store, StoreOptions};
+
+pub fn block(number: u64) -> BlockAddr {
+    BlockAddr::new(VolumeId(1), number)
+}
+
+pub struct Driver {
+    pub store: Store,
+    pub now: Time,
+    /// What readers see.
+    pub model: Model,
+    /// What a crash must keep, and the changes after that, of which it may keep a prefix.
+    pub durable: Model,
+    pub in_doubt: VecDeque<(Ticket, Change)>,
+    unpublished: Vec<(Ticket, BlockAddr, Change)>,
+    /// The seed that each unfinished read must find.
+    reads: BTreeMap<u64, Option<u64>>,
+    staged: Ticket,
+    counter: u64,
+}
+
+impl Driver {
+    pub fn new(store: Store, model: Model) -> Self {
+        let (in_doubt, unpublished, reads, staged, now) = Default::default();
+        let (durable, counter) = (model.clone(), 0);
+        Self { store, now, model, durable, in_doubt, unpublished, reads, staged, counter }
+    }
+
+    /// Of an empty store.
+    pub fn on(medium: &Arc<Medium>) -> Self {
+        Self::new(medium.open().unwrap(), Model::default())
+    }
+
+    /// Of an empty directory.
+    pub fn in_dir(dir: &Path, options: StoreOptions) -> Self {
+        Self::new(Store::open(dir, options).unwrap(), Model::default())
+    }
+
+    /// Goes on with a store that was opened again, and holds `model`.
+    pub fn restarted(counter: u64, store: Store, model: Model) -> Self {
+        Self { counter, ..Self::new(store, model) }
+    }
+
+    pub fn fresh_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    pub fn change(&mut self, change: Change) {
+        self.model.stage(change);
+        if let Some(ticket) = change.with_record(|shard, record| self.store.stage(shard, record)) {
+            assert_eq!(ticket, Ticket(self.staged.0 + 1));
+            self.staged = ticket;
+        }
+        let mut durable_with = self.staged;
+        match change {
+            Change::Write(addr, _) | Change::Copy(addr, _) => {
+                self.unpublished.push((self.staged, addr, change));
+            }
+            Change::Mark(..) => {}
+            Change::Drop(volume) => {
+                self.store.drop_volumes(&|other| other == volume);
+                self.model.publish(change);
+                for (ticket, ..) in self.unpublished.extract_if(.., |s| s.1.volume() == volume) {
+                    self.store.publish(ticket);
+                }
+                durable_with.0 += 1;
+            }
+        }
+        self.in_doubt.push_back((durable_with, change));
+    }
+
+    /// Stages and publishes new bytes, or a discard.
+    pub fn set(&mut self, addr: BlockAddr, has_bytes: bool) {
+        let number = self.fresh_number();
+        self.change(Change::Write(addr, (Version(number), has_bytes.then_some(number))));
+        self.publish(self.unpublished.len() - 1);
+    }
+
+    /// Writes the blocks, and waits until they are durable.
+    pub fn write(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        numbers.into_iter().for_each(|number| self.set(block(number), true));
+        self.wait();
+    }
+
+    /// Publishes the oldest record for the block of the one at `at`.
+    fn publish(&mut self, at: usize) {
+        let oldest = self.unpublished.iter().position(|s| s.1 == self.unpublished[at].1).unwrap();
+        let (ticket, _, change) = self.unpublished.remove(oldest);
+        self.store.publish(ticket);
+        self.model.publish(change);
+    }
+
+    pub fn read(&mut self, addr: BlockAddr) {
+        let tag = self.fresh_number();
+        let (version, seed) = self.model.blocks.get(&addr).copied().unwrap_or_default();
+        assert_eq!(self.store.version(addr.shard(SHARDS), addr), version);
+        self.reads.insert(tag, seed);
+        self.store.read(addr.shard(SHARDS), addr, tag);
+    }
+
+    /// Reads a block that the model may not describe.
+    pub fn is_damaged(&mut self, addr: BlockAddr) -> bool {
+        self.store.read(addr.shard(SHARDS), addr, 0);
+        loop {
+            self.store.poll(self.now).unwrap();
+            if let Some(read) = self.store.next_read(self.now) {
+                return matches!(read.loaded(), Loaded::Damaged);
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    pub fn unfinished_reads(&self) -> usize {
+        self.reads.len()
+    }
+
+    pub fn poll(&mut self, later: Duration) {
+        self.now = self.now + later;
+        self.store.poll(self.now).unwrap();
+        while let Some(read) = self.store.next_read(self.now) {
+            match (read.loaded(), self.reads.remove(&read.tag).unwrap()) {
+                (Loaded::Data(found), Some(seed)) => {
+                    assert!(found.is_intact() && *found.bytes.0 == bytes(seed));
+                }
+                (Loaded::Zeros, None) => {}
+                (found, seed) => panic!("read {found:?} for {seed:?}"),
+            }
+            self.store.recycle(read);
+        }
+        let durable = self.store.durable();
+        while let Some((_, change)) = self.in_doubt.pop_front_if(|change| change.0 <= durable) {
+            self.durable.apply(change);
+        }
+    }
+
+    pub fn poll_until(&mut self, later: Duration, is_done: impl Fn(&Store) -> bool) {
+        let started = Instant::now();
+        while !is_done(&self.store) {
+            assert!(started.elapsed() < Duration::from_secs(120), "the store is stuck");
+            self.poll(later);
+            std::thread::yield_now();
+        }
+    }
+
+    /// Waits for all reads and writes.
+    pub fn wait(&mut self) {
+        self.poll_until(Duration::from_micros(500), |store| !store.is_busy());
+        assert!(self.reads.is_empty() && self.store.durable() == self.staged);
+    }
+
+    /// Lets time pass until the store has nothing left to do.
+    pub fn idle(&mut self) {
+        self.poll_until(Duration::from_millis(5), |store| store.deadline().is_none());
+    }
+
+    pub fn assert_contents(&mut self) {
+        assert!(self.model.resembles(&self.store), "the states or digests differ");
+        self.model.assert_listed_by(&self.store);
+        self.model.blocks.clone().into_keys().for_each(|addr| self.read(addr));
+        self.wait();
+    }
+
+    /// Does one thing to about `3 * blocks` blocks, dense and scattered.
+    pub fn random_step(&mut self, rng: &mut impl Rng, blocks: u64) {
+        let volume = rng.random_range(1..=3);
+        let stride = [1, 7, BlockAddr::MAX_BLOCKS / blocks - 1][volume - 1];
+        let addr = BlockAddr::new(VolumeId(volume as u32), rng.random_range(0..blocks) * stride);
+        let number = self.fresh_number();
+        // Two of these are too wide for the index to pack.
+        let starts = [1, 1, 2, 4095, Term::MAX.0].map(|term| Version::start_of(Term(term)).0);
+        let start = *[&starts[..], &[1 << 40]].concat().get(rng.random_range(0..6)).unwrap();
+        let value = (Version(start + number), rng.random_bool(0.9).then_some(number));
+        match rng.random_range(0..1000) {
+            0..300 => self.change(Change::Write(addr, value)),
+            300..340 => self.change(Change::Copy(addr, value)),
+            340..370 => self.change(Change::Copy(addr, (Version::ZERO, None))),
+            370..390 => self.change(Change::Mark(addr.shard(SHARDS), value.0, rng.random())),
+            390 => self.change(Change::Drop(addr.volume())),
+            391..770 if !self.unpublished.is_empty() => {
+                self.publish(rng.random_range(0..self.unpublished.len()));
+            }
+            770..910 => self.read(addr),
+            _ => self.poll(Duration::from_millis(rng.random_range(0..8))),
+        }
+    }
+}

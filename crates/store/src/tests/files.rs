@@ -1,0 +1,78 @@
+//! What is particular to real files.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::directories;
+use super::driver::{Driver, block};
+use crate::{Store, StoreOptions, damage_block};
+
+#[test]
+fn a_file_that_cannot_be_used_is_named_and_left_alone() {
+    for dir in directories() {
+        let path = dir.path().join("blocks");
+        let refusal = || {
+            let before = fs::read(&path).unwrap();
+            let error = Store::open(dir.path(), StoreOptions::default()).err().unwrap().to_string();
+            assert!(error.contains(path.to_str().unwrap()) && fs::read(&path).unwrap() == before);
+            error
+        };
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..1000);
+        assert!(refusal().contains("already in use"));
+        driver.store.close().unwrap();
+        let file = File::options().write(true).open(&path).unwrap();
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+        file.set_len(100 * 8192).unwrap();
+        assert!(refusal().contains("cut short"));
+        file.write_all_at(&[9], 12).unwrap();
+        assert!(refusal().contains("has disk format 9, and this build reads format 1"));
+        for garbage in [&[][..], b"hello", &[0; 100_000], &[0xff; 100_000]] {
+            fs::write(&path, garbage).unwrap();
+            assert!(refusal().contains("is damaged"));
+        }
+    }
+}
+
+#[test]
+fn a_block_can_be_damaged_while_its_store_runs_or_after_it_was_killed() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..3);
+        driver.idle();
+        assert!(damage_block(dir.path(), block(1)).unwrap());
+        assert!(!damage_block(dir.path(), block(3)).unwrap());
+        assert!(driver.is_damaged(block(1)) && !driver.is_damaged(block(2)));
+        driver.write([1]);
+        driver.assert_contents();
+
+        drop(driver.store);
+        assert!(damage_block(dir.path(), block(1)).unwrap());
+        let store = Store::open(dir.path(), StoreOptions::default()).unwrap();
+        assert!(driver.model.resembles(&store));
+        assert!(Driver::new(store, driver.model).is_damaged(block(1)));
+    }
+}
+
+#[test]
+fn the_descriptor_and_the_deadline_are_enough_to_wait_on() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        // Several groups, and more than the reserve.
+        (0..3000).for_each(|number| driver.set(block(number), true));
+        (0..3000).for_each(|number| driver.read(block(number)));
+        while driver.store.is_busy() {
+            if driver.store.deadline().is_none_or(|deadline| deadline > driver.now) {
+                let minute = rustix::event::Timespec { tv_sec: 60, tv_nsec: 0 };
+                let ready = poll(&mut [PollFd::new(&driver.store, PollFlags::IN)], Some(&minute));
+                assert_eq!(ready, Ok(1));
+                rustix::io::read(&driver.store, &mut [0; 8]).unwrap();
+            }
+            driver.poll(Default::default());
+        }
+        driver.assert_contents();
+    }
+}

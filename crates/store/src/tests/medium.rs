@@ -1,0 +1,157 @@
+//! A device in memory that remembers what is not synced, and can be made to misbehave.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::Rng;
+
+use crate::device::{Buffer, Device, Slot};
+use crate::store::empty_heads;
+use crate::{Store, StoreError, StoreOptions};
+
+const SECTOR: usize = 512;
+
+/// The device at one moment.
+#[derive(Clone)]
+pub struct Image {
+    pub durable: BTreeMap<Slot, Arc<Buffer>>,
+    pub unsynced: Vec<(Slot, Arc<Buffer>)>,
+    synced_slots: Slot,
+    pub slots: Slot,
+}
+
+impl Default for Image {
+    fn default() -> Self {
+        let durable = (0..).zip(empty_heads().map(Arc::new)).collect();
+        Self { durable, unsynced: Vec::new(), synced_slots: 2, slots: 2 }
+    }
+}
+
+impl Image {
+    /// After a power cut. Each unsynced write keeps each sector with the chance that `kept` gives.
+    pub fn cut(&self, rng: &mut impl Rng, mut kept: impl FnMut(usize) -> f64) -> Self {
+        let mut durable = self.durable.clone();
+        for (at, (slot, new)) in self.unsynced.iter().enumerate() {
+            let old = Arc::make_mut(durable.entry(*slot).or_insert_with(|| Arc::new(Buffer::ZERO)));
+            let chance = kept(at);
+            for (old, new) in old.0.chunks_mut(SECTOR).zip(new.0.chunks(SECTOR)) {
+                if rng.random_bool(chance) {
+                    old.copy_from_slice(new);
+                }
+            }
+        }
+        let slots = if rng.random() { self.slots } else { self.synced_slots };
+        durable.split_off(&slots);
+        Self { durable, unsynced: Vec::new(), synced_slots: slots, slots }
+    }
+}
+
+#[derive(Default)]
+pub struct State {
+    pub image: Image,
+    /// Kept only once a test has asked.
+    steps: Option<Vec<Image>>,
+    pub max_slots: Option<Slot>,
+    pub unreadable: bool,
+    pub fail_sync: bool,
+    /// Writes and syncs.
+    pub calls: usize,
+}
+
+impl State {
+    fn note_step(&mut self) {
+        if let Some(steps) = &mut self.steps {
+            steps.push(self.image.clone());
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Medium {
+    /// Holding the lock hangs the device.
+    pub state: Mutex<State>,
+    pub threaded: bool,
+}
+
+impl Medium {
+    pub fn of(image: Image) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(State { image, ..State::default() }), threaded: false })
+    }
+
+    pub fn image(&self) -> Image {
+        self.state.lock().image.clone()
+    }
+
+    /// The image after each write and sync since the last call.
+    pub fn take_steps(&self) -> Vec<Image> {
+        self.state.lock().steps.replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub fn open(self: &Arc<Self>) -> Result<Store, StoreError> {
+        let path = std::path::Path::new("/nonexistent/blocks");
+        Store::on(self.clone(), path.into(), StoreOptions::default()).map_err(|why| why.at(path))
+    }
+}
+
+impl Device for Medium {
+    fn kind(&self) -> &'static str {
+        "test"
+    }
+
+    fn is_memory(&self) -> bool {
+        !self.threaded
+    }
+
+    fn slots(&self) -> io::Result<Slot> {
+        Ok(self.state.lock().image.slots)
+    }
+
+    fn grow(&self, slots: Slot) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.max_slots.is_some_and(|max| slots > max) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        state.image.slots = slots;
+        Ok(())
+    }
+
+    fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
+        let State { image, unreadable, .. } = &*self.state.lock();
+        if *unreadable {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        if slot >= image.slots {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let cached = image.unsynced.iter().rfind(|write| write.0 == slot).map(|write| &write.1);
+        into.0 = cached.or(image.durable.get(&slot)).map_or(Buffer::ZERO.0, |buffer| buffer.0);
+        Ok(())
+    }
+
+    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
+        let mut state = self.state.lock();
+        assert!(slots.iter().all(|&slot| slot < state.image.slots), "space was not set aside");
+        state
+            .image
+            .unsynced
+            .extend(slots.iter().copied().zip(buffers.iter().cloned().map(Arc::new)));
+        state.calls += 1;
+        state.note_step();
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.calls += 1;
+        if state.fail_sync {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        let image = &mut state.image;
+        image.durable.extend(image.unsynced.drain(..));
+        image.synced_slots = image.slots;
+        state.note_step();
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! The store against a plain map, on real files and on a device that can lose power.
+
+mod driver;
+mod medium;
+mod model;
+
+mod damage;
+mod faults;
+mod files;
+mod power;
+mod random;
+mod slow_tier;
+mod space;
+
+/// A directory on the build's disk, and one on tmpfs.
+fn directories() -> [tempfile::TempDir; 2] {
+    let program = std::env::current_exe().unwrap();
+    [program.parent().unwrap(), "/dev/shm".as_ref()].map(|dir| tempfile::tempdir_in(dir).unwrap())
+}

@@ -1,0 +1,120 @@
+//! What a store should hold, as plain maps.
+
+use std::collections::BTreeMap;
+
+use onecopy_protocol::disk::{Disk, ShardState, Stored};
+use onecopy_wire::block::{REGIONS, mix};
+use onecopy_wire::peer::Record;
+use onecopy_wire::receipts::WriteId;
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Version, VolumeId};
+
+pub const SHARDS: usize = 3;
+
+pub fn shards() -> impl Iterator<Item = ShardId> {
+    (0..SHARDS as u32).map(ShardId)
+}
+
+/// Bytes that differ in every sector from those of any other seed.
+pub fn bytes(seed: u64) -> Block {
+    let mut block = [0; BLOCK_SIZE];
+    for (at, sector) in (0..).zip(block.chunks_mut(512)) {
+        sector[..8].copy_from_slice(&mix(seed << 4 | at).to_le_bytes());
+    }
+    block
+}
+
+/// A block's version, and the seed of its bytes if it has any.
+pub type Value = (Version, Option<u64>);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Change {
+    Write(BlockAddr, Value),
+    Copy(BlockAddr, Value),
+    Mark(ShardId, Version, bool),
+    Drop(VolumeId),
+}
+
+impl Change {
+    /// `None` for a change that is no record.
+    pub fn with_record<T>(self, then: impl FnOnce(ShardId, &Record<'_>) -> T) -> Option<T> {
+        match self {
+            Self::Write(addr, (version, seed)) | Self::Copy(addr, (version, seed)) => {
+                let block = seed.map(bytes);
+                let content = block.as_ref().map(Content::of);
+                let (number, confirmed_below) = (version.0, version.0.saturating_sub(20));
+                let id = WriteId { node: NodeId(number % 3), number, confirmed_below };
+                let record = match self {
+                    Self::Write(..) => Record::Write { addr, version, id, content },
+                    _ => Record::Copy { addr, version, content },
+                };
+                Some(then(addr.shard(SHARDS), &record))
+            }
+            Self::Mark(shard, position, complete) => {
+                let receipts = position.0.is_multiple_of(4).then(Default::default);
+                Some(then(shard, &Record::Mark { position, complete, receipts }))
+            }
+            Self::Drop(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Model {
+    pub blocks: BTreeMap<BlockAddr, Value>,
+    states: [ShardState; SHARDS],
+}
+
+impl Model {
+    pub fn stage(&mut self, change: Change) {
+        change.with_record(|shard, record| self.states[shard.0 as usize].note(record));
+    }
+
+    pub fn publish(&mut self, change: Change) {
+        match change {
+            Change::Copy(addr, (Version::ZERO, _)) => _ = self.blocks.remove(&addr),
+            Change::Write(addr, new) | Change::Copy(addr, new) => {
+                self.blocks.insert(addr, new);
+            }
+            Change::Mark(..) => {}
+            Change::Drop(volume) => self.blocks.retain(|addr, _| addr.volume() != volume),
+        }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        self.stage(change);
+        self.publish(change);
+    }
+
+    /// Compares the states and digests, which is quick.
+    pub fn resembles(&self, disk: &dyn Disk) -> bool {
+        let mut digests = vec![vec![0; REGIONS]; SHARDS];
+        for (addr, &(version, _)) in &self.blocks {
+            digests[addr.shard(SHARDS).0 as usize][addr.region()] ^= addr.digest(version);
+        }
+        (shards().zip(&self.states).zip(digests)).all(|((shard, state), digests)| {
+            disk.state(shard) == state && disk.digests(shard) == digests
+        })
+    }
+
+    /// Compares the listings, page by page, and the versions.
+    pub fn assert_listed_by(&self, disk: &dyn Disk) {
+        let mut listed = Vec::new();
+        for (shard, region) in shards().flat_map(|shard| (0..REGIONS).map(move |r| (shard, r))) {
+            let mut from = BlockAddr(0);
+            while let page @ [.., last] = &disk.list(shard, region, from, 5)[..] {
+                assert!(page.len() <= 5 && page.is_sorted_by_key(|block| block.addr));
+                assert!(page.iter().all(|block| block.addr.region() == region));
+                assert!(page.iter().all(|block| disk.version(shard, block.addr) == block.version));
+                listed.extend_from_slice(page);
+                from = BlockAddr(last.addr.0 + 1);
+            }
+        }
+        listed.sort_by_key(|block| block.addr);
+        let stored = |(&addr, &(version, seed)): (_, &Value)| Stored {
+            addr,
+            version,
+            discarded: seed.is_none(),
+        };
+        assert_eq!(listed, self.blocks.iter().map(stored).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,86 @@
+//! Space is reused, and running out of it is survivable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onecopy_protocol::disk::Disk;
+use onecopy_wire::{BlockAddr, VolumeId};
+
+use super::driver::{Driver, block};
+use super::medium::{Image, Medium};
+use super::model::Change;
+use crate::format::Head;
+use crate::space::RESERVE;
+
+#[test]
+fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    for volume in (1..=30).map(VolumeId) {
+        for number in 0..1200 {
+            driver.set(BlockAddr::new(volume, number % 200), number < 1100);
+            if number % 10 == 0 {
+                driver.wait();
+            }
+        }
+        driver.change(Change::Drop(volume));
+        driver.idle();
+    }
+    let image = medium.image();
+    assert!(image.durable.len() < 250, "{} slots were used for 200 blocks", image.durable.len());
+    let head = Head::decode(&image.durable[&0]).unwrap();
+    assert!(head.end.offset - head.start.offset < 16 << 10, "the journal follows the data");
+}
+
+/// Writes until the store is full. Returns how many blocks that took.
+fn full_store() -> (Arc<Medium>, Driver, u64) {
+    let medium = Medium::of(Image::default());
+    medium.state.lock().max_slots = Some(5000);
+    let mut driver = Driver::on(&medium);
+    let mut count = 0;
+    while !driver.store.is_full() {
+        driver.write([count]);
+        count += 1;
+    }
+    assert!(count > 5000 - RESERVE - 400);
+    (medium, driver, count)
+}
+
+#[test]
+fn a_full_store_takes_the_writes_on_their_way_and_serves_reads() {
+    let (medium, mut driver, count) = full_store();
+    driver.write(count..count + RESERVE - 64);
+    assert!(driver.store.is_full());
+    driver.assert_contents();
+    driver.store.close().unwrap();
+    let mut driver = Driver::new(medium.open().unwrap(), driver.model);
+    assert!(driver.store.is_full());
+    driver.assert_contents();
+}
+
+#[test]
+fn freeing_space_in_any_way_ends_it() {
+    let ways: [fn(&Medium, &mut Driver); 3] = [
+        |medium, _| medium.state.lock().max_slots = None,
+        |_, driver| (0..100).for_each(|number| driver.set(block(number), false)),
+        |_, driver| driver.change(Change::Drop(VolumeId(1))),
+    ];
+    for free in ways {
+        let (medium, mut driver, _) = full_store();
+        free(&medium, &mut driver);
+        driver.poll_until(Duration::from_millis(5), |store| !store.is_full());
+        driver.write(0..50);
+        driver.assert_contents();
+    }
+}
+
+#[test]
+fn writes_beyond_the_reserve_wait_for_space() {
+    let (medium, mut driver, count) = full_store();
+    (count..count + 2 * RESERVE).for_each(|number| driver.set(block(number), true));
+    (0..count + 2 * RESERVE).for_each(|number| driver.read(block(number)));
+    (0..200).for_each(|_| driver.poll(Duration::from_millis(5)));
+    assert!(driver.unfinished_reads() == 0 && driver.store.is_busy());
+    medium.state.lock().max_slots = None;
+    driver.assert_contents();
+}
