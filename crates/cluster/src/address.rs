@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Address(String);
 
 impl Address {
-    /// The address as it was written.
+    /// The address as it was written, but in lower case.
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -51,7 +51,7 @@ impl FromStr for Address {
         };
         match split(text) {
             Some((host, _)) if is_name(host) || text.parse::<SocketAddr>().is_ok() => {
-                Ok(Self(text.to_owned()))
+                Ok(Self(text.to_ascii_lowercase()))
             }
             _ => Err(format!("'{text}' is no address; write HOST:PORT, such as 10.0.0.5:7400")),
         }

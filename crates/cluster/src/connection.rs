@@ -76,10 +76,6 @@ impl Connection {
     ) -> Result<Self, Failure> {
         let address = to.address.resolve()?;
         let stream = TcpStream::connect_timeout(&address, left(deadline)?.min(DIAL_PATIENCE))?;
-        // The kernel may pick a dead coordinator's port for our own end, and so keep it from it.
-        if stream.local_addr()? == address {
-            return Err(Failure::NotRunning);
-        }
         stream.set_nodelay(true)?;
         stream.set_write_timeout(Some(left(deadline)?))?;
         let mut connection = Self { stream: Arc::new(stream), received: Vec::new() };

@@ -15,7 +15,7 @@ use rustix::net::SendFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::{Connection, Failure, after};
-use crate::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, Position, Purpose, Reign, ToLink};
+use crate::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Purpose, Reign, ToLink};
 use crate::{ClusterFile, ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
@@ -58,7 +58,7 @@ struct Shared {
 
 struct State {
     first_map: Option<ClusterMap>,
-    position: Option<Position>,
+    mark: Option<Mark>,
     /// For each coordinator, its connection, and its reign if it says that it leads.
     lines: Vec<Option<(Arc<TcpStream>, Option<Reign>)>>,
     /// For each coordinator, why the first map has not come from it.
@@ -82,7 +82,7 @@ impl MapLink {
             on_update: Mutex::new(Box::new(on_update)),
             state: Mutex::new(State {
                 first_map: None,
-                position: None,
+                mark: None,
                 lines: vec![None; count],
                 failures: (0..count).map(|_| Failure::Silent).collect(),
                 dropped: false,
@@ -175,7 +175,7 @@ impl Shared {
                 ToLink::Leading(reign) => {
                     let mut state = self.state.lock();
                     state.lines[index] = Some((Arc::clone(&stream), Some(reign)));
-                    let watch = FromLink::Watch { interest: self.interest, since: state.position };
+                    let watch = FromLink::Watch { interest: self.interest, since: state.mark };
                     send_or_hang_up(&stream, &watch);
                 }
                 ToLink::NotLeading(reason) => {
@@ -183,16 +183,16 @@ impl Shared {
                     state.lines[index] = Some((Arc::clone(&stream), None));
                     state.failures[index] = Failure::TryAgain(reason);
                 }
-                ToLink::Update(position, update) => self.deliver(position, update),
+                ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::StillHere => {}
             }
         }
         Ok(())
     }
 
-    fn deliver(&self, position: Position, update: MapUpdate) {
+    fn deliver(&self, mark: Mark, update: MapUpdate) {
         let mut state = self.state.lock();
-        state.position = state.position.max(Some(position));
+        state.mark = state.mark.max(Some(mark));
         if state.first_map.is_none() {
             let volumes = update.volumes.unwrap_or_default();
             state.first_map = Some(ClusterMap { shards: update.shards, volumes });

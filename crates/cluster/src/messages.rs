@@ -92,8 +92,15 @@ pub enum Answer {
     Executed(Result<Outcome, Refusal>),
 }
 
-/// How far the map's history has got: an index into the coordinators' log.
-pub type Position = u64;
+/// A point in the map's history. Of two points in one history, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    /// An index into the coordinators' log.
+    pub position: u64,
+    /// The process that wrote that entry. Coordinators whose disks were all set back use the same
+    /// indexes again, and this tells their history from the true one.
+    pub author: u64,
+}
 
 /// Names a coordinator's time as leader. A later one is greater.
 pub type Reign = (u64, u32);
@@ -106,7 +113,7 @@ pub enum FromLink {
         /// Which changes.
         interest: Interest,
         /// What the link already has. Without it, the first update is the whole map.
-        since: Option<Position>,
+        since: Option<Mark>,
     },
     /// A server's proposals.
     Propose(Vec<Proposal>),
@@ -119,8 +126,8 @@ pub enum ToLink {
     Leading(Reign),
     /// It does not lead, for this reason. Any watch has ended.
     NotLeading(String),
-    /// Everything of interest that changed up to this position.
-    Update(Position, MapUpdate),
+    /// Everything of interest that changed up to this mark.
+    Update(Mark, MapUpdate),
     /// Nothing has changed.
     StillHere,
 }

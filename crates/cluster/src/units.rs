@@ -23,9 +23,10 @@ pub fn parse_size(text: &str) -> Result<u64, UnitError> {
     }
 }
 
-/// Reads a time. Every time but `0` needs a unit.
+/// Reads a time, in any letter case. Every time but `0` needs a unit.
 pub fn parse_time(text: &str) -> Result<Duration, UnitError> {
-    humantime::parse_duration(text.trim()).map_err(|_| UnitError::Time(text.to_owned()))
+    humantime::parse_duration(&text.trim().to_ascii_lowercase())
+        .map_err(|_| UnitError::Time(text.to_owned()))
 }
 
 /// Writes a size exactly, in the largest unit that divides it.

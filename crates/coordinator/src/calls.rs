@@ -5,7 +5,7 @@ use tokio::time::timeout;
 
 use crate::consensus::PATIENCE;
 use crate::framed::{Ended, Framed};
-use crate::ledger::{Command, Ledger, unix_seconds};
+use crate::ledger::{Command, Ledger};
 use crate::node::Node;
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -29,8 +29,7 @@ async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
-            let command = Command::Execute { order, unix_seconds: unix_seconds() };
-            let applied = node.commit(Some(command)).await?;
+            let applied = node.commit(Command::Execute(order)).await?;
             Ok(Answer::Executed(applied.expect("an order has an outcome")))
         }
     }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use onecopy_cluster::ClusterFile;
 use openraft::{Config, EmptyNode, SnapshotPolicy, alias};
 
-use crate::ledger::{Applied, Command};
+use crate::ledger::{Applied, Stamped};
 use crate::machine::Machine;
 
 openraft::declare_raft_types!(
     /// Addresses stay out of the log, so that the cluster file can change them.
-    pub Types: D = Command, R = Applied, NodeId = u32, Node = EmptyNode
+    pub Types: D = Stamped, R = Applied, NodeId = u32, Node = EmptyNode
 );
 
 pub type Raft = openraft::Raft<Types, Machine>;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::consensus::Raft;
-use crate::ledger::{Command, unix_seconds};
+use crate::ledger::Command;
 use crate::node::{Node, fatal};
 
 /// How many frames of proposals may wait. When it is full, the links are not read.
@@ -30,7 +30,7 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<(), Error> {
             (metrics.state.is_leader() && caught_up).then_some((leader.term, leader.node_id))
         };
         if reign.is_some() && !node.machine.ledger.borrow().is_formed() {
-            if node.commit(Some(Command::Form(node.file.initial_map()?))).await.is_err() {
+            if node.commit(Command::Form(node.file.initial_map()?)).await.is_err() {
                 sleep(PAUSE).await;
             }
             continue;
@@ -76,8 +76,7 @@ impl Proposals {
                 proposals.extend(more);
                 waiting.push(done);
             }
-            let command = Command::Propose { proposals, unix_seconds: unix_seconds() };
-            if node.commit(Some(command)).await.is_ok() {
+            if node.commit(Command::Propose(proposals)).await.is_ok() {
                 for done in waiting {
                     let _ = done.send(());
                 }

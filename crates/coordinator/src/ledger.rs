@@ -3,12 +3,11 @@
 //! The second half lets any leader work out what a watcher has missed from its position alone, at a
 //! cost that follows the changes and not the map. So no watcher needs a queue, however slow it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
-use std::time::SystemTime;
 
 use onecopy_cluster::Interest;
-use onecopy_cluster::messages::Position;
+use onecopy_cluster::messages::Mark;
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
 use onecopy_wire::ShardId;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal};
@@ -16,37 +15,44 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::{LogId, Vote};
 
-/// An entry of the log. The leader's clock travels in it, so that all apply it alike.
+/// How many changes of leader a watcher can sleep through and still have its history checked.
+const AUTHORS: usize = 256;
+
+/// An index into the log.
+type Position = u64;
+
+/// An entry of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stamped {
+    pub command: Command,
+    /// The leader's process.
+    pub author: u64,
+    /// The leader's clock, so that all apply the command alike.
+    pub unix_seconds: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Gives a new cluster its map. Only the first counts.
     Form(ClusterMap),
-    Propose {
-        proposals: Vec<Proposal>,
-        unix_seconds: u64,
-    },
-    Execute {
-        order: Order,
-        unix_seconds: u64,
-    },
+    Propose(Vec<Proposal>),
+    Execute(Order),
+    /// Changes nothing, but takes a majority.
+    Barrier,
 }
 
-impl fmt::Display for Command {
+impl fmt::Display for Stamped {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Form(map) => write!(f, "form {} shards", map.shards.len()),
-            Self::Propose { proposals, .. } => write!(f, "{} proposals", proposals.len()),
-            Self::Execute { order, .. } => write!(f, "{order:?}"),
+        match &self.command {
+            Command::Form(map) => write!(f, "Form({} shards)", map.shards.len()),
+            Command::Propose(proposals) => write!(f, "Propose({})", proposals.len()),
+            short => write!(f, "{short:?}"),
         }
     }
 }
 
 /// What became of an entry, if it was an order.
 pub type Applied = Option<Result<Outcome, Refusal>>;
-
-pub fn unix_seconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -60,6 +66,8 @@ pub struct Ledger {
     /// The same, oldest change first.
     by_change: BTreeSet<(Position, ShardId)>,
     volumes_changed: Position,
+    /// The last entry of each recent stretch by one author, oldest first.
+    authors: VecDeque<Mark>,
 }
 
 impl Ledger {
@@ -72,6 +80,7 @@ impl Ledger {
             shard_changed: Vec::new(),
             by_change: BTreeSet::new(),
             volumes_changed: 0,
+            authors: VecDeque::new(),
         }
     }
 
@@ -93,32 +102,46 @@ impl Ledger {
         self.by_change.last().map_or(0, |(position, _)| *position).max(self.volumes_changed)
     }
 
-    pub fn apply(&mut self, id: LogId, command: Option<Command>) -> Applied {
+    /// Where a watcher stands that has heard everything.
+    pub fn mark(&self) -> Mark {
+        self.authors.back().copied().unwrap_or_default()
+    }
+
+    /// Whether `mark` is part of this history. One too old to check gets the benefit of the doubt.
+    pub fn has_passed(&self, mark: Mark) -> bool {
+        match self.authors.iter().position(|last| last.position >= mark.position) {
+            Some(0) if self.authors.len() == AUTHORS => true,
+            found => found.is_some_and(|index| self.authors[index].author == mark.author),
+        }
+    }
+
+    pub fn apply(&mut self, id: LogId, entry: Option<Stamped>) -> Applied {
         self.applied = id;
-        match command? {
+        let Stamped { command, author, unix_seconds } = entry?;
+        self.note_author(author);
+        match command {
+            Command::Barrier => {}
             Command::Form(_) if self.is_formed() => {}
             Command::Form(map) => {
                 self.shard_changed = vec![0; map.shards.len()];
                 self.state = MapState::new(map);
             }
-            Command::Propose { proposals, unix_seconds } => {
+            Command::Propose(proposals) => {
                 for proposal in &proposals {
                     if let Some(entry) = self.state.propose(proposal, unix_seconds) {
                         self.note_change(entry.shard);
                     }
                 }
             }
-            Command::Execute { order, unix_seconds } => {
-                return Some(self.execute(&order, unix_seconds));
-            }
+            Command::Execute(order) => return Some(self.execute(&order, unix_seconds)),
         }
         None
     }
 
     /// What a watcher at `since` has missed, or with none the whole map.
-    pub fn changes(&self, since: Option<Position>, interest: Interest) -> MapUpdate {
+    pub fn changes(&self, since: Option<Mark>, interest: Interest) -> MapUpdate {
         let ClusterMap { shards, volumes } = self.state.map();
-        let Some(since) = since else {
+        let Some(Mark { position: since, .. }) = since else {
             return MapUpdate { shards: shards.clone(), volumes: Some(volumes.clone()) };
         };
         let changed = self.by_change.iter().rev().take_while(|(position, _)| *position > since);
@@ -138,6 +161,14 @@ impl Ledger {
             self.volumes_changed = self.position();
         }
         Ok(outcome)
+    }
+
+    fn note_author(&mut self, author: u64) {
+        self.authors.pop_back_if(|last| last.author == author);
+        if self.authors.len() == AUTHORS {
+            self.authors.pop_front();
+        }
+        self.authors.push_back(Mark { position: self.position(), author });
     }
 
     fn note_change(&mut self, shard: ShardId) {

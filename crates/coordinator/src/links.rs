@@ -6,9 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use onecopy_cluster::Interest;
-use onecopy_cluster::messages::{
-    FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Position, ToLink,
-};
+use onecopy_cluster::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink};
 use onecopy_wire::ShardId;
 use onecopy_wire::map::Proposal;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -39,6 +37,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
                         return Err(Ended::Rejected(reason));
                     }
+                    // They were meant for an earlier reign, or rest on another history.
+                    FromLink::Propose(_) if link.watch.is_none() => {}
                     FromLink::Propose(proposals) => in_flight.push(propose(node, proposals)),
                 }
             }
@@ -50,15 +50,14 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 /// Returns the shards whose entries answer the proposals: none, unless a majority has seen them.
 async fn propose(node: &Node, proposals: Vec<Proposal>) -> BTreeSet<ShardId> {
     let shards = proposals.iter().map(|proposal| proposal.shard).collect();
-    let leading = node.reign.borrow().is_some();
-    if leading && node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
+    if node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
 }
 
 struct Link<'a> {
     node: &'a Node,
     framed: &'a mut Framed,
     /// What it wants, and how far it has been told.
-    watch: Option<(Interest, Option<Position>)>,
+    watch: Option<(Interest, Option<Mark>)>,
     last_sent: Instant,
 }
 
@@ -78,9 +77,9 @@ impl Link<'_> {
         if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
     }
 
-    async fn start(&mut self, interest: Interest, since: Option<Position>) -> Result<(), Ended> {
-        let covered = || since.is_some_and(|it| it <= self.node.machine.ledger.borrow().position());
-        // A first map must be fresh. And only a true leader can say that a link is ahead of it.
+    async fn start(&mut self, interest: Interest, since: Option<Mark>) -> Result<(), Ended> {
+        let covered = || since.is_some_and(|it| self.node.machine.ledger.borrow().has_passed(it));
+        // A first map must be fresh. And only a true leader can say that a link knows too much.
         if !covered() {
             if let Err(reason) = self.node.confirm().await {
                 self.send(ToLink::NotLeading(reason)).await?;
@@ -89,7 +88,7 @@ impl Link<'_> {
             }
             if since.is_some() && !covered() {
                 return Err(Ended::Rejected(
-                    "its map is older than one that this process has seen, so every coordinator's \
+                    "its map lacks changes that this process has seen, so every coordinator's \
                      disk was set back; stop them, and restore the newest of their directories"
                         .into(),
                 ));
@@ -102,7 +101,7 @@ impl Link<'_> {
     /// Sends what has changed, and the entries of `asked` whether they have or not.
     async fn push(&mut self, mut asked: BTreeSet<ShardId>) -> Result<(), Ended> {
         let Some((interest, since)) = &mut self.watch else { return Ok(()) };
-        let (position, update) = {
+        let (mark, update) = {
             let ledger = self.node.machine.ledger.borrow();
             let mut update = ledger.changes(*since, *interest);
             for entry in &update.shards {
@@ -110,13 +109,13 @@ impl Link<'_> {
             }
             let shards = &ledger.state.map().shards;
             update.shards.extend(asked.iter().filter_map(|shard| shards.get(shard.0 as usize)));
-            (ledger.position(), update)
+            (ledger.mark(), update)
         };
-        *since = Some(position);
+        *since = Some(mark);
         if update.shards.is_empty() && update.volumes.is_none() {
             return Ok(());
         }
-        self.send(ToLink::Update(position, update)).await
+        self.send(ToLink::Update(mark, update)).await
     }
 
     async fn send(&mut self, message: ToLink) -> Result<(), Ended> {

@@ -139,7 +139,10 @@ impl Change {
     }
 
     pub fn replace(image: &Image) -> Self {
-        Self::Replace([MAGIC, &FORMAT.to_le_bytes()[..], &record(image)].concat())
+        let mut trimmed = Image::of(image.vote, image.snapshot.clone());
+        let after_snapshot = image.entries.range(image.snapshot.position() + 1..);
+        trimmed.entries.extend(after_snapshot.map(|(index, entry)| (*index, entry.clone())));
+        Self::Replace([MAGIC, &FORMAT.to_le_bytes()[..], &record(&trimmed)].concat())
     }
 }
 

@@ -1,6 +1,7 @@
 //! One coordinator: what its tasks share, and its life from recovery to a fatal error.
 
 use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use onecopy_cluster::messages::Reign;
 use onecopy_cluster::{ClusterFile, CoordinatorState};
@@ -13,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
 use crate::leading::{self, Proposals};
-use crate::ledger::{Applied, Command};
+use crate::ledger::{Applied, Command, Stamped};
 use crate::machine::Machine;
 use crate::peers::Dialler;
 use crate::store::Store;
@@ -81,14 +82,9 @@ impl Node {
     }
 
     /// Commits and applies an entry. After an error it may still commit.
-    pub async fn commit(&self, command: Option<Command>) -> Result<Applied, String> {
-        let raft = self.raft()?;
-        let write = async {
-            match command {
-                Some(command) => raft.client_write(command).await,
-                None => raft.write_blank().await,
-            }
-        };
+    pub async fn commit(&self, command: Command) -> Result<Applied, String> {
+        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let write = self.raft()?.client_write(Stamped { command, author: self.run, unix_seconds });
         match timeout(PATIENCE, write).await {
             Ok(Ok(written)) => Ok(written.data),
             Ok(Err(_)) | Err(_) => Err(self.why_not_leading()),

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::consensus::{LogId, Vote};
 use crate::framed::Ended;
-use crate::ledger::Ledger;
+use crate::ledger::{Command, Ledger};
 use crate::log_file::Image;
 use crate::node::Node;
 use crate::peers::{Peer, Request};
@@ -59,7 +59,7 @@ impl Standing {
 /// The leader's side. Heartbeats would not do as confirmation: a follower that answered one could
 /// still vote for a candidate that counts the forgotten vote.
 pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
-    node.commit(None).await?;
+    node.commit(Command::Barrier).await?;
     let ledger = node.machine.ledger.borrow().clone();
     let leader = ledger.applied.leader_id;
     Ok(Image::of(Vote::new_committed(leader.term, leader.node_id), ledger))

@@ -11,7 +11,7 @@ use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest,
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ShardId, Version};
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use tempfile::TempDir;
 
 /// Far more than anything takes, even on a loaded machine.
@@ -22,12 +22,19 @@ pub const EVENTUALLY: Duration = Duration::from_secs(60);
 #[ignore = "the entry point of the coordinators that the other tests start"]
 fn coordinator_process() {
     let Ok(id) = env::var("COORDINATOR_ID") else { return };
-    let filter = env::var("ONECOPY_LOG").unwrap_or("warn,openraft=off".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).init();
+    let filter = env::var("ONECOPY_LOG").unwrap_or("error,openraft=off".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(io::stderr)
+        .init();
     thread::spawn(|| {
         let _ = io::stdin().read_line(&mut String::new());
         std::process::exit(2);
     });
+    if let Ok(limit) = env::var("OPEN_FILES").unwrap().parse() {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
+    }
     let file = ClusterFile::load("cluster.toml").unwrap();
     let run = || onecopy_coordinator::run(&file, id.parse().unwrap(), Path::new(&id)).unwrap();
     #[cfg(debug_assertions)]
@@ -42,6 +49,8 @@ pub struct Cluster {
     pub control: Control,
     /// Switches the recovery guard off in the coordinators started from now on.
     pub trust_disk: bool,
+    /// Limits the descriptors of the coordinators started from now on.
+    pub open_files: Option<u64>,
     dir: TempDir,
     children: Vec<Option<Child>>,
 }
@@ -61,7 +70,7 @@ impl Cluster {
         file.save(dir.path().join("cluster.toml")).unwrap();
         let control = Control::new(&file).with_timeout(EVENTUALLY);
         let children = (0..coordinators).map(|_| None).collect();
-        Self { file, control, trust_disk: false, dir, children }
+        Self { file, control, trust_disk: false, open_files: None, dir, children }
     }
 
     pub fn running(coordinators: usize, servers: u16) -> Self {
@@ -80,6 +89,7 @@ impl Cluster {
             .args(["--ignored", "--nocapture", "--exact", "harness::coordinator_process"])
             .env("COORDINATOR_ID", id.to_string())
             .env("TRUST_DISK", self.trust_disk.to_string())
+            .env("OPEN_FILES", self.open_files.map(|limit| limit.to_string()).unwrap_or_default())
             .current_dir(self.dir.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

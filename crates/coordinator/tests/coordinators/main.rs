@@ -1,4 +1,9 @@
 //! Real coordinator processes on loopback, used through `Control` and `MapLink`.
 
+mod bad_input;
 mod calls;
+mod faults;
 mod harness;
+mod links;
+mod recovery;
+mod timings;

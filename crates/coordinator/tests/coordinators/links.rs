@@ -1,0 +1,101 @@
+//! Following the map.
+
+use std::fs;
+use std::time::Duration;
+
+use onecopy_cluster::{Interest, MapLink};
+use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::{ServerId, ShardId, Version};
+
+use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, takeover};
+
+#[test]
+fn a_change_reaches_only_those_interested_and_only_as_a_delta() {
+    let cluster = Cluster::running(3, 750);
+    let node = Watcher::new(&cluster.file, Interest::Everything);
+    assert_eq!(node.map().shards.len(), 6000);
+    let shard = node.first_entry(ShardId(7));
+    let stranger = (0..).map(ServerId).find(|id| !shard.home.contains(id)).unwrap();
+    let [primary, mirror, stranger] = [shard.home[0], shard.home[1], stranger]
+        .map(|id| Watcher::new(&cluster.file, Interest::Server(id)));
+
+    let entry = primary.swap(takeover(&shard, 1));
+    cluster.control.create_volume("marker", 1).unwrap();
+    for (watcher, expected) in [(node, &[entry][..]), (mirror, &[entry]), (stranger, &[])] {
+        eventually("the volume", || watcher.map().volumes.named("marker").map(drop));
+        let updates = watcher.updates();
+        assert_eq!(updates.iter().flat_map(|it| it.shards.clone()).collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn a_proposal_that_changes_nothing_is_still_answered() {
+    let cluster = Cluster::running(3, 2);
+    let server = Watcher::new(&cluster.file, Interest::Server(ServerId(0)));
+    let floor = Proposal { shard: ShardId(3), revision: 0, change: Change::Floor(Version(9)) };
+    let nowhere = Proposal { shard: ShardId(u32::MAX), ..floor };
+    let answer = eventually("an answer", || {
+        server.link.propose(&[nowhere, floor]);
+        server.updates().pop()
+    });
+    let [entry] = answer.shards[..] else { panic!("{answer:?}") };
+    assert_eq!((entry.shard, entry.revision, entry.floor), (ShardId(3), 0, Version(9)));
+}
+
+#[test]
+fn a_link_outlives_a_frozen_leader_and_a_restart_of_all() {
+    let mut cluster = Cluster::running(3, 4);
+    let server = Watcher::new(&cluster.file, Interest::Everything);
+    let bystander = Watcher::new(&cluster.file, Interest::Everything);
+    let leader = cluster.settle()[0];
+    cluster.freeze(leader);
+    let entry = server.swap(takeover(&server.first_entry(ShardId(0)), 1));
+    cluster.ids().for_each(|id| cluster.kill(id));
+    cluster.ids().for_each(|id| cluster.start(id));
+    assert_eq!(server.swap(takeover(&entry, 2)).revision, 2);
+
+    let map = cluster.control.map().unwrap();
+    eventually("the bystander to catch up", || (bystander.map() == map).then_some(()));
+    assert!(bystander.updates().iter().all(|update| update.shards.len() == 1));
+}
+
+#[test]
+fn nothing_leaves_a_leader_without_a_majority() {
+    let cluster = Cluster::running(3, 2);
+    let server = Watcher::new(&cluster.file, Interest::Everything);
+    let followers = cluster.settle().split_off(1);
+    followers.iter().for_each(|&id| cluster.freeze(id));
+    let proposal = takeover(&server.first_entry(ShardId(0)), 1);
+    // Far more than the queues hold. It must neither block nor break anything.
+    server.link.propose(&vec![proposal; 1_000_000]);
+    let late = MapLink::start(&cluster.file, Interest::Everything, drop);
+    assert!(late.first_map(Duration::from_secs(3)).is_err());
+    assert_eq!(server.updates(), []);
+
+    followers.iter().for_each(|&id| cluster.thaw(id));
+    assert_eq!(server.swap(proposal).revision, 1);
+    assert_eq!(late.first_map(EVENTUALLY).unwrap().shards.len(), 16);
+}
+
+#[test]
+fn a_link_takes_nothing_from_coordinators_that_were_all_set_back() {
+    let mut cluster = Cluster::running(1, 2);
+    cluster.control.volumes().unwrap();
+    let old = fs::read(cluster.log(0)).unwrap();
+    let server = Watcher::new(&cluster.file, Interest::Everything);
+    let mut entry = server.first_entry(ShardId(0));
+    for run in 0..5 {
+        entry = server.swap(takeover(&entry, run));
+    }
+    cluster.kill(0);
+    fs::write(cluster.log(0), old).unwrap();
+    cluster.start(0);
+    // The other history grows longer than the one that the link has seen.
+    for n in 0..50 {
+        server.link.propose(&[takeover(&server.first_entry(ShardId(1)), 1)]);
+        cluster.control.create_volume(&format!("v{n}"), 1).unwrap();
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(server.map().volumes.revision, 0);
+    assert_eq!(cluster.control.map().unwrap().shards[1].revision, 0);
+}
