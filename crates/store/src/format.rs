@@ -16,6 +16,8 @@ pub const FORMAT_VERSION: u32 = 1;
 pub const HEADS: Slot = 2;
 /// How many bytes of the journal a page holds. A head holds fewer.
 pub const PAGE_BYTES: usize = BLOCK_SIZE - HEADER;
+/// How far ahead a page's slot is chosen.
+pub const PAGES_AHEAD: usize = 16;
 pub const STRIPE: usize = STRIPE_BLOCKS as usize;
 
 const HEADER: usize = 56;
@@ -144,6 +146,8 @@ pub struct Page<'a> {
     pub link: u32,
     /// Where the page after goes.
     pub next: Slot,
+    /// Where the page [`PAGES_AHEAD`] after is likely to go.
+    pub ahead: Slot,
     pub bytes: &'a [u8],
 }
 
@@ -152,14 +156,15 @@ impl<'a> Page<'a> {
     pub fn encode(&self, into: &mut Buffer) -> u32 {
         into.0[16..20].copy_from_slice(&self.link.to_le_bytes());
         into.0[20..24].copy_from_slice(&self.next.to_le_bytes());
+        into.0[24..28].copy_from_slice(&self.ahead.to_le_bytes());
         seal(into, PAGE_MAGIC, self.bytes)
     }
 
     /// Also returns the next page's link.
     pub fn decode(from: &'a Buffer) -> Option<(Self, u32)> {
         let bytes = unseal(from, PAGE_MAGIC).ok()?;
-        let page = Self { link: u32_at(&from.0, 16), next: u32_at(&from.0, 20), bytes };
-        Some((page, u32_at(&from.0, 0)))
+        let [sum, link, next, ahead] = [0, 16, 20, 24].map(|at| u32_at(&from.0, at));
+        Some((Self { link, next, ahead, bytes }, sum))
     }
 }
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::device::Slot;
 use crate::error::Unusable;
-use crate::format::HEADS;
+use crate::format::{HEADS, PAGES_AHEAD};
 
 /// Free slots that the file keeps for writes on their way.
 pub const RESERVE: u64 = 2048;
@@ -17,7 +17,7 @@ const GROWTH: Slot = 256;
 /// Leaves numbers for slots that are taken before the file has them.
 const MAX_SLOTS: Slot = Slot::MAX - (1 << 24);
 /// How many slots are filled with zeros at a time.
-const PREPARED_AHEAD: Slot = 128;
+const PREPARED_AHEAD: Slot = 32;
 /// Bounds the work of one turn.
 const RELEASES_PER_TURN: usize = 1024;
 const WORD: Slot = u64::BITS;
@@ -40,12 +40,12 @@ pub struct Space {
 }
 
 impl Space {
-    /// The journal's next page may be the one slot past the file's end.
+    /// The slot that is taken for the journal's next page may lie a little past the file's end.
     pub fn new(capacity: Slot, used: impl Iterator<Item = Slot>) -> Result<Self, Unusable> {
         let mut bitmap = Vec::new();
         let mut frontier = 0;
         for slot in (0..HEADS).chain(used) {
-            if slot > capacity.min(MAX_SLOTS) {
+            if slot > capacity.min(MAX_SLOTS) + PAGES_AHEAD as Slot {
                 return Err(Unusable::CUT_SHORT);
             }
             frontier = frontier.max(slot + 1);

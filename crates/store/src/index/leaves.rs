@@ -15,7 +15,10 @@ const WIDE: u64 = (1 << 48) - 1;
 const ZEROS: Slot = 0;
 const SPOILED: Slot = 1;
 
+const CHUNK: usize = 256;
+
 pub type LeafId = u32;
+type Leaf = [Packed; STRIPE];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 #[repr(C, packed(2))]
@@ -35,22 +38,27 @@ impl Packed {
 /// Leaves, each with the places of one stripe.
 #[derive(Default)]
 pub struct Leaves {
-    /// Once this is large, growing it remaps its pages and copies nothing.
-    leaves: Vec<[Packed; STRIPE]>,
+    /// In pieces, so that growing copies no leaf.
+    chunks: Vec<Box<[Leaf; CHUNK]>>,
+    /// Of the leaves ever used.
+    count: LeafId,
     unused: Vec<LeafId>,
     wide: BTreeMap<(LeafId, usize), Version>,
 }
 
 impl Leaves {
     pub fn len(&self) -> usize {
-        self.leaves.len() - self.unused.len()
+        self.count as usize - self.unused.len()
     }
 
     /// A leaf of unwritten blocks.
     pub fn add(&mut self) -> LeafId {
         self.unused.pop().unwrap_or_else(|| {
-            self.leaves.push(Default::default());
-            LeafId::try_from(self.leaves.len() - 1).expect("a terabyte of index")
+            if self.count as usize == self.chunks.len() * CHUNK {
+                self.chunks.push(Box::new([Leaf::default(); CHUNK]));
+            }
+            self.count = self.count.checked_add(1).expect("the index is under a terabyte");
+            self.count - 1
         })
     }
 
@@ -61,7 +69,7 @@ impl Leaves {
     }
 
     pub fn is_unwritten(&self, leaf: LeafId) -> bool {
-        self.leaves[leaf as usize] == [Packed::default(); STRIPE]
+        *self.leaf(leaf) == Leaf::default()
     }
 
     pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
@@ -69,7 +77,7 @@ impl Leaves {
     }
 
     pub fn get(&self, leaf: LeafId, at: usize) -> Place {
-        let packed = self.leaves[leaf as usize][at];
+        let packed = self.leaf(leaf)[at];
         let version = match packed.version() {
             WIDE => self.wide[&(leaf, at)],
             bits => {
@@ -98,9 +106,13 @@ impl Leaves {
             Body::Spoiled => (SPOILED, 0),
             Body::At(Location { slot, checksum }) => (slot, checksum),
         };
-        self.leaves[leaf as usize][at] =
+        self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK][at] =
             Packed { version_low: bits as u32, version_high: (bits >> 32) as u16, slot, checksum };
         old
+    }
+
+    fn leaf(&self, leaf: LeafId) -> &Leaf {
+        &self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK]
     }
 }
 

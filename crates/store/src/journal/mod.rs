@@ -1,6 +1,7 @@
 //! The journal: a stream of entries in a chain of pages, written a group at a time.
 
 mod group;
+mod read_ahead;
 mod reader;
 mod sweep;
 
@@ -16,12 +17,12 @@ use rustc_hash::FxHashMap;
 pub use sweep::Sweep;
 
 use crate::device::{Buffer, Slot};
-use crate::format::{Entry, Head, PAGE_BYTES, Page, Position};
+use crate::format::{Entry, Head, PAGE_BYTES, PAGES_AHEAD, Page, Position};
 use crate::space::Space;
 
 /// A group is closed at this many blocks or bytes of entries, which bounds a commit's time.
 const GROUP_BLOCKS: usize = 256;
-const GROUP_ENTRY_BYTES: usize = 256 << 10;
+const GROUP_ENTRY_BYTES: usize = 32 << 10;
 /// A larger group shares the cost of writing fresh space among enough blocks.
 const PREPARE_BELOW_BLOCKS: usize = 16;
 
@@ -31,6 +32,8 @@ pub struct Journal {
     head: Head,
     /// The slots of the full pages from the start on.
     pages: VecDeque<Slot>,
+    /// Slots taken for the pages after the one that is filling.
+    planned: VecDeque<Slot>,
     open: Group,
     /// The open group's entries.
     entries: Vec<u8>,
@@ -50,6 +53,7 @@ impl Journal {
             open: Group { commit: head.commit + 1, ..Group::default() },
             head,
             pages,
+            planned: VecDeque::new(),
             entries: Vec::new(),
             closed: VecDeque::new(),
             spare: None,
@@ -135,7 +139,12 @@ impl Journal {
         tail.extend(length);
         tail.append(&mut self.entries);
         for bytes in tail.chunks_exact(PAGE_BYTES) {
-            let page = Page { link: end.link, next: space.take(), bytes };
+            // A short journal is read quickly anyway, and holds fewer slots back.
+            let depth = (self.pages.len() / 4).clamp(self.planned.len() + 1, PAGES_AHEAD);
+            self.planned.resize_with(depth, || space.take());
+            let (next, ahead) = (self.planned[0], self.planned[depth - 1]);
+            self.planned.pop_front();
+            let page = Page { link: end.link, next, ahead, bytes };
             end.link = page.encode(self.open.add(end.slot));
             self.pages.push_back(mem::replace(&mut end.slot, page.next));
         }

@@ -1,10 +1,12 @@
 //! Reads the journal back, checking every page against the one before and the last against the head.
 
 use std::collections::VecDeque;
+use std::thread;
 
-use crate::device::{Buffer, Device, Slot};
+use super::read_ahead::ReadAhead;
+use crate::device::{Device, Slot};
 use crate::error::Unusable;
-use crate::format::{Entry, Head, PAGE_BYTES, Page, Position};
+use crate::format::{Entry, Head, PAGE_BYTES, PAGES_AHEAD, Page, Position};
 
 const BROKEN_CHAIN: Unusable = Unusable::Damaged("a page of its journal is not what was written");
 const MALFORMED: Unusable = Unusable::Damaged("its journal holds a malformed entry");
@@ -19,16 +21,28 @@ impl Reader<'_> {
     /// After an error, what was visited is not to be trusted.
     pub fn read(
         &self,
+        at: Position,
+        visit: impl FnMut(Entry<'_>),
+    ) -> Result<VecDeque<Slot>, Unusable> {
+        thread::scope(|scope| self.read_with(ReadAhead::new(scope, self.device), at, visit))
+    }
+
+    fn read_with(
+        &self,
+        mut source: ReadAhead<'_, '_>,
         mut at: Position,
         mut visit: impl FnMut(Entry<'_>),
     ) -> Result<VecDeque<Slot>, Unusable> {
         let mut pages = VecDeque::new();
-        let mut buffer = Box::new(Buffer::ZERO);
         let mut stream = Vec::new();
         while at.page() < self.head.end.page() {
-            self.device.read(at.slot, &mut buffer)?;
+            let buffer = source.read(at.page(), at.slot)?;
             let page = Page::decode(&buffer).filter(|(page, _)| page.link == at.link);
             let (page, link) = page.ok_or(BROKEN_CHAIN)?;
+            let later = at.page() + PAGES_AHEAD as u64;
+            if later < self.head.end.page() {
+                source.guess(later, page.ahead);
+            }
             stream.extend(&page.bytes[at.within_page()..]);
             visit_whole_groups(&mut stream, &mut visit)?;
             pages.push_back(at.slot);

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use super::Journal;
+use super::{GROUP_ENTRY_BYTES, Journal};
 use crate::catalog::Catalog;
 use crate::format::{Entry, Position};
 use crate::index::{Cursor, addresses};
@@ -15,7 +15,9 @@ use crate::space::Space;
 const SHORT_BYTES: u64 = if cfg!(test) { 8 << 10 } else { 256 << 10 };
 /// The most that repeating a stripe takes.
 const STRIPE_BYTES: u64 = 340;
-/// A step writes this much more than its group already holds, so a sweep outruns any writer.
+/// A step writes this many times what its group holds, so that a sweep is mostly itself,
+const PACE: usize = if cfg!(test) { 1 } else { 8 };
+/// and this much more.
 const STEP_BYTES: usize = if cfg!(test) { 128 } else { 8 << 10 };
 
 #[derive(Default)]
@@ -29,7 +31,7 @@ pub struct Sweep {
 impl Sweep {
     pub fn is_due(&self, catalog: &Catalog, journal: &Journal) -> bool {
         let needed = self.preamble_bytes + catalog.index.stripe_count() as u64 * STRIPE_BYTES;
-        self.running.is_some() || journal.closed_bytes() > SHORT_BYTES + 2 * needed
+        self.running.is_some() || journal.closed_bytes() > SHORT_BYTES + needed
     }
 
     /// Adds the next step, if one is due, to a group that is about to be closed.
@@ -37,8 +39,9 @@ impl Sweep {
         if !self.is_due(catalog, journal) {
             return;
         }
+        let step_bytes = PACE * journal.open_bytes().min(GROUP_ENTRY_BYTES) + STEP_BYTES;
         let (start, from) = self.running.take().unwrap_or_else(|| self.begin(catalog, journal));
-        let enough = 2 * journal.open_bytes() + STEP_BYTES;
+        let enough = journal.open_bytes() + step_bytes;
         for (at, mut places) in catalog.index.stripes(from) {
             if journal.open_bytes() >= enough {
                 self.running = Some((start, at));

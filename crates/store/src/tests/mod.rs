@@ -7,6 +7,7 @@ mod model;
 mod damage;
 mod faults;
 mod files;
+mod golden;
 mod power;
 mod random;
 mod slow_tier;

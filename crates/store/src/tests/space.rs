@@ -9,7 +9,7 @@ use onecopy_wire::{BlockAddr, VolumeId};
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::Change;
-use crate::format::Head;
+use crate::format::{Head, PAGES_AHEAD};
 use crate::space::RESERVE;
 
 #[test]
@@ -44,6 +44,21 @@ fn full_store() -> (Arc<Medium>, Driver, u64) {
     }
     assert!(count > 5000 - RESERVE - 400);
     (medium, driver, count)
+}
+
+#[test]
+fn a_long_journal_is_read_ahead_even_where_restarts_spoiled_the_guesses() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    for life in 0..5 {
+        (0..12_000).for_each(|number| driver.set(block((life * 12_000 + number) * 16), number < 9));
+        let counter = driver.fresh_number();
+        driver.store.close().unwrap();
+        driver = Driver::restarted(counter, medium.open().unwrap(), driver.model);
+        driver.assert_contents();
+    }
+    let head = Head::decode(&medium.image().durable[&0]).unwrap();
+    assert!(head.end.page() - head.start.page() > 7 * PAGES_AHEAD as u64);
 }
 
 #[test]
