@@ -75,15 +75,19 @@ fn a_misdirected_write_is_harmless_or_reported() {
 }
 
 #[test]
-fn damage_just_before_the_last_commit_is_no_torn_tail() {
-    let medium = Medium::of(Image::default());
-    let mut driver = Driver::on(&medium);
-    (0..3).for_each(|number| driver.write([number / 2]));
-    let mut image = medium.image();
-    let seed = driver.model.blocks[&block(0)].1.unwrap();
-    let stored = image.durable.values_mut().find(|buffer| buffer.0 == bytes(seed)).unwrap();
-    Arc::make_mut(stored).0[0] ^= 1;
-    assert_eq!(damaged_blocks(image, &driver.model).unwrap(), 1);
+fn damage_is_no_torn_tail_once_another_commit_or_a_quiet_moment_has_followed() {
+    let sequels: [fn(&mut Driver); 2] = [|driver| driver.write([1]), Driver::idle];
+    for (sequel, writes) in sequels.into_iter().flat_map(|sequel| [(sequel, 1), (sequel, 2)]) {
+        let medium = Medium::of(Image::default());
+        let mut driver = Driver::on(&medium);
+        (0..writes).for_each(|_| driver.write([0]));
+        sequel(&mut driver);
+        let mut image = medium.image();
+        let seed = driver.model.blocks[&block(0)].1.unwrap();
+        let stored = image.durable.values_mut().find(|buffer| buffer.0 == bytes(seed)).unwrap();
+        Arc::make_mut(stored).0[0] ^= 1;
+        assert_eq!(damaged_blocks(image, &driver.model).unwrap(), 1);
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Power cuts after every write and sync, recovery's own included.
 
+use onecopy_wire::Version;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::driver::Driver;
+use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::{Change, Model};
 use crate::Store;
@@ -113,4 +114,15 @@ fn a_power_cut_leaves_a_prefix_while_the_journal_is_swept() {
     let image = crash_again_and_again(1, 50, 6, 2500);
     let mut heads = (0..2).filter_map(|slot| Head::decode(&image.durable[&slot]).ok());
     assert!(heads.any(|head| head.start.offset > 0), "no sweep finished");
+}
+
+#[test]
+fn a_block_that_is_never_published_outlives_a_sweep() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    driver.change(Change::Copy(block(999), (Version(1), Some(0))));
+    (0..1000).for_each(|_| driver.write([0]));
+    let image = medium.image();
+    assert!(Head::decode(&image.durable[&0]).unwrap().start.offset > 0, "no sweep finished");
+    Driver::new(Medium::of(image).open().unwrap(), driver.durable).assert_contents();
 }
