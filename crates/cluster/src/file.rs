@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use onecopy_protocol::map_rules::{self, PlacementError};
-use onecopy_protocol::server::{Population, ServerSettings, Sharing};
+use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,9 @@ pub struct ClusterFile {
     /// See [`Population`].
     #[serde(default)]
     pub population: Population,
+    /// See [`Fence`].
+    #[serde(default)]
+    pub fence: Fence,
     /// The most bytes a second that a server sends to resync its partners.
     #[serde(default = "default_resync_rate", with = "size_text")]
     pub resync_rate: u64,
@@ -128,6 +131,7 @@ impl ClusterFile {
             poll: default_poll(),
             sharing: Sharing::default(),
             population: Population::default(),
+            fence: Fence::default(),
             resync_rate: default_resync_rate(),
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
@@ -205,6 +209,7 @@ impl ClusterFile {
         ServerSettings {
             sharing: self.sharing,
             population: self.population,
+            fence: self.fence,
             resync_blocks_per_s: u32::try_from(blocks).unwrap_or(u32::MAX),
         }
     }

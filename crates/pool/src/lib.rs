@@ -12,7 +12,6 @@ mod arena;
 mod index;
 mod leases;
 mod pool;
-mod rotation;
 mod striped;
 
 pub use arena::Page;

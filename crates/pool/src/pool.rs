@@ -5,12 +5,12 @@ use std::{io, iter};
 
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
+use onecopy_protocol::rotation::Rotation;
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use crate::arena::{Allocator, Label, Page};
 use crate::index::Index;
 use crate::leases::Lease;
-use crate::rotation::Rotation;
 
 /// The most frames that one eviction passes over. Without a limit, a pool in which every frame was
 /// hit would stall its owner for a whole lap.

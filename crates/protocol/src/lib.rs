@@ -10,5 +10,6 @@ pub mod guard;
 mod known_map;
 pub mod map_rules;
 pub mod node;
+pub mod rotation;
 pub mod server;
 pub mod timing;

@@ -69,8 +69,13 @@ pub enum Action<'a> {
     Read,
     /// The bytes, as a loan.
     Scan,
-    /// A new grant for a hidden frame of this version.
-    Reclaim(Version),
+    /// A new grant for a hidden frame.
+    Reclaim {
+        /// The frame's version.
+        version: Version,
+        /// The checksum that came with it.
+        checksum: u32,
+    },
     /// A new version.
     Write(#[serde(borrow)] Write<'a>),
 }

@@ -101,14 +101,16 @@ impl<F: Frames> Node<F> {
         }
     }
 
-    fn reclaim(&mut self, io: &mut Io<'_, F>, Frame { addr, version, lease, .. }: Frame) {
+    fn reclaim(&mut self, io: &mut Io<'_, F>, frame: Frame) {
+        let Frame { addr, version, checksum, lease, .. } = frame;
         if io.now - self.shard(lease.shard).hidden.since > KEEP_HIDDEN {
             self.remove_frame(io, addr);
         } else if !self.queues.contains_key(&addr)
             && let Some(server) = self.reach_primary(io, lease.shard)
             && self.shard(lease.shard).hidden.may_reclaim(io.now)
         {
-            let request = self.send_request(io, server, addr, Action::Reclaim(version), 0);
+            let request =
+                self.send_request(io, server, addr, Action::Reclaim { version, checksum }, 0);
             self.queues.insert(addr, Queue { in_flight: Some(request), ..Queue::default() });
         }
     }

@@ -96,7 +96,7 @@ impl<F: Frames> Node<F> {
         let link = self.link(server);
         link.asked(io.now);
         link.requests += 1;
-        let is_reclaim = matches!(action, Action::Reclaim(_));
+        let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.sweep.reclaims += usize::from(is_reclaim);
         InFlight { id, server, sent: io.now, covers, is_reclaim }
     }

@@ -1,26 +1,83 @@
-//! A storage server's rules. (Signatures only: the bodies follow.)
-#![allow(unused_variables)]
+//! A storage server's rules.
+//!
+//! For each shard that it stores, a server is the primary, the mirror or outside, as the committed
+//! map says. A primary answers only under its mirror's lease, commits a write only when it is
+//! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
+//! cached copy is.
 
+mod candidate;
+mod device;
+mod fence;
+mod from_nodes;
+mod from_peers;
+mod host;
+mod inspect;
 mod io;
+mod mirror;
+mod nodes;
+mod partner;
+mod primary;
+mod ram;
 mod settings;
+mod shard;
 
 use std::ops::DerefMut;
 
 pub use io::{ConnId, ServerIo, ServerNet};
-use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::session::ToServer;
-use onecopy_wire::{Member, NodeId, ServerId};
-pub use settings::{Population, ServerSettings, Sharing};
+use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
+use onecopy_wire::{BlockAddr, Member, NodeId, ServerId, ShardId};
+use rustc_hash::FxHashMap;
+pub use settings::{Fence, Population, ServerSettings, Sharing};
 
+use self::host::{Cx, Host};
+use self::primary::Primary;
+use self::shard::Shard;
 use crate::disk::{Loaded, Ticket};
+use crate::known_map::{has_victim_cache, merge_volumes};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
 
+/// The shards that a server stores.
+struct Shards {
+    by_id: FxHashMap<ShardId, Shard>,
+    /// How many the cluster has.
+    total: usize,
+}
+
+impl Shards {
+    fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.by_id.values_mut()
+    }
+
+    fn shared_with(&mut self, partner: ServerId) -> impl Iterator<Item = &mut Shard> {
+        self.all().filter(move |shard| shard.partner == partner)
+    }
+
+    fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
+        self.all().filter_map(Shard::primary_mut)
+    }
+
+    fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
+        self.by_id.get_mut(&addr.shard(self.total))
+    }
+
+    fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
+        self.of(addr)?.primary_mut()
+    }
+
+    fn adopt(&mut self, cx: &mut Cx<'_>, entry: ShardEntry) {
+        if let Some(shard) = self.by_id.get_mut(&entry.shard) {
+            shard.adopt(cx, entry);
+        }
+    }
+}
+
 /// One storage server.
-pub struct Server;
+pub struct Server {
+    shards: Shards,
+    host: Host,
+}
 
 impl Server {
     /// Starts a new incarnation. Everything that the disk holds must be durable.
@@ -31,71 +88,92 @@ impl Server {
         settings: ServerSettings,
         arena: Arena,
     ) -> Self {
-        todo!()
+        let stored = map.shards.iter().filter(|entry| entry.home.contains(&me.server));
+        let by_id: FxHashMap<_, _> =
+            stored.map(|entry| (entry.shard, Shard::new(me.server, *entry))).collect();
+        let partners = by_id.values().map(|shard| shard.partner);
+        let host = Host::new(io.now, me, map, settings, arena, partners);
+        Self { shards: Shards { by_id, total: map.shards.len() }, host }
     }
+
     /// The servers to keep a link with. The lower id dials.
     pub fn partners(&self) -> Vec<ServerId> {
-        todo!()
+        self.host.partners.keys().copied().collect()
     }
-    /// A node said hello. If this returns false, refuse it.
-    pub fn on_node_up(
-        &mut self,
-        io: &mut ServerIo<'_>,
-        conn: ConnId,
-        node: NodeId,
-        dial: u64,
-        label: &str,
-    ) -> bool {
-        todo!()
-    }
-    /// A node's connection ended.
-    pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
-        todo!()
-    }
-    /// A node sent a message.
-    pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
-        todo!()
-    }
-    /// A link's handshake is done. It replaces any older link, of which no event may follow.
-    pub fn on_peer_up(&mut self, io: &mut ServerIo<'_>, peer: Member) {
-        todo!()
-    }
-    /// A link that was up has ended.
-    pub fn on_peer_down(&mut self, io: &mut ServerIo<'_>, peer: ServerId) {
-        todo!()
-    }
-    /// A partner sent a message.
-    pub fn on_peer_message(
-        &mut self,
-        io: &mut ServerIo<'_>,
-        peer: ServerId,
-        message: PeerMessage<'_>,
-    ) {
-        todo!()
-    }
-    /// The coordinators sent part of the map.
-    pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
-        todo!()
-    }
-    /// Every record up to `ticket` is durable.
-    pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
-        todo!()
-    }
-    /// A read of the disk has finished.
-    pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
-        todo!()
-    }
-    /// Lets time pass. Call it every [`crate::timing::TICK`].
-    pub fn tick(&mut self, io: &mut ServerIo<'_>) {
-        todo!()
-    }
-    /// Answers a tool. The caller fills in the status's `pid`, `cpu_micros` and `device`, and passes
-    /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
-    pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
-        todo!()
-    }
+
     /// A node's connection, if it has one.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
-        todo!()
+        self.host.nodes.connection_of(node)
+    }
+
+    /// The coordinators sent part of the map.
+    pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
+        self.handle(io, |shards, cx| {
+            if merge_volumes(&mut cx.host.volumes, update.volumes) {
+                let Host { ram, volumes, device, .. } = cx.host;
+                ram.remove_where(cx.net, |addr| !has_victim_cache(volumes, addr.volume()));
+                device.purge_due = true;
+            }
+            for entry in update.shards {
+                shards.adopt(cx, entry);
+            }
+        });
+    }
+
+    /// Every record up to `ticket` is durable.
+    pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
+        self.handle(io, |shards, cx| {
+            cx.host.device.note_durable(cx.now, ticket);
+            for shard in shards.all() {
+                shard.on_durable(cx);
+            }
+        });
+    }
+
+    /// A read of the disk has finished.
+    pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
+        self.handle(io, |shards, cx| {
+            let load = cx.host.device.finish_load(cx.now, tag);
+            let shard = shards.of(load.addr).expect("only stored shards are read");
+            shard.on_loaded(cx, load, loaded);
+        });
+    }
+
+    /// Lets time pass. Call it every [`crate::timing::TICK`].
+    pub fn tick(&mut self, io: &mut ServerIo<'_>) {
+        self.handle(io, |shards, cx| {
+            cx.host.tick(cx.now);
+            cx.purge_deleted_volumes();
+            shards.tend_links(cx);
+            for primary in shards.primaries() {
+                primary.tick(cx);
+            }
+            shards.forget_departed_nodes(cx);
+        });
+    }
+
+    /// Runs one event, and then whatever it has made due.
+    fn handle<T>(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        event: impl FnOnce(&mut Shards, &mut Cx<'_>) -> T,
+    ) -> T {
+        let Self { shards, host } = self;
+        let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host };
+        let result = event(shards, cx);
+        while let Some(addr) = cx.host.device.next_reload() {
+            if let Some(primary) = shards.primary_of(addr) {
+                primary.reload(cx, addr);
+            }
+        }
+        while std::mem::take(&mut cx.host.review_due) {
+            // A partner must hear of a new entry before any message that rests on it.
+            shards.send_due_beats(cx);
+            let proposals: Vec<_> = shards.all().filter_map(|shard| shard.review(cx)).collect();
+            if !proposals.is_empty() {
+                cx.net.propose(&proposals);
+            }
+        }
+        result
     }
 }

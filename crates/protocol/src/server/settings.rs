@@ -33,6 +33,17 @@ pub enum Population {
     Reload,
 }
 
+/// When a mirror that has taken over may commit writes. It caches nothing before the timed fence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fence {
+    /// Once the last lease that it gave has run out.
+    #[default]
+    Timed,
+    /// Sooner, if every node that the old primary could answer refuses the old term.
+    Fast,
+}
+
 /// A server's settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerSettings {
@@ -40,6 +51,8 @@ pub struct ServerSettings {
     pub sharing: Sharing,
     /// See [`Population`].
     pub population: Population,
+    /// See [`Fence`].
+    pub fence: Fence,
     /// The most blocks a second that it sends to resync its partners.
     pub resync_blocks_per_s: u32,
 }
@@ -49,6 +62,7 @@ impl Default for ServerSettings {
         Self {
             sharing: Sharing::default(),
             population: Population::default(),
+            fence: Fence::default(),
             resync_blocks_per_s: 8192,
         }
     }

@@ -10,29 +10,33 @@ struct Neighbours {
 }
 
 /// A queue of frame indexes, from which any can be removed.
-pub(crate) struct Rotation {
+pub struct Rotation {
     /// One for each frame, and a last one that closes the circle.
     links: Vec<Neighbours>,
     end: u32,
 }
 
 impl Rotation {
-    pub(crate) fn new(frames: u32) -> Self {
+    /// An empty queue for indexes below `frames`.
+    pub fn new(frames: u32) -> Self {
         let links = vec![Neighbours { older: frames, newer: frames }; frames as usize + 1];
         Self { links, end: frames }
     }
 
-    pub(crate) fn oldest(&self) -> u32 {
+    /// The head of the queue, which must not be empty.
+    pub fn oldest(&self) -> u32 {
         self.links[self.end as usize].newer
     }
 
-    pub(crate) fn push_newest(&mut self, frame: u32) {
+    /// Adds an index that is not in the queue.
+    pub fn push_newest(&mut self, frame: u32) {
         let older = self.links[self.end as usize].older;
         self.join(older, frame);
         self.join(frame, self.end);
     }
 
-    pub(crate) fn remove(&mut self, frame: u32) {
+    /// Removes an index that is in the queue.
+    pub fn remove(&mut self, frame: u32) {
         let Neighbours { older, newer } = self.links[frame as usize];
         self.join(older, newer);
     }

@@ -1,0 +1,83 @@
+//! A server outside a shard's in-sync set, and whether it should lead: in a new cluster, or when
+//! every member has restarted.
+
+use std::time::Duration;
+
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::Stance;
+use onecopy_wire::{Member, Term};
+
+use super::fence::Witnesses;
+use super::host::Cx;
+use crate::disk::Ticket;
+use crate::guard::Guard;
+
+/// How long a new shard waits for the server that should lead it.
+const FORMING_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Candidate {
+    /// It is this server's turn to lead, but its disk has lost acknowledged writes.
+    pub is_behind: bool,
+    /// The mark that declared whatever the disk holds complete.
+    mark: Ticket,
+}
+
+impl Candidate {
+    pub fn is_marking(&self) -> bool {
+        self.mark != Ticket::default()
+    }
+
+    pub fn review(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        partner_stance: Option<Stance>,
+        witnesses: &Witnesses,
+    ) -> Option<Change> {
+        self.is_behind = false;
+        if !has_turn(cx, entry, partner_stance) {
+            return None;
+        }
+        let state = cx.disk.state(entry.shard);
+        let position = state.position;
+        // Coordinators that have forgotten this disk's term would hand out its versions again.
+        if position.term() > entry.term {
+            return None;
+        }
+        if !state.complete && entry.loss_accepted_below == entry.term {
+            self.mark = cx.mark_complete(entry.shard);
+        }
+        let seen = witnesses.seen_past(position, entry.loss_accepted_below..Term::MAX);
+        self.is_behind = Guard::BehindDiskRefuses.holds()
+            && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
+        if self.is_behind {
+            return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
+        }
+        let change = Change::Members { primary: cx.host.me, mirror: None, position };
+        cx.is_durable(self.mark).then_some(change)
+    }
+}
+
+/// Whether nobody else can lead, or has a better disk.
+fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> bool {
+    let is_me = |member: &Member| member.server == cx.host.me.server;
+    let is_first = entry.home[0] == cx.host.me.server;
+    if entry.primary.is_none() {
+        return is_first || cx.now - cx.host.started > FORMING_PATIENCE;
+    }
+    if !entry.in_sync().any(|member| is_me(&member)) {
+        return false;
+    }
+    let Some(other) = entry.in_sync().find(|member| !is_me(member)) else { return true };
+    let has_restarted = cx.host.live_partner(other.server).is_some_and(|live| live != other);
+    let Some(Stance::Outside { position: theirs }) = partner_stance.filter(|_| has_restarted)
+    else {
+        return false;
+    };
+    let mine = cx.disk.state(entry.shard).complete_position();
+    match Guard::FurthestDiskLeads.holds() {
+        true => (mine, is_first) > (theirs, !is_first),
+        false => is_first,
+    }
+}

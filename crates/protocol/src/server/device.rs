@@ -1,0 +1,168 @@
+//! The work that a server has given its disk, and whether the disk is still doing it.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, Content, ShardId, Term, Time, Version, ZERO_BLOCK};
+use rustc_hash::FxHashMap;
+
+use super::host::Cx;
+use crate::disk::{Loaded, Ticket};
+use crate::guard::Guard;
+use crate::known_map::is_deleted;
+use crate::timing::{DISK_PATIENCE, Stalls};
+
+/// Past this many loads, reads are pushed back.
+const MAX_LOADS: usize = 8192;
+/// Past this many loads, reloads wait, so that they never queue ahead of a caller for long.
+const RELOAD_BELOW: usize = 64;
+/// The length of the population queue.
+const MAX_RELOADS: usize = 1024;
+
+/// An unwritten block.
+pub(super) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
+
+/// Why a block is being read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Read,
+    /// To put it in RAM.
+    Reload,
+    /// For the primary, whose own copy is damaged.
+    Fetch,
+    /// For this attempt at a resync.
+    Resync(u64),
+}
+
+/// A read of the disk.
+#[derive(Clone, Copy)]
+pub(super) struct Load {
+    pub addr: BlockAddr,
+    /// The version that was published when it began.
+    pub version: Version,
+    pub term: Term,
+    pub purpose: Purpose,
+}
+
+/// A loaded block as a record holds it, or an error if it is damaged.
+pub(super) fn stored_content(loaded: Loaded<'_>) -> Result<Option<Content<'_>>, ()> {
+    match loaded {
+        Loaded::Data(content) => Ok(Some(content)),
+        Loaded::Zeros => Ok(None),
+        Loaded::Damaged => Err(()),
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Device {
+    staged: Ticket,
+    pub durable: Ticket,
+    loads: FxHashMap<u64, Load>,
+    last_tag: u64,
+    reloads: VecDeque<BlockAddr>,
+    /// When each kind of work last made progress, or began.
+    writes_moved: Time,
+    loads_moved: Time,
+    pub is_hung: bool,
+    /// The disk may hold blocks of deleted volumes.
+    pub purge_due: bool,
+}
+
+impl Device {
+    pub fn new() -> Self {
+        Self { purge_due: true, ..Self::default() }
+    }
+
+    pub fn note_durable(&mut self, now: Time, ticket: Ticket) {
+        if ticket > self.durable {
+            (self.durable, self.writes_moved) = (ticket, now);
+        }
+    }
+
+    pub fn finish_load(&mut self, now: Time, tag: u64) -> Load {
+        self.loads_moved = now;
+        self.loads.remove(&tag).expect("each load finishes once")
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.loads.len() >= MAX_LOADS
+    }
+
+    /// How many more blocks the population queue takes.
+    pub fn reload_room(&self) -> usize {
+        MAX_RELOADS - self.reloads.len()
+    }
+
+    /// Says whether there was room.
+    pub fn queue_reload(&mut self, addr: BlockAddr) -> bool {
+        let has_room = self.reload_room() > 0;
+        self.reloads.extend(has_room.then_some(addr));
+        has_room
+    }
+
+    pub fn next_reload(&mut self) -> Option<BlockAddr> {
+        self.reloads.pop_front_if(|_| self.loads.len() < RELOAD_BELOW)
+    }
+
+    /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
+    pub fn check_progress(&mut self, stalls: &Stalls) -> bool {
+        let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
+        let is_hung = Guard::HungDiskFails.holds()
+            && (stuck(self.staged > self.durable, self.writes_moved)
+                || stuck(!self.loads.is_empty(), self.loads_moved));
+        std::mem::replace(&mut self.is_hung, is_hung) != is_hung
+    }
+}
+
+impl Cx<'_> {
+    /// Starts to make a record durable, without showing it to readers.
+    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let device = &mut self.host.device;
+        if device.staged <= device.durable {
+            device.writes_moved = self.now;
+        }
+        device.staged = self.disk.stage(shard, record);
+        device.staged
+    }
+
+    pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {
+        self.disk.publish(ticket);
+        self.host.device.purge_due |= is_deleted(&self.host.volumes, addr);
+    }
+
+    /// Stages a record and publishes it at once.
+    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.stage(shard, record);
+        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
+            self.publish(ticket, addr);
+        }
+        ticket
+    }
+
+    /// Records that the disk holds all of a shard, up to its present position.
+    pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
+        let position = self.disk.state(shard).position;
+        self.stage(shard, &Record::Mark { position, complete: true, receipts: None })
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.host.device.durable
+    }
+
+    pub fn load(&mut self, shard: ShardId, load: Load) {
+        let device = &mut self.host.device;
+        if device.loads.is_empty() {
+            device.loads_moved = self.now;
+        }
+        device.last_tag += 1;
+        device.loads.insert(device.last_tag, load);
+        self.disk.read(shard, load.addr, device.last_tag);
+    }
+
+    pub fn purge_deleted_volumes(&mut self) {
+        if std::mem::take(&mut self.host.device.purge_due) {
+            self.disk.drop_volumes(&|volume| self.host.volumes.is_deleted(volume));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! What a new primary must wait for, so that nothing of the old term can be read any more.
+
+use std::sync::Arc;
+
+use onecopy_wire::{NodeId, Term, Time, Version};
+use rustc_hash::FxHashSet;
+
+use super::Fence;
+use crate::guard::Guard;
+use crate::timing::LEASE;
+
+/// What a server would inherit if it became a shard's primary now.
+#[derive(Clone, Default)]
+pub(super) struct Legacy {
+    /// Until then, copies of the old term may be readable.
+    pub leased_until: Time,
+    /// Until then, they may be readable by nodes that are not on the roster.
+    unlisted_until: Time,
+    /// The nodes that the old primary could answer.
+    roster: Arc<[NodeId]>,
+    /// Writes up to here have surely committed, so their blocks can be lent meanwhile.
+    pub committed: Option<Version>,
+}
+
+impl Legacy {
+    /// For when a lease may have been given to anyone until now.
+    pub fn unknown(now: Time, committed: Option<Version>) -> Self {
+        let until = now + LEASE;
+        Self { leased_until: until, unlisted_until: until, roster: Arc::default(), committed }
+    }
+
+    pub fn note_lease(&mut self, now: Time, roster: &Arc<[NodeId]>) {
+        self.leased_until = now + LEASE;
+        self.roster.clone_from(roster);
+    }
+
+    pub fn note_committed(&mut self, committed: Version) {
+        self.committed = self.committed.max(Some(committed));
+    }
+
+    /// The primary has ended every session and given up its lease.
+    pub fn note_yield(&mut self, position: Version) {
+        *self = Self { committed: Some(position), ..Self::default() };
+    }
+
+    /// Whether no copy of the old term is left.
+    pub fn has_expired(&self, now: Time) -> bool {
+        now >= self.leased_until || !Guard::Fence.holds()
+    }
+
+    /// Whether no node can read a copy of the old term, so that writes may commit.
+    pub fn is_fenced(&self, now: Time, fence: Fence, term: Term, witnesses: &Witnesses) -> bool {
+        let has_moved_on = |node| witnesses.term == term && witnesses.nodes.contains(node);
+        self.has_expired(now)
+            || fence == Fence::Fast
+                && now >= self.unlisted_until
+                && (self.roster.iter().all(has_moved_on) || !Guard::FastFenceHearsAll.holds())
+    }
+}
+
+/// What nodes have said of a shard. They may know of a term before this server does.
+#[derive(Default)]
+pub(super) struct Witnesses {
+    term: Term,
+    /// Those that refuse every term before `term`.
+    nodes: FxHashSet<NodeId>,
+    highest_seen: Version,
+}
+
+impl Witnesses {
+    pub fn note(&mut self, node: NodeId, term: Term, seen: Version) {
+        self.highest_seen = self.highest_seen.max(seen);
+        if term > self.term {
+            self.term = term;
+            self.nodes.clear();
+        }
+        if term == self.term {
+            self.nodes.insert(node);
+        }
+    }
+
+    /// Frees the list, once the fence that needed it has passed.
+    pub fn dismiss(&mut self, term: Term) {
+        if self.term <= term {
+            self.nodes.clear();
+        }
+    }
+
+    /// A committed version past `position`, from a term in `terms`, if a node has seen one.
+    pub fn seen_past(&self, position: Version, terms: std::ops::Range<Term>) -> Option<Version> {
+        let seen = self.highest_seen;
+        let counts = Guard::BehindDiskRefuses.holds() && terms.contains(&seen.term());
+        (counts && seen > position).then_some(seen)
+    }
+}

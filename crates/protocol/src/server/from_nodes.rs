@@ -1,0 +1,109 @@
+//! Takes what database nodes say to the shard that it concerns.
+
+use onecopy_wire::session::{Failure, Reply, Request, ToNode, ToServer};
+use onecopy_wire::{NodeId, Time};
+
+use super::host::Cx;
+use super::nodes::{Caller, Sender};
+use super::{ConnId, Server, ServerIo, Shards};
+
+impl Server {
+    /// A node said hello. If this returns false, refuse it.
+    pub fn on_node_up(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        conn: ConnId,
+        node: NodeId,
+        dial: u64,
+        label: &str,
+    ) -> bool {
+        self.handle(io, |shards, cx| {
+            if cx.host.nodes.is_superseded(node, dial) {
+                return false;
+            }
+            if let Some(old) = cx.host.nodes.connection_of(node) {
+                cx.net.close_node(old);
+                cx.host.nodes.disconnect(old);
+            }
+            // A node hides its frames before it dials again.
+            for primary in shards.primaries() {
+                primary.end_session(cx, node);
+            }
+            cx.host.nodes.connect(cx.now, conn, node, dial, label);
+            // The node cannot be answered until the mirrors have it on the roster.
+            cx.host.partners.values_mut().for_each(|partner| partner.beat_due = true);
+            cx.host.review_due = true;
+            true
+        })
+    }
+
+    /// A node's connection ended.
+    pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
+        self.handle(io, |shards, cx| {
+            cx.host.nodes.disconnect(conn);
+            shards.forget_departed_nodes(cx);
+        });
+    }
+
+    /// A node sent a message.
+    pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
+        self.handle(io, |shards, cx| {
+            if let Some(sender) = cx.host.nodes.hear(cx.now, conn) {
+                shards.on_node_message(cx, sender, message);
+            }
+        });
+    }
+}
+
+impl Shards {
+    pub(super) fn forget_departed_nodes(&mut self, cx: &mut Cx<'_>) {
+        cx.host.nodes.forget_departed(|node| self.primaries().any(|it| it.has_session(node)));
+    }
+
+    fn on_node_message(&mut self, cx: &mut Cx<'_>, sender: Sender, message: ToServer<'_>) {
+        match message {
+            ToServer::Request(request) => self.on_request(cx, sender, request),
+            ToServer::Notice(notice) => match self.primary_of(notice.addr) {
+                Some(primary) => primary.on_notice(cx, sender.node, notice),
+                None => cx.host.counters.late_notices += 1,
+            },
+            ToServer::Lend { addr, token, hits, bytes } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_lend(cx, addr, token, hits, bytes);
+                }
+            }
+            ToServer::Renew { asked } => self.on_renew(cx, sender, asked),
+            ToServer::Left(shard, session) => {
+                if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
+                    primary.on_left(cx, sender.node, session);
+                }
+            }
+            ToServer::Witness { shard, term, seen } => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_witness(cx, sender.node, term, seen);
+                }
+            }
+            ToServer::CannotReach(server) => {
+                if let Some(partner) = cx.host.partners.get_mut(&server) {
+                    partner.note_complaint(cx.now, sender.node);
+                }
+            }
+            // The process around this machine passes these on to the tool that asked.
+            ToServer::Inspected(..) => {}
+        }
+    }
+
+    fn on_request(&mut self, cx: &mut Cx<'_>, sender: Sender, request: Request<'_>) {
+        let caller = Caller { sender, id: request.id, addr: request.addr };
+        match self.of(request.addr) {
+            Some(shard) => shard.on_request(cx, caller, request),
+            None => cx.reply(caller, None, Reply::Failed(Failure::Unavailable)),
+        }
+    }
+
+    fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
+        let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
+        let renewed = ToNode::Renewed { asked, leases: leases.collect() };
+        cx.net.to_node(sender.conn, &renewed);
+    }
+}

@@ -1,0 +1,142 @@
+//! The links between partners: heartbeats, leases, and routing what concerns one shard.
+
+use onecopy_wire::peer::{Beat, PeerMessage, ShardBeat};
+use onecopy_wire::{Member, ServerId};
+
+use super::host::Cx;
+use super::partner::Partner;
+use super::{Server, ServerIo, Shards};
+use crate::timing::{HEARTBEAT, REDIAL, SUSPECT};
+
+impl Server {
+    /// A link's handshake is done. It replaces any older link, of which no event may follow.
+    pub fn on_peer_up(&mut self, io: &mut ServerIo<'_>, peer: Member) {
+        self.handle(io, |shards, cx| shards.set_link(cx, peer.server, Some(peer)));
+    }
+
+    /// A link that was up has ended.
+    pub fn on_peer_down(&mut self, io: &mut ServerIo<'_>, peer: ServerId) {
+        self.handle(io, |shards, cx| shards.set_link(cx, peer, None));
+    }
+
+    /// A partner sent a message.
+    pub fn on_peer_message(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        peer: ServerId,
+        message: PeerMessage<'_>,
+    ) {
+        self.handle(io, |shards, cx| {
+            let Some(partner) = cx.host.partners.get_mut(&peer) else { return };
+            partner.heard = cx.now;
+            if let Some(sender) = partner.link.filter(|_| !cx.host.device.is_hung) {
+                shards.on_peer_message(cx, sender, message);
+            }
+        });
+    }
+}
+
+impl Shards {
+    /// Closes the links that are of no use, and has heartbeats sent on the rest.
+    pub(super) fn tend_links(&mut self, cx: &mut Cx<'_>) {
+        // A server whose disk hangs ignores its partners, so its links cannot go on afterwards.
+        let hang_changed = cx.host.device.check_progress(&cx.host.stalls);
+        if hang_changed && cx.host.device.is_hung {
+            tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
+        }
+        let mut useless = Vec::new();
+        for (&id, partner) in &mut cx.host.partners {
+            partner.expire_complaints(cx.now);
+            partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
+            let silence = cx.host.stalls.waited(partner.heard.max(partner.link_changed));
+            if partner.link.is_some() && (hang_changed || silence > REDIAL) {
+                useless.push(id);
+            }
+        }
+        for id in useless {
+            cx.net.close_peer(id);
+            self.set_link(cx, id, None);
+        }
+    }
+
+    pub(super) fn send_due_beats(&mut self, cx: &mut Cx<'_>) {
+        let is_due = |partner: &Partner| partner.beat_due && partner.link.is_some();
+        while let Some((&id, _)) = cx.host.partners.iter().find(|(_, partner)| is_due(partner)) {
+            let beat = self.beat_for(cx, id);
+            cx.tell_partner(id, &PeerMessage::Beat(beat));
+        }
+    }
+
+    fn beat_for(&mut self, cx: &mut Cx<'_>, id: ServerId) -> Beat {
+        let roster_revision = cx.host.nodes.revision;
+        let partner = cx.host.partner_mut(id);
+        (partner.beat_due, partner.beat_sent) = (false, cx.now);
+        let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
+        let disk_full = cx.disk.is_full();
+        // A new process may not yet have met the partners that it must catch up with.
+        let fit_to_lead = !disk_full
+            && cx.now - cx.host.started > SUSPECT
+            && !self.all().any(|shard| shard.is_catching_up(cx));
+        let shards =
+            self.shared_with(id).map(|it| ShardBeat { entry: it.entry, stance: it.stance(cx) });
+        Beat {
+            shards: shards.collect(),
+            sent: cx.now,
+            nodes_heard: cx.host.nodes.heard_lately,
+            roster_revision,
+            roster: is_news.then(|| cx.host.nodes.ids()),
+            disk_full,
+            fit_to_lead,
+        }
+    }
+
+    fn set_link(&mut self, cx: &mut Cx<'_>, id: ServerId, link: Option<Member>) {
+        let Some(partner) = cx.host.partners.get_mut(&id) else { return };
+        (partner.link, partner.link_changed) = (link, cx.now);
+        (partner.roster_sent, partner.fit_to_lead) = (None, false);
+        cx.host.beat_now(id);
+        for shard in self.shared_with(id) {
+            shard.on_link_changed(cx);
+        }
+    }
+
+    fn on_peer_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: PeerMessage<'_>) {
+        match message {
+            PeerMessage::Beat(beat) => self.on_beat(cx, sender, beat),
+            PeerMessage::Leased { asked, roster_revision, shards } => {
+                for (shard, term) in shards {
+                    if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
+                    {
+                        it.on_leased(cx, asked, roster_revision);
+                    }
+                }
+            }
+            PeerMessage::ToMirror(shard, term, message) => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_primary_message(cx, sender, term, message);
+                }
+            }
+            PeerMessage::ToPrimary(shard, term, message) => {
+                if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term)) {
+                    it.on_mirror_message(cx, message);
+                }
+            }
+        }
+    }
+
+    fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, mut beat: Beat) {
+        cx.host.partner_mut(sender.server).note_beat(&mut beat);
+        cx.host.review_due = true;
+        let mut shards = Vec::new();
+        for part in beat.shards {
+            let shard = self.by_id.get_mut(&part.entry.shard);
+            if shard.is_some_and(|it| it.partner == sender.server && it.on_beat(cx, sender, part)) {
+                shards.push((part.entry.shard, part.entry.term));
+            }
+        }
+        if !shards.is_empty() {
+            let (asked, roster_revision) = (beat.sent, beat.roster_revision);
+            cx.tell_partner(sender.server, &PeerMessage::Leased { asked, roster_revision, shards });
+        }
+    }
+}

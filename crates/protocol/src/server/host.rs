@@ -1,0 +1,117 @@
+//! The state that all of a server's shards share.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::block::mix;
+use onecopy_wire::inspect::Counters;
+use onecopy_wire::map::{ClusterMap, Volumes};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
+
+use super::device::Device;
+use super::nodes::Nodes;
+use super::partner::Partner;
+use super::ram::Ram;
+use super::{Arena, ServerNet, ServerSettings};
+use crate::disk::Disk;
+use crate::known_map::has_victim_cache;
+use crate::timing::{Stalls, TICK};
+
+pub(super) struct Host {
+    pub me: Member,
+    pub settings: ServerSettings,
+    pub started: Time,
+    pub shard_count: usize,
+    pub volumes: Volumes,
+    pub ram: Ram,
+    pub device: Device,
+    pub nodes: Nodes,
+    pub partners: BTreeMap<ServerId, Partner>,
+    pub counters: Counters,
+    pub stalls: Stalls,
+    /// How many blocks resyncs may still send before the next tick. A debt carries over.
+    pub resync_budget: f64,
+    /// Something happened that may let a shard take a step or make a proposal.
+    pub review_due: bool,
+    last_token: Token,
+    last_session: SessionId,
+}
+
+impl Host {
+    pub fn new(
+        now: Time,
+        me: Member,
+        map: &ClusterMap,
+        settings: ServerSettings,
+        arena: Arena,
+        partners: impl Iterator<Item = ServerId>,
+    ) -> Self {
+        Self {
+            me,
+            settings,
+            started: now,
+            shard_count: map.shards.len(),
+            volumes: map.volumes.clone(),
+            ram: Ram::new(arena),
+            device: Device::new(),
+            nodes: Nodes::default(),
+            partners: partners.map(|id| (id, Partner::default())).collect(),
+            counters: Counters::default(),
+            stalls: Stalls::default(),
+            resync_budget: 0.0,
+            review_due: true,
+            last_token: Token(mix(mix(me.incarnation.0) ^ u64::from(me.server.0))),
+            last_session: SessionId(0),
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.stalls.tick(now);
+        self.nodes.tick(now);
+        let allowance = f64::from(self.settings.resync_blocks_per_s) * TICK.as_secs_f64();
+        self.resync_budget = self.resync_budget.min(0.0) + allowance;
+        self.review_due = true;
+    }
+
+    pub fn next_token(&mut self) -> Token {
+        self.last_token.0 = self.last_token.0.wrapping_add(1);
+        self.last_token
+    }
+
+    pub fn next_session(&mut self) -> SessionId {
+        self.last_session.0 = self.last_session.0.wrapping_add(1);
+        self.last_session
+    }
+
+    /// Whether the block may be put in RAM.
+    pub fn caches(&self, addr: BlockAddr) -> bool {
+        self.ram.capacity() > 0 && has_victim_cache(&self.volumes, addr.volume())
+    }
+
+    /// Has a heartbeat sent to a partner as soon as this event is over.
+    pub fn beat_now(&mut self, partner: ServerId) {
+        self.partner_mut(partner).beat_due = true;
+        self.review_due = true;
+    }
+
+    pub fn partner_mut(&mut self, id: ServerId) -> &mut Partner {
+        self.partners.get_mut(&id).expect("a shard's other server is a partner")
+    }
+}
+
+/// The world and the shared state, for the length of one event.
+pub(super) struct Cx<'a> {
+    pub now: Time,
+    pub net: &'a mut dyn ServerNet,
+    pub disk: &'a mut dyn Disk,
+    pub host: &'a mut Host,
+}
+
+impl Cx<'_> {
+    /// Sends to a partner, unless this server plays dead because its disk hangs.
+    pub fn tell_partner(&mut self, partner: ServerId, message: &PeerMessage<'_>) {
+        if !self.host.device.is_hung {
+            self.net.to_peer(partner, message);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Answers tools' questions, a short page at a time.
+
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::{
+    Answer, DirectoryRow, Duty, FramePage, FrameRow, PAGE, Query, Scope, ServerStatus, ShardStatus,
+};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+
+use super::primary::{Holdings, Primary};
+use super::shard::{Role, Shard};
+use super::{Server, ServerIo};
+use crate::copies::scan_slots;
+
+/// A cursor into the directory below this is a slot of RAM. From here on it counts parts of the
+/// shards' holdings.
+const HOLDINGS: u64 = 1 << 32;
+
+impl Server {
+    /// Answers a tool. The caller fills in the status's `pid`, `cpu_micros` and `device`, and passes
+    /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
+    pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
+        match *query {
+            Query::Status => Answer::Status(Box::new(self.status(io))),
+            Query::Ram(scope) => Answer::Frames(self.ram_page(io, scope)),
+            Query::Frames(node, _) => Answer::Unavailable(format!("node {node} is not connected")),
+            Query::Directory(scope) => {
+                let (rows, next) = self.directory_page(scope);
+                Answer::Directory { rows, next }
+            }
+            Query::Versions(ref addrs) => {
+                Answer::Versions(addrs.iter().take(PAGE).map(|&it| self.version(io, it)).collect())
+            }
+            Query::Digests(shard) if self.shards.by_id.contains_key(&shard) => {
+                Answer::Digests(io.disk.digests(shard))
+            }
+            Query::Digests(shard) => {
+                Answer::Unavailable(format!("shard {shard} is not stored here"))
+            }
+            Query::PastEnd { shard, volume, volumes_revision } => {
+                let is_informed = self.host.volumes.revision >= volumes_revision;
+                match is_informed.then(|| self.past_end(io, shard, volume)).flatten() {
+                    Some(addrs) => Answer::Blocks(addrs),
+                    None => Answer::Unavailable(format!("shard {shard} is not ready; try again")),
+                }
+            }
+        }
+    }
+
+    fn primary(&self, shard: ShardId) -> Option<&Primary> {
+        self.shards.by_id.get(&shard)?.primary()
+    }
+
+    fn primary_of(&self, addr: BlockAddr) -> Option<&Primary> {
+        self.primary(addr.shard(self.shards.total))
+    }
+
+    fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
+        let host = &self.host;
+        let mut shards: Vec<_> =
+            self.shards.by_id.values().map(|it| self.shard_status(io, it)).collect();
+        shards.sort_by_key(|status| status.entry.shard);
+        ServerStatus {
+            member: host.me,
+            pid: 0,
+            cpu_micros: 0,
+            device: String::new(),
+            disk_full: io.disk.is_full(),
+            disk_hung: host.device.is_hung,
+            ram_capacity: host.ram.capacity() as u64,
+            ram_blocks: host.ram.occupied() as u64,
+            counters: host.counters,
+            shards,
+            nodes: host.nodes.statuses(),
+        }
+    }
+
+    fn shard_status(&self, io: &ServerIo<'_>, shard: &Shard) -> ShardStatus {
+        let duty = match &shard.role {
+            Role::Primary(primary) => primary.duty(io.now),
+            Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
+            Role::Mirror(_) => Duty::CatchingUp,
+            Role::Outside(candidate) if candidate.is_behind => Duty::Behind,
+            Role::Outside(_) => Duty::Waiting,
+        };
+        ShardStatus {
+            entry: shard.entry,
+            duty,
+            position: io.disk.state(shard.entry.shard).complete_position(),
+            resync: shard.primary().and_then(Primary::resync_progress),
+        }
+    }
+
+    fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
+        let primary = self.primary_of(addr)?;
+        let version = io.disk.version(primary.shard(), addr);
+        primary.may_show(io.now, version).then_some(version)
+    }
+
+    fn ram_page(&self, io: &ServerIo<'_>, scope: Scope) -> FramePage {
+        let ram = &self.host.ram;
+        let row = |slot| {
+            let it = ram.resident(slot)?;
+            Some(FrameRow {
+                addr: it.addr,
+                token: it.token,
+                version: it.version,
+                readable: self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+                intact: ram.content(slot, it).is_intact(),
+            })
+        };
+        let (rows, next) = match scope {
+            Scope::Block(addr) => {
+                (ram.find(addr).and_then(|it| row(it.0)).into_iter().collect(), None)
+            }
+            Scope::Page(from) => scan_slots(from, ram.high_water(), |slot| row(slot as u32)),
+        };
+        FramePage { rows, next, counted: ram.occupied() as u64 }
+    }
+
+    fn directory_page(&self, scope: Scope) -> (Vec<DirectoryRow>, Option<u64>) {
+        let ram = &self.host.ram;
+        let in_ram =
+            |addr| Some(DirectoryRow { addr, token: ram.find(addr)?.1.token, holder: None });
+        match scope {
+            Scope::Block(addr) => {
+                let holding =
+                    self.primary_of(addr).and_then(|primary| primary.holdings().get(addr));
+                let held = holding.map(|holding| holding.row(addr));
+                (in_ram(addr).into_iter().chain(held).collect(), None)
+            }
+            Scope::Page(from @ ..HOLDINGS) => {
+                let row = |slot| in_ram(ram.resident(slot as u32)?.addr);
+                let (rows, next) = scan_slots(from, ram.high_water(), row);
+                (rows, next.or(Some(HOLDINGS)))
+            }
+            Scope::Page(from) => self.holdings_page(from),
+        }
+    }
+
+    fn holdings_page(&self, from: u64) -> (Vec<DirectoryRow>, Option<u64>) {
+        let parts =
+            self.shards.by_id.values().flat_map(|it| (0..Holdings::PARTS).map(move |p| (it, p)));
+        let mut rows = Vec::new();
+        for (cursor, (shard, part)) in (HOLDINGS..).zip(parts).skip((from - HOLDINGS) as usize) {
+            if rows.len() >= PAGE / 2 {
+                return (rows, Some(cursor));
+            }
+            if let Some(primary) = shard.primary() {
+                rows.extend(
+                    primary.holdings().part(part).map(|(&addr, holding)| holding.row(addr)),
+                );
+            }
+        }
+        (rows, None)
+    }
+
+    /// `None` while the answer could still change without another request.
+    fn past_end(
+        &self,
+        io: &ServerIo<'_>,
+        shard: ShardId,
+        volume: VolumeId,
+    ) -> Option<Vec<BlockAddr>> {
+        let blocks = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
+        let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= blocks;
+        self.primary(shard)
+            .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
+        let mut found = Vec::new();
+        if blocks >= BlockAddr::MAX_BLOCKS {
+            return Some(found);
+        }
+        for region in 0..REGIONS {
+            let mut from = Some(BlockAddr::new(volume, blocks));
+            while let Some(start) = from.filter(|&it| is_past(it) && found.len() < PAGE) {
+                let page = io.disk.list(shard, region, start, PAGE - found.len());
+                from = page.last().map(|last| BlockAddr(last.addr.0.wrapping_add(1)));
+                let with_data = page.iter().filter(|it| is_past(it.addr) && !it.discarded);
+                found.extend(with_data.map(|it| it.addr));
+            }
+        }
+        Some(found)
+    }
+}

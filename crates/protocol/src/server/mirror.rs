@@ -1,0 +1,185 @@
+//! A server that takes a primary's writes: the in-sync mirror, or a newcomer being resynced.
+//!
+//! It gives leases and acknowledges writes until it learns that it leads, even while it proposes
+//! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
+
+use std::collections::VecDeque;
+
+use onecopy_wire::inspect::PAGE;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+
+use super::device::{Load, Purpose, stored_content};
+use super::fence::Legacy;
+use super::host::Cx;
+use crate::disk::{Loaded, Ticket};
+
+/// What the primary is told once a record is durable.
+enum Ack {
+    Position(Version),
+    Copy,
+    Complete,
+}
+
+pub(super) struct Mirror {
+    shard: ShardId,
+    term: Term,
+    primary: ServerId,
+    legacy: Legacy,
+    owed: VecDeque<(Ticket, Ack)>,
+    durable: Option<Version>,
+    /// The resync that it takes part in, or last did.
+    attempt: u64,
+    /// Blocks to put in RAM if it comes to lead.
+    warm: Vec<BlockAddr>,
+}
+
+impl Mirror {
+    pub fn new(entry: &ShardEntry, primary: ServerId, legacy: Legacy) -> Self {
+        Self {
+            shard: entry.shard,
+            term: entry.term,
+            primary,
+            legacy,
+            owed: VecDeque::new(),
+            durable: None,
+            attempt: 0,
+            warm: Vec::new(),
+        }
+    }
+
+    /// It is in the in-sync set. Until a moment ago the primary may have needed no lease.
+    pub fn join(&mut self, now: Time) {
+        self.legacy = Legacy::unknown(now, self.legacy.committed);
+    }
+
+    pub fn into_legacy(self) -> (Legacy, Vec<BlockAddr>) {
+        (self.legacy, self.warm)
+    }
+
+    pub fn review(
+        &self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+        primary_stance: Option<Stance>,
+    ) -> Option<Change> {
+        let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
+        let has_failed =
+            cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
+        (has_failed || primary_stance == Some(Stance::Yielded)).then(|| Change::Members {
+            primary: cx.host.me,
+            mirror: (!has_failed).then_some(primary),
+            position: cx.disk.state(self.shard).position,
+        })
+    }
+
+    /// Takes in the primary's heartbeat. Says whether it gets a lease.
+    pub fn on_stance(&mut self, cx: &Cx<'_>, stance: Stance) -> bool {
+        match stance {
+            Stance::Leading { committed } => {
+                self.legacy.note_committed(committed);
+                self.legacy.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
+                return true;
+            }
+            Stance::Yielded => self.legacy.note_yield(cx.disk.state(self.shard).position),
+            Stance::Following | Stance::Outside { .. } => {}
+        }
+        false
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
+        match message {
+            ToMirror::Append { after, committed, record } => {
+                self.legacy.note_committed(committed);
+                self.append(cx, after, &record);
+            }
+            ToMirror::Fetch(addr, version) => self.fetch(cx, addr, version),
+            ToMirror::Warm(addrs) => {
+                let room = cx.host.ram.capacity() - self.warm.len();
+                self.warm.extend(addrs.into_iter().take(room));
+            }
+            ToMirror::SyncBegin { attempt, position, receipts, .. } => {
+                self.attempt = attempt;
+                let receipts = Some(receipts);
+                cx.stage(self.shard, &Record::Mark { position, complete: false, receipts });
+                self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
+            }
+            ToMirror::SyncList { region, from } => {
+                let page = cx.disk.list(self.shard, usize::from(region) % REGIONS, from, PAGE);
+                let page = page.iter().map(|block| (block.addr, block.version)).collect();
+                self.tell_of_sync(cx, SyncReply::Listed(page));
+            }
+            ToMirror::SyncCopy(record) => {
+                self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
+            }
+            ToMirror::SyncEnd => self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete)),
+        }
+    }
+
+    pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
+        let (before, mut copies, mut complete) = (self.durable, 0, false);
+        while let Some((_, ack)) = self.owed.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
+            match ack {
+                Ack::Position(position) => self.durable = Some(position),
+                Ack::Copy => copies += 1,
+                Ack::Complete => complete = true,
+            }
+        }
+        if self.durable != before {
+            self.report_position(cx);
+        }
+        if copies > 0 {
+            self.tell_of_sync(cx, SyncReply::Copied(copies));
+        }
+        if complete {
+            self.tell_of_sync(cx, SyncReply::Complete);
+        }
+    }
+
+    pub fn report_position(&self, cx: &mut Cx<'_>) {
+        if let Some(position) = self.durable {
+            self.tell(cx, ToPrimary::Durable(position));
+        }
+    }
+
+    pub fn on_fetched(&self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let content = stored_content(loaded).ok().flatten();
+        self.tell(cx, ToPrimary::Fetched(load.addr, load.version, content));
+    }
+
+    fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {
+        let (version, is_intact) = match record {
+            Record::Write { version, content, .. } => {
+                (*version, content.is_none_or(|content| content.is_intact()))
+            }
+            Record::Mark { position, .. } => (*position, true),
+            Record::Copy { .. } => return self.tell(cx, ToPrimary::Diverged),
+        };
+        let position = cx.disk.state(self.shard).position;
+        // After a broken link, the primary repeats whatever it has not seen acknowledged.
+        if version <= position {
+            return;
+        }
+        if after != position || !is_intact {
+            return self.tell(cx, ToPrimary::Diverged);
+        }
+        self.owed.push_back((cx.apply(self.shard, record), Ack::Position(version)));
+    }
+
+    fn fetch(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
+        if cx.disk.version(self.shard, addr) == version {
+            cx.load(self.shard, Load { addr, version, term: self.term, purpose: Purpose::Fetch });
+        } else {
+            self.tell(cx, ToPrimary::Fetched(addr, version, None));
+        }
+    }
+
+    fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary<'_>) {
+        cx.tell_partner(self.primary, &PeerMessage::ToPrimary(self.shard, self.term, message));
+    }
+
+    fn tell_of_sync(&self, cx: &mut Cx<'_>, reply: SyncReply) {
+        self.tell(cx, ToPrimary::Sync(self.attempt, reply));
+    }
+}

@@ -1,0 +1,143 @@
+//! The database nodes that a server knows: its roster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::inspect::NodeStatus;
+use onecopy_wire::session::{Grant, Reply, ToNode};
+use onecopy_wire::{BlockAddr, NodeId, ShardId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::ConnId;
+use super::host::Cx;
+
+/// A node that holds frames speaks at least this often.
+const LATELY: Duration = Duration::from_millis(600);
+
+/// A node on one connection.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub node: NodeId,
+    pub conn: ConnId,
+    /// The roster revision that first listed the node.
+    pub listed: u64,
+}
+
+/// A request that is owed a reply.
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
+    pub sender: Sender,
+    pub id: u64,
+    pub addr: BlockAddr,
+}
+
+struct Listing {
+    dial: u64,
+    label: String,
+    conn: Option<ConnId>,
+    listed: u64,
+}
+
+/// Every node that is connected or may still have a session.
+#[derive(Default)]
+pub(super) struct Nodes {
+    roster: BTreeMap<NodeId, Listing>,
+    /// Each connection's node, and when it last spoke.
+    connections: FxHashMap<ConnId, (Sender, Time)>,
+    /// Rises whenever the roster changes.
+    pub revision: u64,
+    /// How many nodes spoke lately, as of the last tick.
+    pub heard_lately: u32,
+    /// Who was asked to come back. They do so at their next tick, unless told sooner.
+    turned_away: FxHashSet<(ShardId, ConnId)>,
+}
+
+impl Nodes {
+    pub fn tick(&mut self, now: Time) {
+        let recent = self.connections.values().filter(|(_, heard)| now - *heard < LATELY);
+        self.heard_lately = recent.count() as u32;
+        self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
+    }
+
+    /// Whether a later dial of this node has already arrived.
+    pub fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
+        self.roster.get(&node).is_some_and(|listing| listing.dial >= dial)
+    }
+
+    pub fn connect(&mut self, now: Time, conn: ConnId, node: NodeId, dial: u64, label: &str) {
+        let listed = self.roster.get(&node).map_or(self.revision + 1, |listing| listing.listed);
+        self.revision = self.revision.max(listed);
+        self.roster.insert(node, Listing { dial, label: label.into(), conn: Some(conn), listed });
+        self.connections.insert(conn, (Sender { node, conn, listed }, now));
+    }
+
+    pub fn disconnect(&mut self, conn: ConnId) {
+        if let Some((sender, _)) = self.connections.remove(&conn)
+            && let Some(listing) = self.roster.get_mut(&sender.node)
+        {
+            listing.conn = None;
+        }
+    }
+
+    /// Drops the disconnected nodes that have no session.
+    pub fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
+        let before = self.roster.len();
+        self.roster.retain(|&node, listing| listing.conn.is_some() || has_session(node));
+        self.revision += u64::from(self.roster.len() != before);
+    }
+
+    /// Notes that a connection spoke, and says whose it is.
+    pub fn hear(&mut self, now: Time, conn: ConnId) -> Option<Sender> {
+        let (sender, heard) = self.connections.get_mut(&conn)?;
+        *heard = now;
+        Some(*sender)
+    }
+
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.connections.contains_key(&conn)
+    }
+
+    pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
+        self.roster.get(&node)?.conn
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.roster.keys().copied().collect()
+    }
+
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let status = |(&node, listing): (&NodeId, &Listing)| NodeStatus {
+            node,
+            label: listing.label.clone(),
+            connected: listing.conn.is_some(),
+        };
+        self.roster.iter().map(status).collect()
+    }
+}
+
+impl Cx<'_> {
+    pub fn reply(&mut self, caller: Caller, grant: Option<Grant>, reply: Reply<'_>) {
+        self.net.to_node(caller.sender.conn, &caller.reply(grant, reply));
+    }
+
+    /// Sends a reply that asks the caller to try again, and remembers to tell it when.
+    pub fn turn_away(&mut self, caller: Caller, reply: Reply<'_>) {
+        let shard = caller.addr.shard(self.host.shard_count);
+        self.host.nodes.turned_away.insert((shard, caller.sender.conn));
+        self.host.counters.busy += u64::from(reply == Reply::Busy);
+        self.reply(caller, None, reply);
+    }
+
+    /// Tells the nodes that were turned away from a shard to try again.
+    pub fn resume(&mut self, shard: ShardId) {
+        for (_, conn) in self.host.nodes.turned_away.extract_if(|&(from, _)| from == shard) {
+            self.net.to_node(conn, &ToNode::Resume(shard));
+        }
+    }
+}
+
+impl Caller {
+    pub fn reply(self, grant: Option<Grant>, reply: Reply<'_>) -> ToNode<'_> {
+        ToNode::Reply { id: self.id, addr: self.addr, grant, reply }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a server knows of each partner, and when it takes one for failed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onecopy_wire::peer::Beat;
+use onecopy_wire::{Member, NodeId, ServerId, Time};
+use rustc_hash::FxHashMap;
+
+use super::host::Host;
+use crate::timing::SUSPECT;
+
+/// How much longer a server that hears no node waits, since it is likely the one cut off.
+const DEFERENCE: Duration = Duration::from_millis(500);
+/// How long a node's complaint counts.
+const COMPLAINT_LIFE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Partner {
+    /// Who is at the other end, while the link is up.
+    pub link: Option<Member>,
+    /// When the link last came up or went down.
+    pub link_changed: Time,
+    /// When its last message arrived.
+    pub heard: Time,
+    pub beat_sent: Time,
+    pub beat_due: bool,
+    /// The revision of this server's roster that the link has carried.
+    pub roster_sent: Option<u64>,
+    /// The nodes that it could answer.
+    pub roster: Arc<[NodeId]>,
+    pub nodes_heard: u32,
+    pub disk_full: bool,
+    pub fit_to_lead: bool,
+    /// The nodes that cannot reach it, and when each last said so.
+    complaints: FxHashMap<NodeId, Time>,
+}
+
+impl Partner {
+    pub fn note_beat(&mut self, beat: &mut Beat) {
+        (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
+        self.fit_to_lead = beat.fit_to_lead;
+        if let Some(roster) = beat.roster.take() {
+            self.roster = roster.into();
+        }
+    }
+
+    pub fn note_complaint(&mut self, now: Time, node: NodeId) {
+        self.complaints.insert(node, now);
+    }
+
+    pub fn expire_complaints(&mut self, now: Time) {
+        self.complaints.retain(|_, made| now - *made < COMPLAINT_LIFE);
+    }
+
+    /// Whether most of the nodes that want it cannot reach it.
+    pub fn is_shunned(&self) -> bool {
+        self.complaints.len() > self.nodes_heard as usize
+    }
+}
+
+impl Host {
+    /// The partner's process, if it is linked and speaks.
+    pub fn live_partner(&self, id: ServerId) -> Option<Member> {
+        let partner = &self.partners[&id];
+        partner.link.filter(|_| self.stalls.waited(partner.heard) <= SUSPECT)
+    }
+
+    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
+    pub fn has_failed(&self, member: Member) -> bool {
+        let partner = &self.partners[&member.server];
+        let defers = self.nodes.heard_lately == 0 && partner.nodes_heard > 0;
+        let grace = if defers { DEFERENCE } else { Duration::ZERO };
+        match partner.link {
+            Some(linked) if linked != member => true,
+            Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
+            None => self.stalls.waited(partner.link_changed) >= grace,
+        }
+    }
+}

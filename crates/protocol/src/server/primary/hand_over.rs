@@ -1,0 +1,119 @@
+//! Gives a shard back to the server that should lead it, leaving nothing to fence.
+//!
+//! The primary ends every session, finishes every write, empties its RAM and gives up its lease. The
+//! mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
+
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::ToMirror;
+
+use super::Primary;
+use crate::guard::Guard;
+use crate::server::host::Cx;
+
+/// How long the primary stays silent for the mirror's proposal.
+const YIELD_PATIENCE: Duration = Duration::from_millis(500);
+/// Each failed attempt doubles the wait before the next, since each one hides the nodes' frames.
+const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 4;
+/// How many slots of RAM are listed in a tick.
+const LIST_STEP: usize = 32_768;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Step {
+    #[default]
+    Idle,
+    /// Telling the mirror what RAM holds, from this slot on.
+    Listing(usize),
+    /// Granting nothing, until every session has ended.
+    Releasing,
+    /// Ordering nothing, until every write has committed.
+    Draining,
+    Yielded(Time),
+}
+
+#[derive(Default)]
+pub(super) struct HandOver {
+    step: Step,
+    failures: u32,
+    not_before: Time,
+    /// Leases that were asked for earlier than this were given up.
+    resumed: Time,
+}
+
+impl HandOver {
+    pub fn allows_grants(&self) -> bool {
+        matches!(self.step, Step::Idle | Step::Listing(_))
+    }
+
+    pub fn allows_writes(&self) -> bool {
+        !matches!(self.step, Step::Draining | Step::Yielded(_))
+    }
+
+    pub fn has_yielded(&self) -> bool {
+        matches!(self.step, Step::Yielded(_))
+    }
+
+    pub fn accepts_lease(&self, asked: Time) -> bool {
+        !self.has_yielded() && asked >= self.resumed
+    }
+}
+
+impl Primary {
+    pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let partner = &cx.host.partners[&self.partner];
+        let is_wanted = entry.home[0] == self.partner
+            && partner.fit_to_lead
+            && !partner.is_shunned()
+            && self.has_mirror(cx)
+            && self.may_cache(cx.now);
+        self.hand_over.step = match self.hand_over.step {
+            Step::Idle if is_wanted && cx.now >= self.hand_over.not_before => Step::Listing(0),
+            Step::Idle => return,
+            Step::Yielded(at) if cx.now - at < YIELD_PATIENCE => return,
+            Step::Yielded(_) => return self.call_off_hand_over(cx),
+            _ if !is_wanted => return self.call_off_hand_over(cx),
+            Step::Releasing if self.sessions.is_empty() || !Guard::HandOverEndsSessions.holds() => {
+                Step::Draining
+            }
+            Step::Draining if self.log.is_empty() => {
+                self.set_lease(cx, Time::ZERO);
+                self.empty_ram(cx);
+                cx.host.beat_now(self.partner);
+                Step::Yielded(cx.now)
+            }
+            Step::Listing(_) | Step::Releasing | Step::Draining => return,
+        };
+        cx.host.review_due = true;
+    }
+
+    pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
+        let Step::Listing(from) = self.hand_over.step else { return };
+        let ram = &cx.host.ram;
+        let to = ram.high_water().min(from + LIST_STEP);
+        let is_last = to == ram.high_water();
+        let addrs = (from..to).filter_map(|slot| Some(ram.resident(slot as u32)?.addr));
+        let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard).collect();
+        self.tell_follower(cx, ToMirror::Warm(addrs));
+        self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
+        if is_last && Guard::HandOverEndsSessions.holds() {
+            self.dismiss_sessions(cx);
+        }
+    }
+
+    pub(super) fn call_off_hand_over(&mut self, cx: &mut Cx<'_>) {
+        let hand_over = &mut self.hand_over;
+        match std::mem::take(&mut hand_over.step) {
+            Step::Idle => return,
+            Step::Yielded(at) => hand_over.resumed = cx.now.max(at + Duration::from_nanos(1)),
+            Step::Listing(_) | Step::Releasing | Step::Draining => {}
+        }
+        hand_over.not_before =
+            cx.now + FIRST_BACK_OFF * (1 << hand_over.failures.min(MAX_DOUBLINGS));
+        hand_over.failures += 1;
+        cx.host.beat_now(self.partner);
+        cx.resume(self.shard);
+    }
+}

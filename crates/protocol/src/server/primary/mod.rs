@@ -1,0 +1,267 @@
+//! A shard's primary, for the length of one term.
+//!
+//! It starts behind a fence, lending only what has surely committed. Once the old term can no longer
+//! be read, it marks the start of its own on every in-sync disk, which commits all that it
+//! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
+
+mod commit;
+mod directory;
+mod follower;
+mod hand_over;
+mod log;
+mod notices;
+mod reads;
+mod repair;
+mod resync;
+mod sessions;
+mod sharing;
+mod writes;
+
+use std::time::Duration;
+
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{Record, Stance};
+use onecopy_wire::session::{Action, Failure, Reply, Request};
+use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
+use rustc_hash::FxHashMap;
+
+pub(super) use self::directory::Holdings;
+use self::directory::Transits;
+use self::follower::{Follower, Standing};
+use self::hand_over::HandOver;
+use self::log::Log;
+use self::repair::Damage;
+use self::sessions::Session;
+pub(super) use self::sharing::Readership;
+use super::fence::{Legacy, Witnesses};
+use super::host::Cx;
+use super::nodes::Caller;
+use crate::copies::LeaseKey;
+use crate::disk::Ticket;
+use crate::guard::Guard;
+
+/// How often the committed position is reported to the coordinators, alone and with a mirror.
+const LONE_FLOOR_GAP: Duration = Duration::from_secs(1);
+const PAIRED_FLOOR_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Fenced,
+    /// The term's mark is on its way to the disks.
+    Marking(Ticket),
+    Open,
+    /// A node has seen this version, which the disk should hold and does not.
+    Behind(Version),
+}
+
+pub(super) struct Primary {
+    shard: ShardId,
+    term: Term,
+    partner: ServerId,
+    phase: Phase,
+    legacy: Legacy,
+    /// The disk's position when the term began.
+    inherited: Version,
+    /// Until when it may answer.
+    leased_until: Time,
+    /// The roster revision that the mirror has, which is the nodes that it may answer.
+    vouched: u64,
+    follower: Option<Follower>,
+    next_resync: Time,
+    sessions: FxHashMap<NodeId, Session>,
+    holdings: Holdings,
+    transits: Transits,
+    log: Log,
+    hand_over: HandOver,
+    damage: Damage,
+    /// Blocks that the previous primary had in RAM.
+    warm: Vec<BlockAddr>,
+    floor_reported: Option<Time>,
+}
+
+impl Primary {
+    pub fn new(cx: &mut Cx<'_>, entry: &ShardEntry, legacy: Legacy, warm: Vec<BlockAddr>) -> Self {
+        let mut primary = Self {
+            shard: entry.shard,
+            term: entry.term,
+            partner: entry.partner_of(cx.host.me.server),
+            phase: Phase::Fenced,
+            legacy,
+            inherited: cx.disk.state(entry.shard).position,
+            leased_until: Time::ZERO,
+            vouched: 0,
+            follower: entry.mirror.map(|it| Follower::new(it, Version::ZERO, Standing::InSync)),
+            next_resync: Time::ZERO,
+            sessions: FxHashMap::default(),
+            holdings: Holdings::default(),
+            transits: Transits::default(),
+            log: Log::after(Version::start_of(entry.term)),
+            hand_over: HandOver::default(),
+            damage: Damage::default(),
+            warm,
+            floor_reported: None,
+        };
+        primary.lease_itself(cx);
+        primary
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn stance(&self) -> Stance {
+        match self.hand_over.has_yielded() {
+            true => Stance::Yielded,
+            false => Stance::Leading { committed: self.committed().unwrap_or(Version::ZERO) },
+        }
+    }
+
+    pub fn duty(&self, now: Time) -> Duty {
+        match self.phase {
+            Phase::Behind(_) => Duty::Behind,
+            _ if self.may_cache(now) && self.hand_over.allows_grants() => Duty::Serving,
+            _ => Duty::Starting,
+        }
+    }
+
+    /// Whether a block whose published version is `version` can be read now.
+    pub fn may_show(&self, now: Time, version: Version) -> bool {
+        self.is_leased(now) && (self.phase == Phase::Open || Some(version) <= self.committed())
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
+        // A node never asks for a block whose grant it still uses.
+        if self.holdings.get(caller.addr).is_some_and(|it| it.node == caller.sender.node) {
+            self.release(cx, caller.addr);
+        }
+        if let Phase::Behind(_) = self.phase {
+            return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
+        }
+        if !self.may_answer(cx.now, caller.sender) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        match (request.action, refusal(cx, &request)) {
+            (Action::Write(write), refusal) => self.write(cx, caller, write, refusal),
+            (_, Some(refusal)) => cx.reply(caller, None, refusal),
+            (Action::Read, None) => self.read(cx, caller, true),
+            (Action::Scan, None) => self.read(cx, caller, false),
+            (Action::Reclaim { version, checksum }, None) => {
+                self.reclaim(cx, caller, version, checksum)
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx<'_>) {
+        self.lease_itself(cx);
+        self.expire_sessions(cx);
+        self.log.examine_again();
+        self.commit_durable(cx);
+        self.pump_resync(cx);
+        self.send_warm_list(cx);
+        if self.may_cache(cx.now) {
+            self.warm_up(cx);
+            cx.resume(self.shard);
+        }
+    }
+
+    /// Takes whatever step is due, and says what to ask of the coordinators.
+    pub fn review(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        partner_stance: Option<Stance>,
+        witnesses: &mut Witnesses,
+    ) -> Option<Change> {
+        let earlier_terms = entry.loss_accepted_below..self.term;
+        if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
+            self.phase = Phase::Behind(seen);
+        }
+        self.resend(cx);
+        if self.phase != Phase::Fenced {
+            witnesses.dismiss(self.term);
+        } else if self.legacy.is_fenced(cx.now, cx.host.settings.fence, self.term, witnesses) {
+            let mark = self.mark();
+            self.phase = Phase::Marking(cx.stage(self.shard, &mark));
+            self.append(cx, self.inherited, mark);
+        }
+        self.review_hand_over(cx, entry);
+        self.review_follower(cx, entry, partner_stance).or_else(|| self.report_floor(cx, entry))
+    }
+
+    /// Ends the term. Returns what this server would have to wait out if it led again.
+    pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> Legacy {
+        let legacy = Legacy::unknown(cx.now, self.committed());
+        self.set_lease(cx, Time::ZERO);
+        if Guard::DeposedEmptiesRam.holds() {
+            self.empty_ram(cx);
+        }
+        let mut callers: Vec<_> = self.transits.readers().collect();
+        for write in self.log.into_pending() {
+            // A resync undoes it, unless the new primary holds it too.
+            cx.publish(write.ticket, write.caller.addr);
+            callers.push(write.caller);
+            callers.extend(write.conflicts);
+        }
+        for caller in callers {
+            cx.reply(caller, None, Reply::NotPrimary(*entry));
+        }
+        legacy
+    }
+
+    fn empty_ram(&self, cx: &mut Cx<'_>) {
+        let shards = cx.host.shard_count;
+        cx.host.ram.remove_where(cx.net, |addr| addr.shard(shards) == self.shard);
+    }
+
+    /// The record that starts the term.
+    fn mark(&self) -> Record<'static> {
+        Record::Mark { position: Version::start_of(self.term), complete: true, receipts: None }
+    }
+
+    /// A position up to which every write has committed.
+    fn committed(&self) -> Option<Version> {
+        match self.phase {
+            Phase::Open => Some(self.log.committed()),
+            Phase::Fenced | Phase::Marking(_) => self.legacy.committed,
+            Phase::Behind(_) => None,
+        }
+    }
+
+    /// Whether it may make a cached copy.
+    fn may_cache(&self, now: Time) -> bool {
+        self.phase == Phase::Open && self.legacy.has_expired(now) && self.is_leased(now)
+    }
+
+    fn lease_key(&self) -> LeaseKey {
+        LeaseKey { shard: self.shard, epoch: self.term.0 }
+    }
+
+    fn report_floor(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
+        let floor = match self.phase {
+            Phase::Open => self.log.committed(),
+            Phase::Behind(seen) => seen,
+            Phase::Fenced | Phase::Marking(_) => return None,
+        };
+        let gap = if entry.mirror.is_some() { PAIRED_FLOOR_GAP } else { LONE_FLOOR_GAP };
+        if floor <= entry.floor || self.floor_reported.is_some_and(|at| cx.now - at < gap) {
+            return None;
+        }
+        self.floor_reported = Some(cx.now);
+        Some(Change::Floor(floor))
+    }
+}
+
+/// What to answer if the request's block is in no volume.
+fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
+    let volumes = &cx.host.volumes;
+    // A shrink discards the blocks that it has cut off.
+    let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
+    let failure = match volumes.by_id.get(&request.addr.volume()) {
+        Some(volume) if request.addr.block() < volume.blocks || is_discard => return None,
+        Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
+        None => Failure::UnknownVolume,
+    };
+    let is_behind = volumes.revision < request.volumes_revision;
+    Some(if is_behind { Reply::Busy } else { Reply::Failed(failure) })
+}

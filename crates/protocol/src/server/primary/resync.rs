@@ -1,0 +1,215 @@
+//! Makes a newcomer's disk equal to the primary's, whatever it held, while writes go on.
+//!
+//! From the first message every write reaches the newcomer on the same stream, so only blocks that
+//! nobody has written since need comparing: first by region digests, then by listings.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use onecopy_wire::inspect::{PAGE, ResyncProgress};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{Record, SyncReply, ToMirror};
+use onecopy_wire::{BlockAddr, Content, Member, Version};
+
+use super::Primary;
+use super::follower::{Follower, Standing};
+use crate::disk::{Loaded, Stored};
+use crate::guard::Guard;
+use crate::known_map::is_deleted;
+use crate::server::device::{Load, Purpose, ZEROS, stored_content};
+use crate::server::host::Cx;
+
+/// The most copies on their way at once.
+const WINDOW: u32 = 32;
+/// How many listed blocks cost as much of the budget as one copy.
+const LISTED_PER_COPY: f64 = 64.0;
+
+#[derive(Clone, Copy)]
+struct Region {
+    number: u16,
+    /// The newcomer had nothing in it, and need not be asked.
+    is_blank: bool,
+    /// Blocks below this have been compared.
+    from: BlockAddr,
+}
+
+#[derive(Default)]
+pub(super) struct Resync {
+    attempt: u64,
+    /// The position at the start.
+    began_at: Version,
+    /// The regions that differ and are not done, the current one last.
+    regions: Vec<Region>,
+    /// It waits for digests, a listing or the final answer.
+    is_waiting: bool,
+    differing: VecDeque<BlockAddr>,
+    /// Copies that are being loaded, or are not yet durable at the newcomer.
+    in_flight: u32,
+    progress: ResyncProgress,
+}
+
+impl Primary {
+    pub fn resync_progress(&self) -> Option<ResyncProgress> {
+        match &self.follower.as_ref()?.standing {
+            Standing::Copying(resync) => Some(resync.progress),
+            Standing::Proposed | Standing::InSync => None,
+        }
+    }
+
+    fn resync(&mut self) -> Option<&mut Resync> {
+        match &mut self.follower.as_mut()?.standing {
+            Standing::Copying(resync) => Some(resync),
+            Standing::Proposed | Standing::InSync => None,
+        }
+    }
+
+    pub(super) fn begin_resync(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, newcomer: Member) {
+        let state = cx.disk.state(self.shard);
+        let (position, receipts) = (state.position, state.receipts.clone());
+        let attempt = cx.host.next_token().0;
+        let in_flight = self.log.pending().count() as u32;
+        let resync = Resync {
+            attempt,
+            began_at: position,
+            is_waiting: true,
+            in_flight,
+            ..Resync::default()
+        };
+        self.follower = Some(Follower::new(newcomer, position, Standing::Copying(resync)));
+        self.tell_follower(cx, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
+        // These are neither on the stream nor yet in the digests.
+        for write in self.log.pending() {
+            self.send_copy(cx, write.caller.addr, write.version, write.content());
+        }
+    }
+
+    pub(super) fn on_sync_reply(&mut self, cx: &mut Cx<'_>, attempt: u64, reply: SyncReply) {
+        let shard = self.shard;
+        let Some(resync) = self.resync().filter(|it| it.attempt == attempt) else { return };
+        match reply {
+            SyncReply::Digests(theirs) => resync.compare_digests(&cx.disk.digests(shard), &theirs),
+            SyncReply::Listed(theirs) => self.compare_page(cx, theirs),
+            SyncReply::Copied(copies) => resync.in_flight = resync.in_flight.saturating_sub(copies),
+            SyncReply::Complete => {
+                // From now it answers only under the newcomer's lease, and extends its own no more.
+                self.follower.as_mut().expect("it is copying").standing = Standing::Proposed;
+                self.vouched = cx.host.nodes.revision;
+                cx.host.beat_now(self.partner);
+            }
+        }
+        self.pump_resync(cx);
+    }
+
+    /// Takes as many steps as the window and the budget allow.
+    pub(super) fn pump_resync(&mut self, cx: &mut Cx<'_>) {
+        let (shard, term) = (self.shard, self.term);
+        while let Some(resync) = self.resync().filter(|it| !it.is_waiting) {
+            if resync.differing.is_empty() && resync.regions.is_empty() {
+                if resync.in_flight == 0 {
+                    resync.is_waiting = true;
+                    self.tell_follower(cx, ToMirror::SyncEnd);
+                }
+                return;
+            }
+            if cx.host.resync_budget <= 0.0 || resync.in_flight >= WINDOW {
+                return;
+            }
+            if let Some(addr) = resync.differing.pop_front() {
+                resync.in_flight += 1;
+                cx.host.resync_budget -= 1.0;
+                let (version, purpose) =
+                    (cx.disk.version(shard, addr), Purpose::Resync(resync.attempt));
+                cx.load(shard, Load { addr, version, term, purpose });
+            } else if let Some(&Region { number, is_blank: false, from }) = resync.regions.last() {
+                resync.is_waiting = true;
+                self.tell_follower(cx, ToMirror::SyncList { region: number, from });
+            } else {
+                self.compare_page(cx, Vec::new());
+            }
+        }
+    }
+
+    pub fn on_copy_loaded(
+        &mut self,
+        cx: &mut Cx<'_>,
+        attempt: u64,
+        load: Load,
+        loaded: Loaded<'_>,
+    ) {
+        let Load { addr, version, .. } = load;
+        let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
+        let Some(resync) = self.resync().filter(|it| it.attempt == attempt) else { return };
+        if is_current {
+            resync.progress.blocks_copied += 1;
+            // A damaged block must be unreadable at the newcomer too, rather than stay old there.
+            let spoiled = Content { checksum: !ZEROS.checksum, ..*ZEROS };
+            self.send_copy(cx, addr, version, stored_content(loaded).unwrap_or(Some(spoiled)));
+        } else {
+            resync.in_flight -= 1;
+        }
+        self.pump_resync(cx);
+    }
+
+    fn send_copy(
+        &self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        version: Version,
+        content: Option<Content<'_>>,
+    ) {
+        cx.host.counters.resync_copies += 1;
+        self.tell_follower(cx, ToMirror::SyncCopy(Record::Copy { addr, version, content }));
+    }
+
+    /// Compares the newcomer's next page of the current region with the primary's own.
+    fn compare_page(&mut self, cx: &mut Cx<'_>, theirs: Vec<(BlockAddr, Version)>) {
+        let shard = self.shard;
+        let Some(resync) = self.resync() else { return };
+        let Some(region) = resync.regions.pop() else { return };
+        let mine = cx.disk.list(shard, region.number.into(), region.from, PAGE);
+        cx.host.resync_budget -= (mine.len() + theirs.len()) as f64 / LISTED_PER_COPY;
+        // A full page says nothing of the blocks past its last.
+        let ends = [mine.get(PAGE - 1).map(|it| it.addr), theirs.get(PAGE - 1).map(|it| it.0)];
+        let end = ends.into_iter().flatten().min();
+        for (addr, (mine, theirs)) in pair_up(&mine, &theirs) {
+            let differs = mine > theirs || mine < theirs && Guard::ResyncUndoesExtras.holds();
+            if differs
+                && end.is_none_or(|end| addr <= end)
+                && mine <= resync.began_at
+                && !is_deleted(&cx.host.volumes, addr)
+            {
+                resync.differing.push_back(addr);
+            }
+        }
+        match end.and_then(|end| end.0.checked_add(1)) {
+            Some(from) => resync.regions.push(Region { from: BlockAddr(from), ..region }),
+            None => resync.progress.regions_done += 1,
+        }
+        resync.is_waiting = false;
+    }
+}
+
+impl Resync {
+    fn compare_digests(&mut self, mine: &[u64], theirs: &[u64]) {
+        for (number, digest) in mine.iter().enumerate() {
+            if theirs.get(number) != Some(digest) {
+                let is_blank = theirs.get(number) == Some(&0);
+                self.regions.push(Region { number: number as u16, is_blank, from: BlockAddr(0) });
+            }
+        }
+        self.progress.regions = self.regions.len() as u32;
+        self.is_waiting = false;
+    }
+}
+
+/// Each listed block's version on either side, zero where it is missing.
+fn pair_up(
+    mine: &[Stored],
+    theirs: &[(BlockAddr, Version)],
+) -> BTreeMap<BlockAddr, (Version, Version)> {
+    let mut pairs: BTreeMap<_, _> =
+        mine.iter().map(|it| (it.addr, (it.version, Version::ZERO))).collect();
+    for &(addr, version) in theirs {
+        pairs.entry(addr).or_default().1 = version;
+    }
+    pairs
+}

@@ -1,0 +1,177 @@
+//! Leases: the primary's own, and inside it those of its nodes.
+
+use std::time::Duration;
+
+use onecopy_wire::session::{Demand, Grant, Lease, ToNode};
+use onecopy_wire::{BlockAddr, NodeId, SessionId, Time, Version};
+
+use super::Primary;
+use super::directory::{Holding, Recall};
+use super::sharing::Rivalry;
+use crate::copies::CopyEvent;
+use crate::guard::Guard;
+use crate::server::ConnId;
+use crate::server::host::Cx;
+use crate::server::nodes::{Caller, Sender};
+use crate::timing::{LEASE, RECALL_PATIENCE, after_drift};
+
+/// How long an expired session that is in nobody's way is kept, in case its node renews it.
+const GRACE: Duration = Duration::from_secs(2);
+
+pub(super) struct Session {
+    id: SessionId,
+    conn: ConnId,
+    /// No lease given to it reaches past this.
+    expires: Time,
+    /// Its node has let a recall wait too long.
+    is_stalled: bool,
+    /// Its node has been told to leave.
+    is_ending: bool,
+}
+
+impl Primary {
+    pub(super) fn is_leased(&self, now: Time) -> bool {
+        now < self.leased_until
+    }
+
+    pub(super) fn may_answer(&self, now: Time, sender: Sender) -> bool {
+        self.is_leased(now)
+            && (sender.listed <= self.vouched
+                || !self.needs_lease()
+                || !Guard::ServesOnlyRoster.holds())
+    }
+
+    pub fn on_leased(&mut self, cx: &mut Cx<'_>, asked: Time, roster_revision: u64) {
+        if !self.hand_over.accepts_lease(asked) {
+            return;
+        }
+        self.vouched = self.vouched.max(roster_revision);
+        self.set_lease(cx, self.leased_until.max(asked + after_drift(LEASE)));
+        self.commit_durable(cx);
+        cx.resume(self.shard);
+    }
+
+    /// With no mirror that could take over, it needs nobody's promise.
+    pub(super) fn lease_itself(&mut self, cx: &mut Cx<'_>) {
+        if !self.needs_lease() && !self.hand_over.has_yielded() {
+            self.set_lease(cx, cx.now + after_drift(LEASE));
+        }
+    }
+
+    pub(super) fn set_lease(&mut self, cx: &mut Cx<'_>, until: Time) {
+        self.leased_until = until;
+        cx.net.observe(CopyEvent::Lease(self.lease_key(), until));
+    }
+
+    fn needs_lease(&self) -> bool {
+        Guard::PrimaryNeedsLease.holds()
+            && self.follower.as_ref().is_some_and(|follower| follower.may_be_in_map())
+    }
+
+    pub fn has_session(&self, node: NodeId) -> bool {
+        self.sessions.contains_key(&node)
+    }
+
+    /// Extends a node's session to the end of this primary's own lease.
+    pub fn renew(&mut self, cx: &Cx<'_>, sender: Sender) -> Option<Lease> {
+        if !self.may_answer(cx.now, sender) {
+            return None;
+        }
+        let session = self.sessions.get_mut(&sender.node)?;
+        if session.is_stalled || session.is_ending {
+            return None;
+        }
+        session.expires = session.expires.max(self.leased_until);
+        let micros = (self.leased_until - cx.now).as_micros() as u32;
+        Some(Lease { session: session.id, micros })
+    }
+
+    /// Gives the caller the block's one copy, if its node can have a session.
+    pub(super) fn grant(
+        &mut self,
+        cx: &mut Cx<'_>,
+        Caller { sender, addr, .. }: Caller,
+        (version, checksum): (Version, u32),
+    ) -> Option<Grant> {
+        if !self.hand_over.allows_grants() || !cx.host.nodes.is_open(sender.conn) {
+            return None;
+        }
+        self.sessions.entry(sender.node).or_insert_with(|| Session {
+            id: cx.host.next_session(),
+            conn: sender.conn,
+            expires: Time::ZERO,
+            is_stalled: false,
+            is_ending: false,
+        });
+        let lease = self.renew(cx, sender)?;
+        let (token, rivalry) = (cx.host.next_token(), Rivalry::default());
+        self.holdings
+            .insert(addr, Holding { node: sender.node, token, version, checksum, rivalry });
+        Some(Grant { token, lease })
+    }
+
+    /// Asks the block's holder, if it has one and has not been asked for as much already.
+    pub(super) fn recall(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, demand: Demand) {
+        let Some(&Holding { node, token, .. }) = self.holdings.get(addr) else { return };
+        let recall = &mut self.transits.begin(addr).recall;
+        if recall.is_some_and(|it| it.demand != Demand::Lend || demand == Demand::Lend) {
+            return;
+        }
+        *recall = Some(Recall { demand, sent: recall.map_or(cx.now, |it| it.sent) });
+        cx.host.counters.recalls += 1;
+        cx.net.to_node(self.sessions[&node].conn, &ToNode::Recall { addr, token, demand });
+    }
+
+    pub fn on_left(&mut self, cx: &mut Cx<'_>, node: NodeId, id: SessionId) {
+        if self.sessions.get(&node).is_some_and(|session| session.id == id) {
+            self.end_session(cx, node);
+        }
+    }
+
+    /// Frees a node's grants. Its frames must be unreadable for good.
+    pub fn end_session(&mut self, cx: &mut Cx<'_>, node: NodeId) {
+        if self.sessions.remove(&node).is_none() {
+            return;
+        }
+        let recalled = self.recalled().filter(|&(holder, ..)| holder == node);
+        let recalled: Vec<_> = recalled.map(|(_, addr, _)| addr).collect();
+        self.holdings.remove_node(node);
+        for addr in recalled {
+            self.release(cx, addr);
+        }
+        cx.host.review_due = true;
+    }
+
+    /// Tells every node to leave its session.
+    pub(super) fn dismiss_sessions(&mut self, cx: &mut Cx<'_>) {
+        for session in self.sessions.values_mut() {
+            session.is_ending = true;
+            cx.net.to_node(session.conn, &ToNode::Ended(self.shard, session.id));
+        }
+    }
+
+    pub(super) fn expire_sessions(&mut self, cx: &mut Cx<'_>) {
+        let recalled: Vec<_> = self.recalled().collect();
+        let mut expired = Vec::new();
+        for (&node, session) in &mut self.sessions {
+            let recalls = recalled.iter().filter(|&&(holder, ..)| holder == node);
+            let oldest = recalls.map(|&(.., sent)| sent).min();
+            session.is_stalled = oldest.is_some_and(|sent| cx.now - sent > RECALL_PATIENCE);
+            let is_in_the_way =
+                oldest.is_some() || session.is_ending || !cx.host.nodes.is_open(session.conn);
+            if cx.now >= session.expires + if is_in_the_way { Duration::ZERO } else { GRACE } {
+                cx.net.to_node(session.conn, &ToNode::Ended(self.shard, session.id));
+                expired.push(node);
+            }
+        }
+        for node in expired {
+            self.end_session(cx, node);
+        }
+    }
+
+    /// Each unanswered recall's holder, block and time.
+    fn recalled(&self) -> impl Iterator<Item = (NodeId, BlockAddr, Time)> {
+        let recalls = self.transits.recalls();
+        recalls.filter_map(|(addr, it)| Some((self.holdings.get(addr)?.node, addr, it.sent)))
+    }
+}

@@ -1,0 +1,99 @@
+//! Orders writes: each gets a version once, and goes to both disks and the holder at the same time.
+
+use onecopy_wire::receipts::{Attempt, WriteId};
+use onecopy_wire::session::{Demand, Failure, Reply, Write};
+use onecopy_wire::{BlockAddr, Version};
+
+use super::log::Pending;
+use super::{Phase, Primary};
+use crate::disk::Ticket;
+use crate::guard::Guard;
+use crate::server::host::Cx;
+use crate::server::nodes::Caller;
+
+impl Primary {
+    /// `refusal` is the answer if the block is in no volume.
+    pub(super) fn write(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        write: Write<'_>,
+        refusal: Option<Reply<'static>>,
+    ) {
+        if self.phase != Phase::Open || !self.hand_over.allows_writes() {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let Write { number, confirmed_below, .. } = write;
+        let id = WriteId { node: caller.sender.node, number, confirmed_below };
+        let earlier = match Guard::RetryAppliesOnce.holds() {
+            true => cx.disk.state(self.shard).receipts.find(id, write.retry_after),
+            false => Attempt::None,
+        };
+        let reply = match earlier {
+            Attempt::None => refusal.or_else(|| self.order(cx, caller, id, write)),
+            Attempt::Unknown => Some(Reply::Failed(Failure::OutcomeUnknown)),
+            Attempt::Ordered(version) => match self.log.get_mut(version) {
+                Some(pending) if pending.caller.addr == caller.addr => {
+                    pending.caller = caller;
+                    None
+                }
+                _ => Some(Reply::Written(version)),
+            },
+        };
+        if let Some(reply) = reply {
+            cx.host.counters.busy += u64::from(reply == Reply::Busy);
+            cx.reply(caller, None, reply);
+        }
+    }
+
+    /// Returns the reply, unless that must wait for a commit.
+    fn order(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        id: WriteId,
+        write: Write<'_>,
+    ) -> Option<Reply<'static>> {
+        let addr = caller.addr;
+        let uncommitted = self.transits.writes(addr).last().copied();
+        let last = uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr));
+        if write.if_version.is_some_and(|expected| expected != last) {
+            let Some(winner) = self.log.get_mut(last) else { return Some(Reply::Conflict(last)) };
+            winner.conflicts.retain(|other| other.sender.node != caller.sender.node);
+            winner.conflicts.push(caller);
+            return None;
+        }
+        match write.content {
+            // Trimming a thin volume must not fill it with tombstones.
+            None if last == Version::ZERO => return Some(Reply::Written(last)),
+            Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
+            Some(it) if !it.is_intact() => return Some(Reply::Failed(Failure::DamagedInTransit)),
+            _ if self.log.is_full() => return Some(Reply::Busy),
+            _ => {}
+        }
+        let mut pending = Pending {
+            version: self.log.next_version(),
+            id,
+            ticket: Ticket::default(),
+            block: write.content.map(|content| (content.checksum, Box::new(*content.bytes.0))),
+            placement: write.placement,
+            caller,
+            conflicts: Vec::new(),
+        };
+        self.append(cx, pending.after(), pending.record());
+        pending.ticket = cx.stage(self.shard, &pending.record());
+        self.transits.begin(addr).writes.push(pending.version);
+        self.log.push(pending);
+        self.recall(cx, addr, Demand::Drop);
+        None
+    }
+
+    /// Whether an uncommitted write is to one of the chosen blocks.
+    pub fn is_writing(&self, chosen: impl Fn(BlockAddr) -> bool) -> bool {
+        self.log.pending().any(|write| chosen(write.caller.addr))
+    }
+
+    fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
+        cx.disk.is_full() || self.follower.is_some() && cx.host.partners[&self.partner].disk_full
+    }
+}
