@@ -1,9 +1,12 @@
 //! The cluster's health, from what its processes say of themselves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{io, thread};
 
-use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorStatus, ServerEntry};
+use onecopy_cluster::{
+    Address, ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry,
+};
 use onecopy_net::NetError;
 use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
 use onecopy_wire::map::{ClusterMap, Volume};
@@ -23,7 +26,8 @@ pub struct Status {
     pub verdict: Verdict,
     /// Every shard has both copies in sync, on servers that answered.
     pub healthy: bool,
-    /// It is healthy, and every shard is in full service at its usual primary.
+    /// It is healthy, every shard is in full service at its usual primary, and the coordinators
+    /// have a leader and none that is catching up.
     pub settled: bool,
     /// All that needs attention, the worst first.
     pub warnings: Vec<Warning>,
@@ -163,10 +167,15 @@ impl Status {
             (false, true) => Verdict::Unavailable,
         };
         let report = |entry: &ServerEntry| ServerReport::of(entry, &census.servers[&entry.id]);
+        let any = |state| coordinators.iter().any(|coordinator| coordinator.state == state);
+        let coordinated = any(CoordinatorState::Leader) && !any(CoordinatorState::Recovering);
         let mut status = Self {
             verdict,
             healthy,
-            settled: healthy && shards.not_serving.is_empty() && shards.displaced == 0,
+            settled: healthy
+                && coordinated
+                && shards.not_serving.is_empty()
+                && shards.displaced == 0,
             warnings: Vec::new(),
             shards,
             resyncs: resyncs(&census),
@@ -216,7 +225,7 @@ impl Shards {
 }
 
 fn resyncs(census: &Census) -> Vec<Resync> {
-    let mut by_server = std::collections::BTreeMap::new();
+    let mut by_server = BTreeMap::new();
     for status in census.present() {
         for shard in &status.shards {
             let Some(progress) = shard.resync else { continue };

@@ -128,7 +128,7 @@ impl LocalCluster {
 
     /// Waits until it is healthy, the coordinators have a leader, and no shard is about to move.
     pub fn wait_until_settled(&mut self, timeout: Duration) -> Result<Status, LaunchError> {
-        self.wait_until(timeout, |status| status.settled && status.has_leader())
+        self.wait_until(timeout, |status| status.settled)
     }
 
     /// Asks for the status until `done` accepts it. Fails at once if a process ends unbidden.
