@@ -1,10 +1,9 @@
 //! The node's one busy thread: it makes what is due, sends it, and times what comes back.
 
-use std::thread;
 use std::time::Duration;
 
 use onecopy_client::{Completion, Page, Placement, Queue, Request, Response, Result, Volume};
-use onecopy_net::clock;
+use onecopy_net::{clock, spin};
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashSet;
@@ -109,7 +108,10 @@ impl Run<'_, '_> {
                 Awaited::End if self.driver.requests.is_empty() => return Ok(true),
                 _ if now >= pause => return Ok(false),
                 Awaited::Nothing => None,
-                Awaited::Arrival(due) => Some((due.min(pause) - now).saturating_sub(WAKE_EARLY)),
+                Awaited::Arrival(due) if spin::pays(now) => {
+                    Some((due.min(pause) - now).saturating_sub(WAKE_EARLY))
+                }
+                Awaited::Arrival(due) => Some(due.min(pause) - now),
                 Awaited::Feed => Some(FEED_RETRY),
                 Awaited::Answer | Awaited::End => Some(pause - now),
             };
@@ -135,7 +137,7 @@ impl Run<'_, '_> {
     fn idle(&mut self, patience: Duration) -> Option<Completion> {
         let Driver { judge, queue, .. } = &mut *self.driver;
         match judge.backlog() {
-            0 if patience.is_zero() => thread::yield_now(),
+            0 if patience.is_zero() => spin::give_way(clock::now()),
             0 => return queue.wait(patience),
             backlog => judge.catch_up(backlog - 1, &mut self.tally.faults),
         }

@@ -137,7 +137,7 @@ impl Larkspur {
 /// the ranks beyond it weigh a nearly fixed amount, while the weight of all ranks grows.
 fn row_miss_ratio(rows: u32) -> f64 {
     /// Measured on a running cluster.
-    const UNCACHED_WEIGHT: f64 = 4.6;
+    const UNCACHED_WEIGHT: f64 = 4.9;
     /// The Riemann zeta function at the exponent.
     const ZETA: f64 = -99.423_5;
     let growth = f64::from(rows).powf(1.0 - ZIPF_EXPONENT);

@@ -128,30 +128,4 @@ impl Scanner {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn stream(workload: Workload, shape: Shape) -> Vec<Access> {
-        let mut generator = Generator::new(workload, shape);
-        (0..2000).map(|_| generator.draw()).collect()
-    }
-
-    #[test]
-    fn a_stream_follows_from_its_seed_and_node() {
-        let shape = Shape { seed: 1, node: 0, nodes: 3, pages: 10_000 };
-        let first = stream(Workload::Larkspur, shape);
-        assert_eq!(first, stream(Workload::Larkspur, shape));
-        assert_ne!(first, stream(Workload::Larkspur, Shape { seed: 2, ..shape }));
-        assert_ne!(first, stream(Workload::Larkspur, Shape { node: 1, ..shape }));
-    }
-
-    #[test]
-    fn every_workload_stays_inside_the_smallest_and_the_largest_volume() {
-        for &workload in Workload::value_variants() {
-            for (nodes, pages) in [(1, MIN_PAGES_PER_NODE), (250, 4000), (12, u32::MAX)] {
-                let accesses = stream(workload, Shape { seed: 3, node: nodes - 1, nodes, pages });
-                assert!(accesses.iter().all(|access| access.page < pages), "{workload}");
-            }
-        }
-    }
-}
+mod tests;
