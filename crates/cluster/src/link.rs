@@ -144,7 +144,11 @@ impl Shared {
         let mut pause = FIRST_PAUSE;
         let mut warned = None;
         loop {
+            let dialled = Instant::now();
             let Err(failure) = self.listen(index) else { return };
+            if dialled.elapsed() >= SILENCE {
+                (pause, warned) = (FIRST_PAUSE, None);
+            }
             if failure.needs_operator() && warned != Some(failure.to_string()) {
                 let CoordinatorEntry { id, address } = &self.coordinators[index];
                 tracing::warn!("coordinator {id} at {address}: {failure}");

@@ -178,3 +178,34 @@ impl Ledger {
         self.by_change.insert((now, shard));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written_by(authors: impl IntoIterator<Item = u64>) -> Ledger {
+        let mut ledger = Ledger::blank(BTreeSet::from([0]));
+        for (author, index) in authors.into_iter().zip(1..) {
+            let entry = Stamped { command: Command::Barrier, author, unix_seconds: 0 };
+            ledger.apply(LogId { index, ..Ledger::origin() }, Some(entry));
+        }
+        ledger
+    }
+
+    #[test]
+    fn a_mark_belongs_only_to_the_history_that_made_it() {
+        let history = [7, 7, 8, 8, 7];
+        let marks = (1..=5).map(|length| written_by(history[..length].to_vec()).mark());
+        let passed_by = |ledger: Ledger| marks.clone().filter(|it| ledger.has_passed(*it)).count();
+        assert_eq!(passed_by(written_by(history)), 5);
+        assert_eq!(passed_by(written_by([7, 7])), 2);
+        assert_eq!(passed_by(written_by([7, 7, 8, 9, 9, 9])), 3);
+    }
+
+    #[test]
+    fn old_authors_are_forgotten_without_locking_their_watchers_out() {
+        let ledger = written_by(1..1000);
+        assert_eq!(ledger.authors.len(), AUTHORS);
+        assert!(ledger.has_passed(written_by([1]).mark()));
+    }
+}
