@@ -1,0 +1,81 @@
+//! The client library against real clusters.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod bad_input;
+mod calls;
+mod faults;
+mod futures;
+mod queue;
+mod sharing;
+
+use common::{TestCluster, eventually};
+use onecopy_client::{BLOCK_SIZE, Client, Options, Page, Source, Volume};
+use onecopy_cluster::Control;
+use onecopy_inspect::{Tier, audit, locate};
+use onecopy_wire::BlockAddr;
+
+const BLOCKS: u64 = 2048;
+const NAME: &str = "data";
+
+/// Three servers with one empty volume.
+struct Setup {
+    cluster: TestCluster,
+    control: Control,
+}
+
+impl Setup {
+    fn new() -> Self {
+        let cluster = TestCluster::start(3);
+        let control = Control::new(cluster.file());
+        control.create_volume(NAME, BLOCKS).unwrap();
+        Self { cluster, control }
+    }
+
+    /// The volume, through a new node that caches `frames` blocks.
+    fn node(&self, frames: u64) -> Volume {
+        self.node_with(Options { cache: frames * BLOCK_SIZE as u64, ..Options::default() })
+    }
+
+    fn node_with(&self, options: Options) -> Volume {
+        Client::connect(self.cluster.file(), options).unwrap().volume(NAME).unwrap()
+    }
+
+    /// Waits until the block's cached copies are in exactly these tiers.
+    #[track_caller]
+    fn expect_copies(&self, volume: &Volume, block: u64, tiers: &[Tier]) {
+        eventually(&format!("block {block} is cached in {tiers:?}"), || {
+            let found = locate(self.cluster.file(), BlockAddr::new(volume.id(), block));
+            found.unreachable.is_empty() && found.copies.iter().map(|it| &it.tier).eq(tiers)
+        });
+    }
+
+    #[track_caller]
+    fn assert_clean(&self) {
+        let audit = audit(self.cluster.file());
+        assert!(audit.is_clean(), "{audit:?}");
+    }
+}
+
+/// Reads a block until the node's own cache answers.
+fn cache(volume: &Volume, block: u64) {
+    eventually("it is cached", || volume.read(block).unwrap().source() == Source::Local);
+}
+
+#[track_caller]
+fn assert_holds(page: &Page, expected: &[u8]) {
+    assert!(page[..] == *expected, "it starts {:?}", String::from_utf8_lossy(&page[..40]));
+}
+
+/// A block that is full of one number.
+fn counter(value: u64) -> Vec<u8> {
+    value.to_le_bytes().repeat(BLOCK_SIZE / 8)
+}
+
+#[track_caller]
+fn value_of(page: &Page) -> u64 {
+    let value = u64::from_le_bytes(*page.first_chunk().unwrap());
+    assert_holds(page, &counter(value));
+    value
+}

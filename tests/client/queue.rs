@@ -1,0 +1,82 @@
+//! The submission and completion queue.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onecopy_client::{Completion, Driver, Error, Options, Placement, Queue, Request};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::common::{PATIENCE, eventually};
+use crate::{BLOCKS, Setup, cache, counter, value_of};
+
+fn by_waiting(queue: &mut Queue) -> Completion {
+    queue.wait(PATIENCE).expect("a completion")
+}
+
+fn by_descriptor(queue: &mut Queue) -> Completion {
+    loop {
+        if let Some(completion) = queue.poll() {
+            return completion;
+        }
+        let mut watched = [PollFd::from_borrowed_fd(queue.descriptor().unwrap(), PollFlags::IN)];
+        let ready = poll(&mut watched, Some(&PATIENCE.try_into().unwrap())).unwrap();
+        assert_eq!(ready, 1, "the descriptor never became readable");
+    }
+}
+
+#[test]
+fn every_submission_completes_once_whoever_reads_the_sockets() {
+    let setup = Setup::new();
+    let blocks = Vec::from_iter((0..500).map(counter));
+    let writes = (0..).zip(blocks.iter().map(Vec::as_slice));
+    setup.node(0).write_many(writes, Placement::Evict).unwrap();
+    for driver in [Driver::Caller, Driver::Background] {
+        for next in [by_waiting, by_descriptor] {
+            let volume = setup.node_with(Options { driver, ..Options::default() });
+            let (mut queue, mut open) = (volume.client().queue(16).unwrap(), BTreeSet::new());
+            let mut tags = 0..1500;
+            while !tags.is_empty() || queue.in_flight() > 0 {
+                while !queue.is_full()
+                    && let Some(tag) = tags.next()
+                {
+                    queue.submit(&volume, tag, Request::Read(tag % 500)).unwrap();
+                    open.insert(tag);
+                }
+                let Completion { tag, result } = next(&mut queue);
+                assert!(open.remove(&tag));
+                assert_eq!(value_of(&result.unwrap().into_page().unwrap()), tag % 500);
+            }
+            assert!(open.is_empty() && queue.wait(Duration::from_millis(5)).is_none());
+        }
+    }
+}
+
+#[test]
+fn a_full_queue_refuses_and_errors_come_as_completions() {
+    let setup = Setup::new();
+    let volume = setup.node(16);
+    let mut queue = volume.client().queue(2).unwrap();
+    queue.submit(&volume, 1, Request::Read(BLOCKS)).unwrap();
+    queue.submit(&volume, 2, Request::Write(0, b"short", Placement::Keep.into())).unwrap();
+    assert!(matches!(queue.submit(&volume, 3, Request::Read(0)), Err(Error::QueueFull)));
+    assert!(by_waiting(&mut queue).result.is_err() && by_waiting(&mut queue).result.is_err());
+
+    volume.client().close();
+    queue.submit(&volume, 4, Request::Read(0)).unwrap();
+    assert!(matches!(by_waiting(&mut queue).result, Err(Error::Closed)));
+}
+
+#[test]
+fn an_owner_who_walks_away_holds_nobody_up() {
+    let setup = Setup::new();
+    let (volume, other) = (setup.node(16), setup.node(0));
+    cache(&volume, 0);
+    let mut queue = volume.client().queue(4).unwrap();
+    assert!(queue.poll().is_none());
+    other.write(0, &counter(1)).unwrap();
+    assert_eq!(volume.client().counters().recalls, 1);
+
+    queue.submit(&volume, 0, Request::Write(0, &counter(2), Placement::Keep.into())).unwrap();
+    drop(queue);
+    eventually("the write commits", || value_of(&other.read(0).unwrap()) == 2);
+}
