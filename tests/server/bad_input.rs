@@ -1,0 +1,115 @@
+//! Whatever a caller sends wrongly, it is told why, and nobody else notices.
+
+use onecopy_server::{MAX_STRANGERS, MAX_TOOLS};
+use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
+use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
+use onecopy_wire::session::{Action, Request, ToServer};
+use onecopy_wire::{
+    BlockAddr, ClusterId, Incarnation, Member, ServerId, SessionId, ShardId, Term, Time, Version,
+    VolumeId,
+};
+
+use crate::common::{TestCluster, eventually};
+use crate::wire::{Wire, framed, node};
+use crate::{FIRST, SECOND, assert_serves, status};
+
+#[test]
+fn a_wrong_hello_is_refused_by_its_cause() {
+    let cluster = TestCluster::start(2);
+    let file = cluster.file();
+    let hello = |cluster, caller| framed(&Hello { version: WIRE_VERSION, cluster, caller });
+    let server = |id| Caller::Server(Member { server: id, incarnation: Incarnation(1) });
+    let cases = [
+        (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "is over the limit"),
+        (framed(&()), "malformed frame"),
+        (framed(&(WIRE_VERSION, file.id, 9u8)), "malformed frame"),
+        (framed(&(WIRE_VERSION + 1, "anything")), "the caller speaks wire version"),
+        (hello(ClusterId(!file.id.0), Caller::Admin), "the caller wants cluster"),
+        (hello(file.id, server(SECOND)), "expects no dial from server 1"),
+        (hello(file.id, server(ServerId(99))), "expects no dial from server 99"),
+    ];
+    for (bytes, cause) in cases {
+        let mut wire = Wire::dial(file, FIRST);
+        wire.send_bytes(&bytes);
+        wire.expect_refusal(cause);
+    }
+
+    let _newer = Wire::open(file, FIRST, node(1, 2));
+    Wire::open(file, FIRST, node(1, 1)).expect_dismissal("has dialled again");
+    assert_eq!(Wire::dial(file, FIRST).last_body(), None, "silence ends a connection");
+    assert_serves(&cluster, "after");
+}
+
+#[test]
+fn a_wrong_frame_ends_its_connection_by_its_cause() {
+    let cluster = TestCluster::start(2);
+    let file = cluster.file();
+    let short_block = (2u8, BlockAddr(0), 0u64, vec![0u8; 8191]);
+    let cases = [
+        ((MAX_FRAME as u32 + 1).to_le_bytes().to_vec(), "is over the limit"),
+        (framed(&()), "malformed frame"),
+        (framed(&99u8), "malformed frame"),
+        (framed(&(ToServer::Renew { asked: Time(1) }, "left over")), "malformed frame"),
+        (framed(&short_block), "malformed frame"),
+        (framed(&(4u8, u64::MAX)), "malformed frame"),
+    ];
+    for (dial, (bytes, cause)) in (1..).zip(cases) {
+        for caller in [node(1, dial), Caller::Admin] {
+            let mut wire = Wire::open(file, FIRST, caller);
+            wire.send_bytes(&bytes);
+            wire.expect_dismissal(cause);
+        }
+    }
+    assert!(status(file, FIRST).unwrap().nodes.iter().all(|node| !node.connected));
+    assert_serves(&cluster, "after");
+}
+
+#[test]
+fn well_formed_nonsense_is_answered_or_ignored() {
+    let cluster = TestCluster::start(2);
+    let (shard, addr, version) = (ShardId(u32::MAX), BlockAddr(u64::MAX), Version(u64::MAX));
+
+    let mut tool = Wire::open(cluster.file(), FIRST, Caller::Admin);
+    let queries = [
+        Query::Ram(Scope::Page(u64::MAX)),
+        Query::Ram(Scope::Block(addr)),
+        Query::Directory(Scope::Page(u64::MAX)),
+        Query::Versions(vec![addr]),
+        Query::Digests(shard),
+        Query::PastEnd { shard, volume: VolumeId(1), volumes_revision: 0 },
+        Query::PastEnd { shard: ShardId(0), volume: VolumeId(u32::MAX), volumes_revision: 0 },
+    ];
+    for query in queries {
+        tool.send(&query);
+        tool.receive::<Answer>();
+    }
+    tool.send(&Query::Versions(vec![addr; PAGE + 1]));
+    assert!(matches!(tool.receive(), Answer::Unavailable(why) if why.contains("at most")));
+
+    let mut wire = Wire::open(cluster.file(), FIRST, node(1, 1));
+    wire.send(&ToServer::Left(shard, SessionId(u32::MAX)));
+    wire.send(&ToServer::Witness { shard, term: Term(u32::MAX), seen: version });
+    wire.send(&ToServer::CannotReach(ServerId(u32::MAX)));
+    wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
+    let (term, action) = (Term(u32::MAX), Action::Reclaim { version, checksum: 0 });
+    wire.send(&ToServer::Request(Request { id: 1, addr, term, volumes_revision: 0, action }));
+    wire.next_body().unwrap();
+    assert_serves(&cluster, "after");
+}
+
+#[test]
+fn a_crowd_of_one_kind_keeps_no_other_kind_out() {
+    onecopy_net::socket::raise_open_files_limit().unwrap();
+    let cluster = TestCluster::start(2);
+    let file = cluster.file();
+
+    let strangers: Vec<_> = (0..MAX_STRANGERS + 50).map(|_| Wire::dial(file, FIRST)).collect();
+    let tools: Vec<_> = (0..MAX_TOOLS).map(|_| Wire::open(file, FIRST, Caller::Admin)).collect();
+    Wire::greet(file, FIRST, Caller::Admin).expect_refusal("limit of 128 connections from tools");
+    assert_serves(&cluster, "during");
+
+    drop((strangers, tools));
+    eventually("a tool has room again", || {
+        matches!(Wire::greet(file, FIRST, Caller::Admin).receive(), Greeting::Welcome(_))
+    });
+}

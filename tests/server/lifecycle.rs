@@ -1,0 +1,81 @@
+//! How a server starts and stops.
+
+use std::net::TcpListener;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::thread;
+
+use onecopy_cluster::ClusterFile;
+use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_server::run_until;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common::{BINARY, TestCluster, eventually, scratch, server};
+use crate::{FIRST, status};
+
+const SMALL: Spec = Spec { servers: Some(2), ram: Some(1 << 20), flash_latency: None };
+
+#[test]
+fn it_waits_for_coordinators_that_start_later() {
+    let dir = scratch();
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &SMALL).unwrap();
+    cluster.restart(server(0)).unwrap();
+    eventually("it has claimed its directory", || {
+        cluster.data_dir(server(0)).join("identity.toml").exists()
+    });
+    assert!(status(cluster.file(), FIRST).is_err());
+
+    for id in 0..3 {
+        cluster.restart(Role::Coordinator(id)).unwrap();
+    }
+    eventually("it answers", || status(cluster.file(), FIRST).is_ok());
+    let status = status(cluster.file(), FIRST).unwrap();
+    assert_eq!((Some(status.pid), status.ram_capacity), (cluster.pid(server(0)), 128));
+    assert!(status.cpu_micros > 0 && !status.device.is_empty());
+}
+
+#[test]
+fn it_can_be_stopped_while_it_waits() {
+    let dir = scratch();
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &SMALL).unwrap();
+    let (file, data) = (cluster.file(), cluster.data_dir(server(0)));
+    let (stop, stopper) = UnixStream::pair().unwrap();
+    thread::scope(|scope| {
+        let running = scope.spawn(|| run_until(file, FIRST, data, stop));
+        eventually("it has claimed its directory", || data.join("identity.toml").exists());
+        drop(stopper);
+        running.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_signal_stops_it_cleanly_and_each_start_is_a_new_incarnation() {
+    let mut cluster = TestCluster::start(2);
+    let mut incarnations = vec![status(cluster.file(), FIRST).unwrap().member];
+    cluster.kill(server(0));
+    for signal in [Signal::TERM, Signal::INT] {
+        let command = cluster.onecopy("server --id 0 --data").arg(cluster.data_dir(server(0)));
+        let mut child = command.spawn();
+        eventually("it answers", || status(cluster.file(), FIRST).is_ok());
+        let member = status(cluster.file(), FIRST).unwrap().member;
+        assert!(!incarnations.contains(&member));
+        incarnations.push(member);
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        assert!(child.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_port_in_use_or_too_much_ram_is_named() {
+    let dir = scratch();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap();
+    let mut file = ClusterFile::new([], [address.into()]);
+    let (stop, _stopper) = UnixStream::pair().unwrap();
+    let failure = |file: &_| run_until(file, FIRST, dir.path(), &stop).unwrap_err().to_string();
+    assert!(failure(&file).contains(&format!("cannot listen on {address}")));
+
+    drop(taken);
+    file.ram = 1 << 50;
+    assert!(failure(&file).contains("lower `ram`"));
+}

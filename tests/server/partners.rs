@@ -1,0 +1,68 @@
+//! The link between two servers, with the test in the place of one.
+
+use std::net::TcpListener;
+
+use onecopy_wire::frame::{self, Caller, Greeting, Hello};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{Incarnation, Member};
+
+use crate::common::{TestCluster, eventually, server};
+use crate::wire::Wire;
+use crate::{FIRST, SECOND};
+
+/// Waits for a dial from the first server, and lets it in.
+fn answer(listener: &TcpListener) -> Wire {
+    let mut accepted = None;
+    eventually("the partner dials", || {
+        accepted = listener.accept().ok();
+        accepted.is_some()
+    });
+    let mut wire = Wire::new(accepted.unwrap().0);
+    let hello: Hello = wire.receive();
+    assert!(matches!(hello.caller, Caller::Server(member) if member.server == FIRST));
+    wire.send(&Greeting::Welcome(Member { server: SECOND, incarnation: Incarnation(1) }));
+    expect_heartbeat(&mut wire);
+    wire
+}
+
+#[track_caller]
+fn expect_heartbeat(wire: &mut Wire) {
+    let body = wire.next_body().unwrap();
+    assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Beat(_)));
+}
+
+#[test]
+fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
+    let mut cluster = TestCluster::start(2);
+    cluster.kill(server(1));
+    let listener = TcpListener::bind(&cluster.file().server(SECOND).unwrap().address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+
+    drop(answer(&listener));
+    let mut wire = answer(&listener);
+    wire.send(&99u8);
+    wire.expect_dismissal("malformed frame");
+    let _silent = answer(&listener);
+    answer(&listener);
+
+    drop(listener);
+    cluster.restart(server(1)).unwrap();
+    cluster.settle();
+}
+
+#[test]
+fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
+    let mut cluster = TestCluster::start(2);
+    cluster.kill(server(0));
+    let caller = || Caller::Server(Member { server: FIRST, incarnation: Incarnation(1) });
+    let file = cluster.file();
+
+    let mut late = Wire::dial(file, SECOND);
+    let mut old = Wire::open(file, SECOND, caller());
+    late.send(&Hello { version: frame::WIRE_VERSION, cluster: file.id, caller: caller() });
+    late.expect_refusal("has replaced this one");
+
+    let mut new = Wire::open(file, SECOND, caller());
+    old.last_body();
+    expect_heartbeat(&mut new);
+}
