@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use onecopy_client::{Completion, Page, Placement, Queue, Request, Response, Result, Volume};
+use onecopy_client::{
+    Completion, Page, Placement, Queue, Request, Response, Result, Source, Volume,
+};
 use onecopy_net::{clock, spin};
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
@@ -35,6 +37,8 @@ pub(super) struct Driver<'a> {
     judge: Judge<'a>,
     requests: Slab<Pending>,
     pages_in_flight: FxHashSet<u32>,
+    /// The page and tier of the latest completion, if that was a read.
+    last_read: Option<(u32, Source)>,
     schedule_seed: u64,
     buffer: Box<Block>,
 }
@@ -56,6 +60,7 @@ impl<'a> Driver<'a> {
             judge,
             requests: Slab::with_capacity(MAX_DEPTH as usize),
             pages_in_flight: FxHashSet::default(),
+            last_read: None,
             schedule_seed: shape.seed ^ mix(shape.node.into()),
             buffer: Box::new(ZERO_BLOCK),
         })
@@ -186,7 +191,7 @@ impl Run<'_, '_> {
         self.tally.lateness.record(now - pending.due);
         let is_read = access.op != Op::Write;
         if is_read && let Some(page) = driver.volume.cached(addr.block()) {
-            self.answered(pending, page);
+            self.answered(pending, page, Source::Local);
             return Ok(false);
         }
         driver.pages_in_flight.insert(access.page);
@@ -198,8 +203,18 @@ impl Run<'_, '_> {
     fn complete(&mut self, Completion { tag, result }: Completion) {
         let pending = self.driver.requests.remove(tag as usize);
         let Pending { access, due, floor, write } = pending;
+        let previous = self.driver.last_read.take().filter(|&(page, _)| page == access.page);
         match result {
-            Ok(Response::Read(page)) => self.answered(pending, page),
+            Ok(Response::Read(page)) => {
+                // A read that queued behind another of its block hits once that ends. But its wait
+                // was for the tier that answered the other.
+                let source = match (page.source(), previous) {
+                    (Source::Local, Some((_, waited_for))) => waited_for,
+                    (source, _) => source,
+                };
+                self.driver.last_read = Some((access.page, source));
+                self.answered(pending, page, source);
+            }
             Ok(Response::Written(version)) => {
                 self.tally.write.record(clock::now() - due);
                 let faults = &mut self.tally.faults;
@@ -213,8 +228,13 @@ impl Run<'_, '_> {
         self.driver.pages_in_flight.remove(&access.page);
     }
 
-    fn answered(&mut self, Pending { access, due, floor, .. }: Pending, page: Page) {
-        self.tally.record_read(access, page.source(), clock::now() - due);
+    fn answered(
+        &mut self,
+        Pending { access, due, floor, .. }: Pending,
+        page: Page,
+        source: Source,
+    ) {
+        self.tally.record_read(access, source, clock::now() - due);
         self.driver.judge.read(access.page, floor, page);
     }
 }
