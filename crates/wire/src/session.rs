@@ -174,6 +174,8 @@ pub enum ToNode<'a> {
     Resume(ShardId),
     /// A tool asks, through this server, what the node's frames hold.
     Inspect(u64, Scope),
+    /// The server wonders whether it is cut off. Answered by [`ToServer::Renew`].
+    Probe,
 }
 
 /// The time for which a session's frames are readable.

@@ -89,6 +89,11 @@ impl<F: Frames> Node<F> {
     }
 
     pub(super) fn tend_links(&mut self, io: &mut Io<'_, F>) {
+        // Two partners that lose each other tell by their nodes which of them is cut off, so a node
+        // that stays comes to know every server, one in each tick.
+        if let Some((&server, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {
+            self.dial(io, server);
+        }
         let wanted = self.links.iter().filter(|(_, link)| link.is_wanted());
         for server in wanted.map(|(&server, _)| server).collect::<Vec<_>>() {
             let link = &self.links[&server];

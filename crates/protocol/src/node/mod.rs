@@ -48,7 +48,7 @@ impl Default for NodeSettings {
 
 type Io<'a, F> = NodeIo<'a, <F as Frames>::Page>;
 
-/// One database node. It dials a server when it first needs it.
+/// One database node. It dials a server when it first needs it, and the rest little by little.
 pub struct Node<F: Frames> {
     settings: NodeSettings,
     frames: F,
@@ -124,6 +124,7 @@ impl<F: Frames> Node<F> {
                 io.net.send(server, &ToServer::Left(shard, session));
             }
             ToNode::Resume(shard) => self.send_waiting(io, |entry| entry.shard == shard),
+            ToNode::Probe => io.net.send(server, &ToServer::Renew { asked: io.now }),
             ToNode::Inspect(id, scope) => {
                 io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
             }

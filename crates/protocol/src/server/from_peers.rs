@@ -44,7 +44,7 @@ impl Shards {
         if hang_changed && cx.host.device.is_hung {
             tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
         }
-        let mut useless = Vec::new();
+        let (mut useless, mut is_in_doubt) = (Vec::new(), false);
         for (&id, partner) in &mut cx.host.partners {
             partner.expire_complaints(cx.now);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
@@ -52,6 +52,10 @@ impl Shards {
             if partner.link.is_some() && (hang_changed || silence > REDIAL) {
                 useless.push(id);
             }
+            is_in_doubt |= partner.link.is_some() && silence > SUSPECT / 3;
+        }
+        if is_in_doubt {
+            cx.probe_nodes();
         }
         for id in useless {
             cx.net.close_peer(id);

@@ -78,9 +78,9 @@ impl Server {
         let duty = match &shard.role {
             Role::Primary(primary) => primary.duty(io.now),
             Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
-            Role::Mirror(_) => Duty::CatchingUp,
+            Role::Mirror(_) if self.host.live_partner(shard.partner).is_some() => Duty::CatchingUp,
             Role::Outside(candidate) if candidate.is_behind => Duty::Behind,
-            Role::Outside(_) => Duty::Waiting,
+            Role::Mirror(_) | Role::Outside(_) => Duty::Waiting,
         };
         ShardStatus {
             entry: shard.entry,

@@ -13,6 +13,8 @@ use super::host::Cx;
 
 /// A node that holds frames speaks at least this often.
 const LATELY: Duration = Duration::from_millis(600);
+/// How often quiet nodes are probed while a partner is silent.
+const PROBE_GAP: Duration = Duration::from_millis(250);
 
 /// A node on one connection.
 #[derive(Clone, Copy)]
@@ -48,6 +50,7 @@ pub(super) struct Nodes {
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
     pub heard_lately: u32,
+    probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
     turned_away: FxHashSet<(ShardId, ConnId)>,
 }
@@ -126,6 +129,19 @@ impl Cx<'_> {
         self.host.nodes.turned_away.insert((shard, caller.sender.conn));
         self.host.counters.busy += u64::from(reply == Reply::Busy);
         self.reply(caller, None, reply);
+    }
+
+    /// Makes the quiet nodes speak, since hearing none is taken as being cut off.
+    pub fn probe_nodes(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.probed >= PROBE_GAP {
+            nodes.probed = self.now;
+            for (&conn, _) in
+                nodes.connections.iter().filter(|(_, it)| self.now - it.1 >= PROBE_GAP)
+            {
+                self.net.to_node(conn, &ToNode::Probe);
+            }
+        }
     }
 
     /// Tells the nodes that were turned away from a shard to try again.

@@ -69,7 +69,9 @@ impl Host {
     /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
     pub fn has_failed(&self, member: Member) -> bool {
         let partner = &self.partners[&member.server];
-        let defers = self.nodes.heard_lately == 0 && partner.nodes_heard > 0;
+        // A server that hears a link end is not deaf, but silence may be its own fault.
+        let defers =
+            self.nodes.heard_lately == 0 && (partner.link.is_some() || partner.nodes_heard > 0);
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         match partner.link {
             Some(linked) if linked != member => true,
