@@ -1,0 +1,249 @@
+//! The programs that use the nodes. They call, and the answers are judged as they come.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_pool::Page;
+use onecopy_protocol::node::{Frames, OpId, Operation, Outcome};
+use onecopy_wire::session::{Failure, Placement, Source};
+use onecopy_wire::{BlockAddr, Time, Version};
+
+use crate::Sim;
+use crate::check::{Promise, Verdict, ensure};
+use crate::config::Load;
+use crate::stamp::Stamp;
+use crate::timeline::{Event, Host, Input};
+
+/// P6: no call waits longer while one server at most has failed.
+const FAILOVER: Duration = Duration::from_secs(5);
+
+/// What a caller can ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// Reads, and may cache.
+    Read,
+    /// Reads, and leaves the copy where it is.
+    Scan,
+    /// Writes bytes that no other write has.
+    Write(Placement),
+    /// Writes if the block is at this version.
+    WriteIf(Version),
+    /// Makes the block zeros.
+    Discard,
+}
+
+/// How a call ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants are those of the node's `Outcome`")]
+pub enum Done {
+    Read(Version, Source),
+    Written(Version),
+    Conflict(Version),
+    Failed(Failure),
+}
+
+#[derive(Debug)]
+struct Call {
+    addr: BlockAddr,
+    op: Op,
+    /// What it writes.
+    stamp: Option<Stamp>,
+    /// The latest version that any caller had seen when it began.
+    floor: Version,
+    began: Time,
+}
+
+#[derive(Default)]
+pub struct Callers {
+    open: BTreeMap<(usize, OpId), Call>,
+    /// How each call ended, by its number.
+    ends: Vec<Option<Done>>,
+    load: Option<Load>,
+    load_number: u32,
+    /// The failures that the faults so far can explain.
+    excused: Vec<Failure>,
+    pub longest_wait: Duration,
+}
+
+impl Callers {
+    pub fn calls(&self) -> u64 {
+        self.ends.len() as u64
+    }
+
+    /// Forgets the calls of a node that has died. Its writes may still apply.
+    pub fn orphan(&mut self, node: usize) {
+        self.open.retain(|&(of, _), _| of != node);
+    }
+}
+
+impl Sim {
+    /// Starts a call at a running node.
+    pub fn call(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<OpId> {
+        let id = OpId(self.callers.calls());
+        let (stamp, if_version, placement) = match op {
+            Op::Read | Op::Scan => (None, None, Placement::Keep),
+            Op::Write(placement) => (Some(Stamp(id.0 + 1)), None, placement),
+            Op::WriteIf(version) => (Some(Stamp(id.0 + 1)), Some(version), Placement::Keep),
+            Op::Discard => (Some(Stamp::ZEROS), None, Placement::Uncached),
+        };
+        let floor = self.world.history.latest(addr);
+        self.callers.ends.push(None);
+        self.callers.open.insert((node, id), Call { addr, op, stamp, floor, began: self.now() });
+        self.world.trace(Host::Node(node), format_args!("calls {} {op:?} {addr:?}", id.0));
+        if let Some(stamp) = stamp {
+            self.world.history.write_called(addr, stamp, if_version);
+        }
+        self.nodes[node].drive(&mut self.world, |node, io| {
+            let operation = match (op, stamp) {
+                (Op::Scan, _) => Operation::Scan,
+                (_, None) => Operation::Read,
+                (_, Some(stamp)) => {
+                    let page = (op != Op::Discard).then(|| node.page(&stamp.block()));
+                    Operation::Write { page, if_version, placement }
+                }
+            };
+            // The library's callers try the pool themselves before they ask the machine.
+            match node.frames().hit(addr, io.now).filter(|_| stamp.is_none()) {
+                Some((version, page)) => {
+                    io.net.complete(id, Outcome::Read { page, version, source: Source::Local });
+                }
+                None => node.submit(io, id, addr, operation),
+            }
+        });
+        self.after_step(Host::Node(node)).map(|()| id)
+    }
+
+    /// How a call ended, if it has.
+    pub fn result(&self, call: OpId) -> Option<Done> {
+        self.callers.ends[call.0 as usize]
+    }
+
+    /// Runs until a call ends.
+    pub fn wait(&mut self, call: OpId) -> Verdict<Done> {
+        let limit = self.world.config.node.timeout + FAILOVER;
+        self.run_until(limit, |sim| sim.result(call).is_some())?;
+        self.result(call).ok_or_else(|| Promise::Progress.broken(format!("{call:?} never ends")))
+    }
+
+    /// Makes a call and waits for it.
+    pub fn perform(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<Done> {
+        let call = self.call(node, addr, op)?;
+        self.wait(call)
+    }
+
+    /// Makes a node evict a block.
+    pub fn evict(&mut self, node: usize, addr: BlockAddr) -> Verdict {
+        self.world.trace(Host::Node(node), format_args!("evicts {addr:?}"));
+        self.nodes[node].drive(&mut self.world, |node, io| node.evict(io, addr));
+        self.after_step(Host::Node(node))
+    }
+
+    /// From now on these failures, and no others, may reach callers. With none, P6 is checked too.
+    pub fn excuse(&mut self, failures: &[Failure]) {
+        self.callers.excused = failures.to_vec();
+    }
+
+    /// Replaces the random load.
+    pub fn set_load(&mut self, load: Option<Load>) {
+        self.callers.load = load;
+        self.callers.load_number += 1;
+        self.world.timeline.after(Duration::ZERO, Event::Burst(self.callers.load_number));
+    }
+
+    pub(crate) fn on_burst(&mut self, load_number: u32) {
+        let load = self.callers.load.as_ref().filter(|_| load_number == self.callers.load_number);
+        if let Some(load) = load {
+            let gap = self.world.dice.up_to(load.burst_gap * 2);
+            self.world.timeline.after(gap, Event::Burst(load_number));
+            self.burst();
+        }
+    }
+
+    /// Starts one burst of the load.
+    pub(crate) fn burst(&mut self) {
+        let Some(load) = &self.callers.load else { return };
+        for _ in 0..load.burst {
+            let node = Host::Node(self.world.dice.below(self.nodes.len()));
+            let delay = self.world.dice.up_to(load.burst_time);
+            self.world.wake(node, delay, Input::Call);
+        }
+    }
+
+    pub(crate) fn call_at_random(&mut self, node: usize) -> Verdict {
+        let open = self.callers.open.range((node, OpId(0))..(node + 1, OpId(0))).count();
+        let Some(load) = self.callers.load.as_ref().filter(|load| open < load.callers) else {
+            return Ok(());
+        };
+        let dice = &mut self.world.dice;
+        let index = (dice.fraction().powi(load.skew) * load.blocks as f64) as usize;
+        let addr = load.addr(index, self.world.config.volumes.len());
+        let op = match dice.weighted(&load.mix) {
+            0 => Op::Read,
+            1 => Op::Scan,
+            2 => Op::Write(dice.pick(&[Placement::Keep, Placement::Evict, Placement::Uncached])),
+            3 => Op::WriteIf(self.world.history.latest(addr)),
+            4 => Op::Discard,
+            _ if dice.chance(load.repeated_notices) => {
+                self.nodes[node].repeat_notice(&mut self.world);
+                return Ok(());
+            }
+            _ => return self.evict(node, addr),
+        };
+        self.call(node, addr, op).map(drop)
+    }
+
+    pub(crate) fn check_idle(&self) -> Verdict {
+        let open = &self.callers.open;
+        ensure(open.is_empty(), Promise::Progress, || format!("these never end: {open:?}"))
+    }
+
+    pub(crate) fn judge(&mut self, node: usize, id: OpId, outcome: Outcome<Page>) -> Verdict {
+        let call = self.callers.open.remove(&(node, id));
+        let call = call.ok_or_else(|| Promise::Contract.broken(format!("{id:?} ends twice")))?;
+        let done = match outcome {
+            Outcome::Read { version, source, .. } => Done::Read(version, source),
+            Outcome::Written(version) => Done::Written(version),
+            Outcome::Conflict(version) => Done::Conflict(version),
+            Outcome::Failed(failure) => Done::Failed(failure),
+        };
+        self.world.trace(Host::Node(node), format_args!("ends {} {:?} {done:?}", id.0, call.addr));
+        self.callers.ends[id.0 as usize] = Some(done);
+        self.record(&call, outcome)?;
+
+        let (waited, excused) = (self.now() - call.began, &self.callers.excused);
+        let acceptable = match done {
+            Done::Failed(failure) => excused.contains(&failure),
+            _ => waited <= FAILOVER || !excused.is_empty(),
+        };
+        ensure(acceptable, Promise::Progress, || {
+            format!("n{node}'s {call:?} ends with {done:?} after {waited:?}")
+        })?;
+        if excused.is_empty() {
+            self.callers.longest_wait = self.callers.longest_wait.max(waited);
+        }
+        self.check_saved(call.addr)?;
+        self.world.ledger.check_block(call.addr, self.now(), &self.world.history)
+    }
+
+    fn record(&mut self, call: &Call, outcome: Outcome<Page>) -> Verdict {
+        let (history, &Call { addr, floor, .. }) = (&mut self.world.history, call);
+        match (outcome, call.stamp) {
+            (Outcome::Read { page, version, .. }, None) => {
+                let torn = || Promise::Fresh.broken(format!("{addr:?} is torn"));
+                history.seen(addr, floor, version, Some(Stamp::of(&page).ok_or_else(torn)?))
+            }
+            (Outcome::Written(version), stamp @ Some(_)) => {
+                history.seen(addr, floor, version, stamp)
+            }
+            (Outcome::Conflict(version), Some(stamp)) if call.op != Op::WriteIf(version) => {
+                history.write_refused(addr, stamp)?;
+                history.seen(addr, floor, version, None)
+            }
+            (Outcome::Failed(Failure::OutcomeUnknown), Some(_)) | (Outcome::Failed(_), None) => {
+                Ok(())
+            }
+            (Outcome::Failed(_), Some(stamp)) => history.write_refused(addr, stamp),
+            _ => Err(Promise::Contract.broken(format!("{call:?} got the wrong kind of answer"))),
+        }
+    }
+}

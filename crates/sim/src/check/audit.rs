@@ -1,0 +1,158 @@
+//! What the processes show of themselves, compared with the ledger and with each other.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onecopy_wire::inspect::{Answer, DirectoryRow, Duty, FramePage, FrameRow, Query, Scope};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, NodeId, ServerId, Token};
+
+use super::{Promise, Verdict, ensure};
+use crate::Sim;
+use crate::dice::ms;
+use crate::timeline::Host;
+
+/// How long a frame may stay hidden, and a healthy cluster's directory wrong.
+const TIDY_WITHIN: Duration = Duration::from_secs(10);
+/// How long resync and hand-back may take once all faults have ended.
+const HEALTHY_WITHIN: Duration = Duration::from_secs(30);
+
+type Placed = BTreeSet<(BlockAddr, Token, Option<NodeId>)>;
+
+impl Sim {
+    /// Every occupied frame or slot of a running process, which must be as many as it counts.
+    pub fn frames_of(&mut self, host: Host) -> Verdict<Vec<FrameRow>> {
+        let (mut rows, mut cursor) = (Vec::new(), 0);
+        loop {
+            let FramePage { rows: page, next, counted } = self.frame_page(host, cursor);
+            rows.extend(page);
+            let Some(next) = next else {
+                return ensure(counted == rows.len() as u64, Promise::Counted, || {
+                    format!("{host:?} counts {counted} but holds {rows:?}")
+                })
+                .map(|()| rows);
+            };
+            cursor = next;
+        }
+    }
+
+    pub(crate) fn check_ledger(&mut self, host: Host) -> Verdict {
+        let rows = self.frames_of(host)?;
+        self.world.ledger.compare(host, &rows, self.now())?;
+        match host {
+            Host::Node(_) => self.world.ledger.check_hidden(host, self.now(), TIDY_WITHIN),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether every shard is served by its home primary, with its mirror in sync.
+    pub fn is_healthy(&mut self) -> bool {
+        let member = |server: ServerId| self.servers[server.0 as usize].member();
+        let at_home = |entry: &ShardEntry| {
+            entry.in_sync().count() == 2 && [entry.primary, entry.mirror] == entry.home.map(member)
+        };
+        self.map().shards.iter().all(at_home)
+            && (0..self.servers.len()).all(|server| {
+                self.status(server).is_some_and(|status| {
+                    status.shards.iter().all(|shard| {
+                        let known = self.map().shards[shard.entry.shard.0 as usize].revision;
+                        matches!(shard.duty, Duty::Serving | Duty::Mirroring)
+                            && shard.entry.revision == known
+                    })
+                })
+            })
+    }
+
+    /// Runs until the cluster is healthy.
+    pub fn await_health(&mut self) -> Verdict {
+        self.eventually(HEALTHY_WITHIN, |sim| {
+            let healthy = sim.is_healthy();
+            ensure(healthy, Promise::Progress, || "the cluster does not become healthy".into())
+        })
+    }
+
+    /// Runs until every call has ended.
+    pub fn await_idle(&mut self) -> Verdict {
+        self.eventually(self.world.config.node.timeout + TIDY_WITHIN, |sim| sim.check_idle())
+    }
+
+    /// Runs until nothing is outstanding or hidden, and directories and mirrors are exact.
+    pub fn await_clean_audit(&mut self) -> Verdict {
+        self.eventually(TIDY_WITHIN, |sim| {
+            sim.check_idle()?;
+            sim.check_directories()?;
+            sim.map().shards.iter().try_for_each(|entry| sim.check_mirrors(entry))
+        })
+    }
+
+    fn eventually(&mut self, limit: Duration, check: impl Fn(&mut Self) -> Verdict) -> Verdict {
+        let deadline = self.now() + limit;
+        loop {
+            match check(self) {
+                Err(_) if self.now() < deadline => self.run_for(ms(100))?,
+                verdict => return verdict,
+            }
+        }
+    }
+
+    fn frame_page(&mut self, host: Host, cursor: u64) -> FramePage {
+        let scope = Scope::Page(cursor);
+        match host {
+            Host::Server(server) => match self.ask(server, &Query::Ram(scope)) {
+                Some(Answer::Frames(page)) => page,
+                _ => FramePage::default(),
+            },
+            Host::Node(node) => self.nodes[node].inspect(self.world.clock(host), scope),
+            Host::Coordinators => FramePage::default(),
+        }
+    }
+
+    fn check_directories(&mut self) -> Verdict {
+        let (mut held, mut listed) = (Placed::new(), Placed::new());
+        for host in self.hosts() {
+            let holder = match host {
+                Host::Node(node) => self.nodes[node].id(),
+                _ => None,
+            };
+            for row in self.frames_of(host)? {
+                ensure(row.readable, Promise::Progress, || format!("{host:?} hides {row:?}"))?;
+                held.insert((row.addr, row.token, holder));
+            }
+        }
+        for server in 0..self.servers.len() {
+            let mut cursor = Some(0);
+            while let Some(Answer::Directory { rows, next }) =
+                cursor.and_then(|at| self.ask(server, &Query::Directory(Scope::Page(at))))
+            {
+                let placed = |row: DirectoryRow| (row.addr, row.token, row.holder);
+                listed.extend(rows.into_iter().map(placed));
+                cursor = next;
+            }
+        }
+        ensure(held == listed, Promise::Counted, || {
+            let (unlisted, missing) = (&held - &listed, &listed - &held);
+            format!("no directory shows {unlisted:?}, and nobody holds {missing:?}")
+        })
+    }
+
+    fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {
+        let shard = entry.shard;
+        let disks = entry.home.map(|server| &self.servers[server.0 as usize].disk);
+        let unsettled = disks.map(|disk| disk.unsynced() + disk.unpublished());
+        ensure(unsettled == [0, 0], Promise::Progress, || {
+            format!("the disks of shard {shard} have {unsettled:?} records unsynced or unpublished")
+        })?;
+        let [first, second] = disks.map(|disk| {
+            let image = disk.durable.shard(shard);
+            let blocks = image.blocks.iter();
+            let live = blocks.filter(|(addr, _)| !self.map().volumes.is_deleted(addr.volume()));
+            // A primary cannot copy bytes that it has lost.
+            let stamp = |addr, stamp| if self.damaged.contains(&addr) { None } else { stamp };
+            let live = live.map(|(&addr, cell)| (addr, cell.version, stamp(addr, cell.stamp)));
+            (&image.state, live.collect::<Vec<_>>())
+        });
+        ensure(first == second, Promise::Saved, || {
+            format!("the mirrors of shard {shard} differ: {first:?} against {second:?}")
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! The ledger of cached copies, kept from the copy events and judged against true time.
+//!
+//! Two copies can begin to overlap only when one is installed or its lease comes back to life, so
+//! those are the moments checked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_protocol::copies::{CopyEvent, LeaseKey};
+use onecopy_protocol::server::Fence;
+use onecopy_wire::inspect::FrameRow;
+use onecopy_wire::{BlockAddr, Time, Token, Version};
+use rustc_hash::FxHashMap;
+
+use super::history::History;
+use super::{Promise, Verdict, ensure};
+use crate::model::clock::Clock;
+use crate::timeline::Host;
+
+#[derive(Clone, Copy, Debug)]
+struct Copy {
+    host: Host,
+    token: Token,
+    version: Version,
+    lease: LeaseKey,
+}
+
+#[derive(Default)]
+struct Holder {
+    clock: Clock,
+    /// When it started or last woke from a pause, on its own clock.
+    awake_since: Time,
+    /// When each ends or ended, on its own clock.
+    leases: FxHashMap<LeaseKey, Time>,
+    copies: BTreeMap<(BlockAddr, Token), LeaseKey>,
+}
+
+pub struct Ledger {
+    fence: Fence,
+    holders: FxHashMap<Host, Holder>,
+    copies: FxHashMap<BlockAddr, Vec<Copy>>,
+}
+
+impl Ledger {
+    pub fn new(fence: Fence) -> Self {
+        Self { fence, holders: FxHashMap::default(), copies: FxHashMap::default() }
+    }
+
+    pub fn started(&mut self, host: Host, clock: Clock) {
+        self.holders.insert(host, Holder { clock, ..Holder::default() });
+    }
+
+    pub fn woke(&mut self, host: Host, now: Time) {
+        let holder = self.holders.entry(host).or_default();
+        holder.awake_since = holder.clock.read(now);
+    }
+
+    pub fn died(&mut self, host: Host) {
+        for (addr, _) in self.holders.remove(&host).unwrap_or_default().copies.into_keys() {
+            self.copies.entry(addr).or_default().retain(|copy| copy.host != host);
+        }
+    }
+
+    pub fn observe(&mut self, host: Host, event: CopyEvent, now: Time, seen: &History) -> Verdict {
+        let holder = self.holders.entry(host).or_default();
+        match event {
+            CopyEvent::Installed { addr, token, version, lease } => {
+                holder.copies.insert((addr, token), lease);
+                holder.leases.entry(lease).or_insert(holder.clock.read(now));
+                self.copies.entry(addr).or_default().push(Copy { host, token, version, lease });
+                self.check_block(addr, now, seen)
+            }
+            CopyEvent::Removed { addr, token } => {
+                let known = holder.copies.remove(&(addr, token)).is_some();
+                let copies = self.copies.entry(addr).or_default();
+                copies.retain(|copy| (copy.host, copy.token) != (host, token));
+                ensure(known, Promise::Counted, || format!("{host:?} never had {event:?}"))
+            }
+            CopyEvent::Lease(lease, until) => {
+                let local = holder.clock.read(now);
+                let end = holder.leases.entry(lease).or_insert(local);
+                let before = std::mem::replace(end, until.max(local.min(*end)));
+                if local < before {
+                    return Ok(());
+                }
+                let mut revived = self.holders[&host].copies.iter().filter(|(_, of)| **of == lease);
+                revived.try_for_each(|(&(addr, _), _)| self.check_block(addr, now, seen))
+            }
+        }
+    }
+
+    /// A block has one readable copy at most, and that is no older than what any caller has seen.
+    pub fn check_block(&self, addr: BlockAddr, now: Time, seen: &History) -> Verdict {
+        let copies = self.copies.get(&addr).into_iter().flatten();
+        let mut readable = copies.filter(|copy| self.is_live(copy.host, copy.lease, now));
+        let Some(first) = readable.next() else { return Ok(()) };
+        let second = readable.next();
+        ensure(second.is_none(), Promise::OneCopy, || {
+            format!("{addr:?} is readable as {first:?} and as {second:?}")
+        })?;
+        let latest = seen.latest(addr);
+        // The fast fence leaves a deposed primary its lease, but no node that takes its answers.
+        // Only the callers' history can show whether that is so.
+        let is_shunned = self.fence == Fence::Fast
+            && matches!(first.host, Host::Server(_))
+            && first.lease.epoch < latest.term().0;
+        ensure(first.version >= latest || is_shunned, Promise::Fresh, || {
+            format!("{addr:?} is readable as {first:?}, but a caller has seen {latest:?}")
+        })
+    }
+
+    /// Every readable frame or slot of a process was reported, and every reported one exists.
+    pub fn compare(&self, host: Host, rows: &[FrameRow], now: Time) -> Verdict {
+        let reported = &self.holders[&host].copies;
+        for row in rows.iter().filter(|row| row.readable) {
+            let lease = reported.get(&(row.addr, row.token));
+            let known = lease.is_some_and(|&lease| self.is_live(host, lease, now));
+            ensure(known, Promise::Counted, || format!("{host:?} did not report {row:?}"))?;
+            ensure(row.intact, Promise::Fresh, || format!("{host:?} holds damaged {row:?}"))?;
+        }
+        ensure(reported.len() == rows.len(), Promise::Counted, || {
+            format!("{host:?} reported {reported:?} but holds {rows:?}")
+        })
+    }
+
+    /// No frame has been hidden for longer than `limit`, unless its process was paused.
+    pub fn check_hidden(&self, host: Host, now: Time, limit: Duration) -> Verdict {
+        let holder = &self.holders[&host];
+        holder.copies.iter().try_for_each(|(copy, lease)| {
+            let hidden = holder.clock.read(now) - holder.leases[lease].max(holder.awake_since);
+            ensure(hidden <= limit, Promise::Progress, || {
+                format!("{host:?} has hidden {copy:?} for {hidden:?}")
+            })
+        })
+    }
+
+    fn is_live(&self, host: Host, lease: LeaseKey, now: Time) -> bool {
+        let holder = &self.holders[&host];
+        holder.leases.get(&lease).is_some_and(|&until| holder.clock.read(now) < until)
+    }
+}

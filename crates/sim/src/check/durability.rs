@@ -1,0 +1,40 @@
+//! Whatever a caller has seen is durable on every disk that the committed map calls in sync.
+//!
+//! That can stop being true only when a caller sees more, the map changes or a disk changes, so it
+//! is checked at those three moments.
+
+use onecopy_wire::{BlockAddr, Member};
+
+use super::{Promise, Verdict, ensure};
+use crate::Sim;
+use crate::stamp::Stamp;
+
+impl Sim {
+    pub(crate) fn check_saved(&self, addr: BlockAddr) -> Verdict {
+        let entry = self.map().locate(addr);
+        let latest = self.world.history.latest(addr);
+        let seen = self.world.history.stamp_at(addr, latest);
+        if self.map().volumes.is_deleted(addr.volume()) || self.ruined.contains(&entry.shard) {
+            return Ok(());
+        }
+        for member in entry.in_sync().filter(|&member| self.has_its_disk(member)) {
+            let disk = &self.servers[member.server.0 as usize].disk;
+            let cell = disk.durable.shard(entry.shard).cell(addr);
+            let same = match cell.damaged {
+                true => self.damaged.contains(&addr),
+                false => seen.is_none_or(|seen| seen == cell.stamp.unwrap_or(Stamp::ZEROS)),
+            };
+            let held = cell.version > latest || cell.version == latest && same;
+            ensure(held, Promise::Saved, || {
+                let server = member.server;
+                format!("{addr:?} was seen at {latest:?}, but in-sync s{server} has {cell:?}")
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the server still has the disk that this run of it wrote to.
+    pub(crate) fn has_its_disk(&self, member: Member) -> bool {
+        self.servers[member.server.0 as usize].disk_users.contains(&member.incarnation)
+    }
+}

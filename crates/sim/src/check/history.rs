@@ -1,0 +1,161 @@
+//! Linearizability for each block, checked as each operation ends.
+//!
+//! The versions in the answers are taken as a claim about the order of writes, and the claim is
+//! tested against the bytes and against real time. If it holds, it is a linearization, so no search
+//! is needed. A false claim fails even where another order would do, as callers rely on versions.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use onecopy_wire::{BlockAddr, Version};
+use rustc_hash::FxHashMap;
+
+use super::{Promise, Verdict, ensure};
+use crate::stamp::Stamp;
+
+/// A write, from its call on.
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    addr: BlockAddr,
+    /// The latest version that a caller had seen when it was called.
+    floor: Version,
+    if_version: Option<Version>,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Open,
+    Applied(Version),
+    Refused,
+}
+
+/// What is known of one version of a block.
+#[derive(Clone, Copy, Debug, Default)]
+struct Known {
+    stamp: Option<Stamp>,
+    /// The version that its conditional write replaced.
+    follows: Option<Version>,
+}
+
+#[derive(Default)]
+struct BlockHistory {
+    versions: BTreeMap<Version, Known>,
+    /// Discards that were called, less those that were refused or have been seen.
+    open_discards: i64,
+}
+
+#[derive(Default)]
+pub struct History {
+    blocks: FxHashMap<BlockAddr, BlockHistory>,
+    writes: FxHashMap<Stamp, Write>,
+}
+
+impl History {
+    /// The latest version that a caller has seen.
+    pub fn latest(&self, addr: BlockAddr) -> Version {
+        let versions = self.blocks.get(&addr).and_then(|block| block.versions.last_key_value());
+        versions.map_or(Version::ZERO, |(&version, _)| version)
+    }
+
+    /// The bytes of a version, if a caller has seen them.
+    pub fn stamp_at(&self, addr: BlockAddr, version: Version) -> Option<Stamp> {
+        self.blocks.get(&addr)?.versions.get(&version)?.stamp
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = BlockAddr> {
+        self.blocks.keys().copied()
+    }
+
+    pub fn write_called(&mut self, addr: BlockAddr, stamp: Stamp, if_version: Option<Version>) {
+        if stamp == Stamp::ZEROS {
+            self.blocks.entry(addr).or_default().open_discards += 1;
+        } else {
+            let write = Write { addr, floor: self.latest(addr), if_version, fate: Fate::Open };
+            self.writes.insert(stamp, write);
+        }
+    }
+
+    /// The caller was told that its write changed nothing.
+    pub fn write_refused(&mut self, addr: BlockAddr, stamp: Stamp) -> Verdict {
+        let Some(write) = self.writes.get_mut(&stamp) else { return self.spend_discard(addr) };
+        let fate = std::mem::replace(&mut write.fate, Fate::Refused);
+        ensure(fate == Fate::Open, Promise::Once, || format!("{stamp:?} failed but was {fate:?}"))
+    }
+
+    /// An operation that began when `floor` had been seen found the block at `version`.
+    pub fn seen(
+        &mut self,
+        addr: BlockAddr,
+        floor: Version,
+        version: Version,
+        stamp: Option<Stamp>,
+    ) -> Verdict {
+        ensure(version >= floor, Promise::Fresh, || {
+            format!("{addr:?} was at {floor:?} before the call that found {version:?}")
+        })?;
+        let versions = &mut self.blocks.entry(addr).or_default().versions;
+        if let Some((next, known)) = versions.range((Excluded(version), Unbounded)).next() {
+            ensure(known.follows.is_none_or(|base| base >= version), Promise::Fresh, || {
+                format!("{addr:?} {version:?} lies inside the conditional write of {next:?}")
+            })?;
+        }
+        let known = versions.entry(version).or_default();
+        match (known.stamp, stamp) {
+            (_, None) => Ok(()),
+            (None, Some(stamp)) => {
+                known.stamp = Some(stamp);
+                self.attribute(addr, version, stamp)
+            }
+            (before, _) => ensure(before == stamp, Promise::Fresh, || {
+                format!("{addr:?} {version:?} held {before:?} and now holds {stamp:?}")
+            }),
+        }
+    }
+
+    /// A conditional write of `base` made `version`, so nothing may lie between them.
+    fn follows(&mut self, addr: BlockAddr, base: Version, version: Version) -> Verdict {
+        let versions = &mut self.blocks.entry(addr).or_default().versions;
+        versions.entry(version).or_default().follows = Some(base);
+        let before = versions.range(..version).next_back().map_or(Version::ZERO, |(&at, _)| at);
+        ensure(before == base, Promise::Fresh, || {
+            format!("{addr:?} was at {before:?} when a write for {base:?} made {version:?}")
+        })
+    }
+
+    /// Forgets every write after `keep(addr)`, if any, once an operator has accepted their loss.
+    pub fn roll_back(&mut self, keep: impl Fn(BlockAddr) -> Option<Version>) {
+        for (&addr, block) in &mut self.blocks {
+            block.versions.retain(|&version, _| keep(addr).is_none_or(|last| version <= last));
+        }
+    }
+
+    /// Finds the write that made a version whose bytes are seen for the first time.
+    fn attribute(&mut self, addr: BlockAddr, version: Version, stamp: Stamp) -> Verdict {
+        if stamp == Stamp::ZEROS {
+            return if version == Version::ZERO { Ok(()) } else { self.spend_discard(addr) };
+        }
+        let write = self.writes.get_mut(&stamp).filter(|write| write.addr == addr);
+        let write = write.ok_or_else(|| {
+            Promise::Fresh.broken(format!("{addr:?} holds {stamp:?}, which nobody wrote to it"))
+        })?;
+        let Write { floor, if_version, fate, .. } = *write;
+        write.fate = Fate::Applied(version);
+        ensure(fate == Fate::Open, Promise::Once, || {
+            format!("{addr:?} holds {stamp:?} at {version:?}, but that write was {fate:?}")
+        })?;
+        ensure(version > floor, Promise::Fresh, || {
+            format!("{addr:?} was at {floor:?} before the write that made {version:?}")
+        })?;
+        if_version.map_or(Ok(()), |base| self.follows(addr, base, version))
+    }
+
+    /// Discards all leave the same bytes, so they are matched by number.
+    fn spend_discard(&mut self, addr: BlockAddr) -> Verdict {
+        let block = self.blocks.entry(addr).or_default();
+        block.open_discards -= 1;
+        ensure(block.open_discards >= 0, Promise::Once, || {
+            format!("{addr:?} was discarded more often than callers asked")
+        })
+    }
+}

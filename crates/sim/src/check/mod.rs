@@ -1,0 +1,51 @@
+//! The checks. They judge by what callers, disks and copy events show, and share no logic with the
+//! state machines.
+
+pub mod audit;
+pub mod copies;
+pub mod durability;
+pub mod history;
+
+/// What a check defends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// A write that anyone has seen is durable on every in-sync disk.
+    Saved,
+    /// Each block is linearizable, and no readable copy is out of date.
+    Fresh,
+    /// A write applies once at most.
+    Once,
+    /// A block has one readable copy at most.
+    OneCopy,
+    /// The directory, the counters and the copy events agree with the frames and slots.
+    Counted,
+    /// Operations succeed in time, and the cluster heals.
+    Progress,
+    /// The state machines use the disk and the callers' interface as agreed, and do not panic.
+    Contract,
+}
+
+impl Promise {
+    /// Says how it was broken.
+    pub fn broken(self, detail: String) -> Violation {
+        Violation { promise: self, detail }
+    }
+}
+
+/// A failed check.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?}: {detail}")]
+pub struct Violation {
+    /// What was broken.
+    pub promise: Promise,
+    /// How.
+    pub detail: String,
+}
+
+/// The result of anything that runs the cluster.
+pub type Verdict<T = ()> = Result<T, Violation>;
+
+/// Fails with `detail` unless `holds`.
+pub fn ensure(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Verdict {
+    if holds { Ok(()) } else { Err(promise.broken(detail())) }
+}

@@ -1,0 +1,191 @@
+//! The shape of a simulated cluster and of its load.
+
+use std::time::Duration;
+
+use onecopy_protocol::node::NodeSettings;
+use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
+use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::{BlockAddr, ServerId, VolumeId};
+
+use crate::dice::{Dice, ms, us};
+use crate::timeline::Host;
+
+/// A cluster. The default is small, quick and free of chance faults, for scripted scenarios.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Decides every delay and identifier.
+    pub seed: u64,
+    /// Storage servers.
+    pub servers: usize,
+    /// Database nodes.
+    pub nodes: usize,
+    /// Each shard's two servers.
+    pub homes: Vec<[ServerId; 2]>,
+    /// For each volume, whether its victim cache is on.
+    pub volumes: Vec<bool>,
+    /// Frames in each node.
+    pub cache_blocks: usize,
+    /// Slots in each server.
+    pub ram_blocks: usize,
+    /// For every server.
+    pub server: ServerSettings,
+    /// For every node.
+    pub node: NodeSettings,
+    /// A message's typical time in flight.
+    pub network_delay: Duration,
+    /// A disk read's typical time.
+    pub read_delay: Duration,
+    /// A sync's typical time.
+    pub sync_delay: Duration,
+    /// The typical time to or from the coordinators.
+    pub map_delay: Duration,
+    /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
+    pub map_mishaps: f64,
+    /// The chance that the bytes of a shipped eviction differ from those granted.
+    pub dirty_evictions: f64,
+    /// A connection with this many bytes waiting is backed up.
+    pub backed_up_bytes: usize,
+    /// How far each clock's rate may be from true, in millionths.
+    pub drift_ppm: u64,
+    /// The chance, after a step, that the process's frames are compared with its copy events.
+    pub inspections: f64,
+    /// Prints every step.
+    pub trace: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            servers: 2,
+            nodes: 3,
+            homes: vec![[ServerId(0), ServerId(1)]],
+            volumes: vec![true],
+            cache_blocks: 4,
+            ram_blocks: 8,
+            server: ServerSettings::default(),
+            node: NodeSettings::default(),
+            network_delay: us(50),
+            read_delay: us(250),
+            sync_delay: us(500),
+            map_delay: ms(2),
+            map_mishaps: 0.0,
+            dirty_evictions: 0.0,
+            backed_up_bytes: 1 << 18,
+            drift_ppm: 0,
+            inspections: 1.0,
+            trace: false,
+        }
+    }
+}
+
+impl Config {
+    /// The servers and the nodes.
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        (0..self.servers).map(Host::Server).chain((0..self.nodes).map(Host::Node))
+    }
+
+    /// Draws a small cluster in which any setting may be at an extreme.
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        use Sharing::{Adaptive, Borrow, Flash, Move, Ram};
+        let servers = dice.pick(&[2, 2, 2, 3, 3, 4]);
+        let population = dice.pick(&[Population::ByLoad, Population::Ship, Population::Reload]);
+        let home = |dice: &mut Dice| {
+            let first = dice.below(servers);
+            [first, (first + 1 + dice.below(servers - 1)) % servers].map(|id| ServerId(id as u32))
+        };
+        Self {
+            seed: dice.any(),
+            servers,
+            nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),
+            homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| home(dice)).collect(),
+            volumes: dice.pick(&[&[true][..], &[true], &[true, false], &[false]]).to_vec(),
+            cache_blocks: dice.pick(&[0, 1, 1, 2, 2, 4, 16, 64]),
+            ram_blocks: dice.pick(&[0, 1, 2, 4, 4, 16, 64]),
+            server: ServerSettings {
+                sharing: dice.pick(&[Adaptive, Adaptive, Move, Borrow, Flash, Ram]),
+                population,
+                fence: dice.pick(&[Fence::Timed, Fence::Fast]),
+                resync_blocks_per_s: dice.pick(&[100, 8192, 8192]),
+            },
+            node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]) },
+            network_delay: dice.any_scale(us(20)..=ms(4)),
+            read_delay: dice.any_scale(us(20)..=ms(10)),
+            sync_delay: dice.any_scale(us(20)..=ms(10)),
+            map_delay: dice.any_scale(us(200)..=ms(10)),
+            map_mishaps: 0.0,
+            dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
+            backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
+            drift_ppm: dice.pick(&[0, 12_000]),
+            inspections: 0.02,
+            trace: false,
+        }
+    }
+}
+
+/// Random operations, in bursts so that they race.
+#[derive(Clone, Debug)]
+pub struct Load {
+    /// How many blocks it touches.
+    pub blocks: usize,
+    /// Neighbours are this far apart. One stripe or more spreads them over shards and regions.
+    pub stride: u64,
+    /// One is uniform; higher favours the first blocks.
+    pub skew: i32,
+    /// The weights of reads, scans, writes, conditional writes, discards and evictions.
+    pub mix: [u32; 6],
+    /// The chance that an earlier notice is sent again in place of an eviction.
+    pub repeated_notices: f64,
+    /// The most operations that one node has outstanding.
+    pub callers: usize,
+    /// Operations in a burst.
+    pub burst: usize,
+    /// The time over which a burst is spread.
+    pub burst_time: Duration,
+    /// The mean time between the starts of bursts.
+    pub burst_gap: Duration,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            blocks: 8,
+            stride: STRIPE_BLOCKS,
+            skew: 2,
+            mix: [10, 2, 4, 2, 1, 4],
+            repeated_notices: 0.0,
+            callers: 8,
+            burst: 12,
+            burst_time: ms(2),
+            burst_gap: ms(30),
+        }
+    }
+}
+
+impl Load {
+    /// Draws a load in which any kind of operation may be absent or dominant.
+    pub(crate) fn draw(dice: &mut Dice, config: &Config) -> Self {
+        let mut mix = [(); 6].map(|()| dice.pick(&[0, 1, 3, 10]));
+        mix[0] += 2;
+        mix[2] += 1;
+        let burst = dice.pick(&[2, 8, 16, 48]);
+        let step = config.network_delay.max(config.read_delay);
+        Self {
+            blocks: dice.pick(&[1, 2, 3, 4, 8, 8, 24, 200]),
+            stride: dice.pick(&[1, STRIPE_BLOCKS, STRIPE_BLOCKS]),
+            skew: dice.pick(&[1, 1, 3]),
+            mix,
+            repeated_notices: dice.pick(&[0.0, 0.3]),
+            callers: dice.pick(&[1, 2, 4, 16]),
+            burst,
+            burst_time: dice.any_scale(step / 8..=step * 4) * burst as u32,
+            burst_gap: dice.any_scale(ms(5)..=ms(50)) * burst as u32,
+        }
+    }
+
+    /// Its `index`th block in a cluster with this many volumes.
+    pub(crate) fn addr(&self, index: usize, volumes: usize) -> BlockAddr {
+        let volume = VolumeId((index % volumes) as u32 + 1);
+        BlockAddr::new(volume, (index / volumes) as u64 * self.stride)
+    }
+}

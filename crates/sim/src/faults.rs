@@ -1,0 +1,212 @@
+//! What can go wrong, and what operators do about it.
+
+use std::time::Duration;
+
+use onecopy_protocol::map_rules::{Action, LossReport, VolumeEdit};
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
+
+use crate::Sim;
+use crate::check::Verdict;
+use crate::dice::ms;
+use crate::model::disk::Image;
+use crate::timeline::{Event, Host, Input};
+
+/// A fault, or the end of one. One that does not apply just now does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Kills the process, as a failed sync also does. Its connections are closed or reset.
+    Crash(Host),
+    /// Stops the machine without a word. Any tail of its unsynced writes is lost.
+    PowerCut(Host),
+    /// Shuts a node down cleanly.
+    Close(usize),
+    /// Starts the process, once it can reach the coordinators.
+    Start(Host),
+    /// Pauses the process. Its clock runs on.
+    Freeze(Host),
+    /// Ends a pause.
+    Thaw(Host),
+    /// Holds back all that the first sends to the second.
+    Cut(Host, Host),
+    /// Cuts every path to and from a host.
+    Isolate(Host),
+    /// Ends every cut to and from a host.
+    Rejoin(Host),
+    /// Resets one of a host's connections. The two ends learn of it at different times.
+    Reset(Host),
+    /// One of a host's connections goes silent for good, in one direction or both.
+    Silence(Host),
+    /// Limits each connection of a host to this many bytes a second. `None` ends that.
+    Narrow(Host, Option<u32>),
+    /// A node sends its last eviction's notice again.
+    RepeatNotice(usize),
+    /// A server's disk finishes no reads.
+    StallReads(usize),
+    /// A server's disk finishes no syncs.
+    StallSyncs(usize),
+    /// Ends both kinds of stall.
+    ResumeDisk(usize),
+    /// Fills a server's disk, or frees space on it.
+    DiskFull(usize, bool),
+    /// Spoils a stored block.
+    Damage(usize, BlockAddr),
+    /// Copies a server's disk, for [`Self::OldDisk`].
+    BackUp(usize),
+    /// Cuts a server's power, and puts its disk back to the last copy.
+    OldDisk(usize),
+    /// Cuts a server's power, and gives it an empty disk.
+    EmptyDisk(usize),
+    /// An operator stops a server and declares it lost, accepting no loss of data.
+    DeclareLost(usize),
+    /// An operator lets a server lead with whatever its disk holds.
+    AcceptDiskLoss(usize),
+    /// An operator deletes the volume with this id.
+    DeleteVolume(u32),
+    /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
+    MapMishaps(u8),
+}
+
+impl Sim {
+    /// Applies faults now, in order.
+    pub fn inject(&mut self, faults: &[Fault]) -> Verdict {
+        self.faults += faults.len() as u64;
+        faults.iter().try_for_each(|&fault| self.apply(fault))
+    }
+
+    /// Ends every fault, and starts whatever has stopped.
+    pub fn repair(&mut self) -> Verdict {
+        self.world.timeline.cancel_faults();
+        self.world.network.mend(|_, _| true);
+        self.apply(Fault::MapMishaps(0))?;
+        for host in [Host::Coordinators].into_iter().chain(self.hosts()) {
+            if let Host::Server(server) = host {
+                self.apply(Fault::ResumeDisk(server))?;
+                self.apply(Fault::DiskFull(server, false))?;
+            }
+            let ends = [Fault::Thaw(host), Fault::Narrow(host, None), Fault::Start(host)];
+            ends.into_iter().try_for_each(|end| self.apply(end))?;
+        }
+        self.apply(Fault::Rejoin(Host::Coordinators))
+    }
+
+    /// Whether every shard of a server would keep a current disk without this one.
+    pub(crate) fn can_spare_disk(&self, server: usize) -> bool {
+        !self.world.coordinators.awaits(Host::Server(server)) && self.resting_on(server).is_empty()
+    }
+
+    /// The shards of a server that have no current disk elsewhere.
+    fn resting_on(&self, server: usize) -> Vec<ShardId> {
+        let id = ServerId(server as u32);
+        let is_spare = |member: Member| member.server != id && self.has_its_disk(member);
+        let homed = self.map().shards.iter().filter(|entry| entry.home.contains(&id));
+        homed.filter(|entry| !entry.in_sync().any(is_spare)).map(|entry| entry.shard).collect()
+    }
+
+    pub(crate) fn apply(&mut self, fault: Fault) -> Verdict {
+        self.world.trace(Host::Coordinators, format_args!("FAULT {fault:?}"));
+        let world = &mut self.world;
+        match fault {
+            Fault::Crash(host) => self.stop(host, true),
+            Fault::PowerCut(host) => self.stop(host, false),
+            Fault::Close(node) => self.close(node),
+            Fault::Start(host) => self.start(host)?,
+            Fault::Freeze(host) => world.machine_mut(host).frozen = world.machine(host).running,
+            Fault::Thaw(host) => world.thaw(host),
+            Fault::Cut(from, to) => world.network.cut(from, to),
+            Fault::Isolate(host) => world.isolate(host),
+            Fault::Rejoin(host) => world.rejoin(host),
+            Fault::Reset(host) => world.reset_one(host),
+            Fault::Silence(host) => world.silence_one(host),
+            Fault::Narrow(host, rate) => {
+                let time_per_byte = rate.map(|rate| Duration::from_secs(1) / rate);
+                world.machine_mut(host).time_per_byte = time_per_byte.unwrap_or_default();
+            }
+            Fault::RepeatNotice(node) => self.nodes[node].repeat_notice(world),
+            Fault::StallReads(at) => self.servers[at].reads_stall = true,
+            Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
+            Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
+            Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
+            Fault::Damage(at, addr) => {
+                self.damaged.push(addr);
+                self.servers[at].disk.damage(world.coordinators.map().locate(addr).shard, addr);
+            }
+            Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
+            Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
+            Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
+            Fault::DeclareLost(at) => {
+                self.stop(Host::Server(at), false);
+                let server = ServerId(at as u32);
+                self.order(Action::DeclareLost { server, accept_loss: false })?;
+            }
+            Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
+            Fault::DeleteVolume(id) => {
+                self.order(Action::Volume { name: format!("v{id}"), edit: VolumeEdit::Delete })?;
+            }
+            Fault::MapMishaps(percent) => world.config.map_mishaps = f64::from(percent) / 100.0,
+        }
+        self.world.catch_watchers_up();
+        Ok(())
+    }
+
+    fn start(&mut self, host: Host) -> Verdict {
+        if self.world.machine(host).running {
+            return Ok(());
+        }
+        if host != Host::Coordinators && !self.world.reaches_map(host) {
+            self.world.timeline.after(ms(100), Event::Inject(Fault::Start(host)));
+            return Ok(());
+        }
+        self.world.boot(host);
+        match host {
+            Host::Server(server) => self.servers[server].start(&mut self.world),
+            Host::Node(node) => self.nodes[node].start(&mut self.world),
+            Host::Coordinators => return Ok(()),
+        }
+        let first_tick = self.world.dice.up_to(TICK);
+        self.world.wake(host, first_tick, Input::Tick);
+        self.after_step(host)
+    }
+
+    fn stop(&mut self, host: Host, powered: bool) {
+        self.world.halt(host, powered);
+        match host {
+            Host::Server(server) => self.servers[server].stop(&mut self.world),
+            Host::Node(node) => {
+                self.nodes[node].stop();
+                self.callers.orphan(node);
+            }
+            Host::Coordinators => {}
+        }
+    }
+
+    fn close(&mut self, node: usize) {
+        if self.world.is_awake(Host::Node(node)) {
+            self.nodes[node].drive(&mut self.world, |node, io| node.close(io));
+        }
+        self.stop(Host::Node(node), true);
+    }
+
+    fn swap_disk(&mut self, server: usize, image: Image) {
+        self.stop(Host::Server(server), false);
+        self.ruined.extend(self.resting_on(server));
+        self.servers[server].replace_disk(image);
+    }
+
+    fn accept_disk_loss(&mut self, server: usize) -> Verdict {
+        let (id, map) = (ServerId(server as u32), self.world.coordinators.map());
+        let at_risk = LossReport::of(map, id).unwrap_or_default().at_risk;
+        let disk = &self.servers[server].disk.durable;
+        self.world.history.roll_back(|addr| {
+            let shard = map.locate(addr).shard;
+            at_risk.contains(&shard).then(|| disk.shard(shard).cell(addr).version)
+        });
+        self.ruined.retain(|shard| !at_risk.contains(shard));
+        self.order(Action::AcceptDiskLoss(id))
+    }
+
+    fn order(&mut self, action: Action) -> Verdict {
+        let update = self.world.coordinators.execute(action);
+        self.publish(update)
+    }
+}

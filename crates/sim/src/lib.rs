@@ -1,0 +1,27 @@
+//! A seeded simulator that runs onecopy's production state machines under faults.
+//!
+//! The server, the node, the buffer pool and the map rules are the real ones. Time, the network,
+//! the disks and the coordinators' consensus are models. Every promise is checked after every step,
+//! and all chance comes from one seed, so a failure replays exactly.
+
+mod callers;
+mod check;
+mod config;
+mod dice;
+mod faults;
+mod model;
+mod plans;
+mod sim;
+mod stamp;
+mod timeline;
+mod trace;
+mod world;
+
+pub use callers::{Done, Op};
+pub use check::{Promise, Verdict, Violation, ensure};
+pub use config::{Config, Load};
+pub use dice::{ms, us};
+pub use faults::Fault;
+pub use plans::{Plan, Totals, run_seed, scale};
+pub use sim::Sim;
+pub use timeline::Host;

@@ -1,0 +1,87 @@
+//! Runs many seeds in parallel, replays one with a trace, or runs a large cluster.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use onecopy_sim::{Plan, Totals, run_seed, scale};
+use rayon::prelude::*;
+
+/// A search stops after this many failures.
+const MOST_FAILURES: u64 = 40;
+
+/// Runs onecopy's state machines in a seeded simulation.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds on all cores, or on RAYON_NUM_THREADS.
+    Search {
+        /// How many.
+        count: u64,
+        /// The first.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Runs one seed and prints every step.
+    Replay {
+        /// Which.
+        seed: u64,
+    },
+    /// Runs a large cluster and counts its messages.
+    Scale {
+        /// Database nodes.
+        #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u16).range(1..))]
+        nodes: u16,
+        /// Storage servers.
+        #[arg(long, default_value_t = 750, value_parser = clap::value_parser!(u16).range(2..))]
+        servers: u16,
+    },
+}
+
+fn main() -> Result<()> {
+    let totals = match Command::parse() {
+        Command::Search { count, from } => search(from, count)?,
+        Command::Replay { seed } => run_seed(seed, true)?,
+        Command::Scale { nodes, servers } => {
+            let (phases, totals) = scale::run(nodes.into(), servers.into())?;
+            print_phases(&phases);
+            totals
+        }
+    };
+    let Totals { time, steps, calls, faults, map_changes, longest_wait, .. } = totals;
+    println!(
+        "passed: {} simulated seconds, {steps} steps, {calls} calls, {faults} faults, \
+         {map_changes} map changes; longest wait under P6 {longest_wait:.2?}",
+        time.as_secs()
+    );
+    Ok(())
+}
+
+fn search(from: u64, count: u64) -> Result<Totals> {
+    let failures = AtomicU64::new(0);
+    let run = |seed| {
+        run_seed(seed, false).unwrap_or_else(|violation| {
+            failures.fetch_add(1, Relaxed);
+            println!("seed {seed} ({:?}): {violation}", Plan::of(seed));
+            Totals::default()
+        })
+    };
+    let seeds = (from..from.saturating_add(count)).into_par_iter();
+    let seeds = seeds.take_any_while(|_| failures.load(Relaxed) < MOST_FAILURES);
+    let totals = seeds.map(run).reduce(Totals::default, |sum, totals| sum + totals);
+    let failures = failures.into_inner();
+    ensure!(
+        failures == 0,
+        "{failures} failed; see one with `cargo run -p onecopy-sim replay SEED`"
+    );
+    Ok(totals)
+}
+
+fn print_phases(phases: &[scale::Phase]) {
+    println!("phase                seconds  per node/s  per server/s  map calls  map updates");
+    for scale::Phase { name, time, per_node, per_server, map_calls, map_updates } in phases {
+        let seconds = time.as_secs_f64();
+        println!(
+            "{name:20}{seconds:8.1}{per_node:12.0}{per_server:14.0}{map_calls:11}{map_updates:13}"
+        );
+    }
+}

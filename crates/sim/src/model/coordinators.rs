@@ -1,0 +1,164 @@
+//! The coordinators, as one linearizable service around the production map rules.
+//!
+//! Proposals and updates may be late, lost, repeated and out of order. A watcher that could not be
+//! reached gets the whole map once it can.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::{BlockAddr, ShardId, Term, Version};
+
+use crate::config::Config;
+use crate::dice::ms;
+use crate::timeline::{Event, Host, Input, Process};
+use crate::trace::Short;
+use crate::world::World;
+
+const LATEST: Duration = ms(4000);
+
+pub struct Coordinators {
+    state: MapState,
+    /// Every update so far, to be sent again late.
+    past: Vec<Rc<MapUpdate>>,
+    /// Watchers that have missed an update.
+    behind: BTreeSet<Host>,
+    in_flight: BTreeMap<Host, usize>,
+    orders: u64,
+    /// Calls that have reached them.
+    pub calls: u64,
+    /// Proposals to change an in-sync set that were sent, and that were applied.
+    pub changes: (u64, u64),
+}
+
+impl Coordinators {
+    pub fn new(config: &Config) -> Self {
+        let unformed = |(shard, &home)| ShardEntry {
+            shard: ShardId(shard),
+            revision: 0,
+            term: Term(0),
+            home,
+            primary: None,
+            mirror: None,
+            floor: Version::ZERO,
+            loss_accepted_below: Term(0),
+            unprotected_since: None,
+        };
+        let shards = (0..).zip(&config.homes).map(unformed).collect();
+        let mut coordinators = Self {
+            state: MapState::new(ClusterMap { shards, ..ClusterMap::default() }),
+            past: Vec::new(),
+            behind: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+            orders: 0,
+            calls: 0,
+            changes: (0, 0),
+        };
+        for (id, &cached) in (1..).zip(&config.volumes) {
+            for edit in [VolumeEdit::Create(BlockAddr::MAX_BLOCKS), VolumeEdit::VictimCache(cached)]
+            {
+                coordinators.execute(Action::Volume { name: format!("v{id}"), edit });
+            }
+        }
+        coordinators
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        self.state.map()
+    }
+
+    /// Whether a proposal of this host may still change the map.
+    pub fn awaits(&self, host: Host) -> bool {
+        self.in_flight.get(&host).is_some_and(|&count| count > 0)
+    }
+
+    /// Carries out an operator's action. One that is refused changes nothing.
+    pub fn execute(&mut self, action: Action) -> MapUpdate {
+        self.orders += 1;
+        let order = Order { id: self.orders, basis: self.state.basis(&action), action };
+        self.state.execute(&order, 0).map(|(_, update)| update).unwrap_or_default()
+    }
+}
+
+impl World {
+    pub fn reaches_map(&self, host: Host) -> bool {
+        self.is_awake(Host::Coordinators) && !self.network.is_cut(Host::Coordinators, host)
+    }
+
+    pub fn propose(&mut self, host: Host, proposals: &[Proposal]) {
+        self.trace(host, format_args!("proposes {proposals:?}"));
+        self.machine_mut(host).sent += 1;
+        let is_change = |proposal: &&Proposal| matches!(proposal.change, Change::Members { .. });
+        self.coordinators.changes.0 += proposals.iter().filter(is_change).count() as u64;
+        let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
+        if let (Some(process), false) = (self.process(host), lost) {
+            *self.coordinators.in_flight.entry(host).or_default() += 1;
+            let delay = self.map_delay();
+            self.timeline.after(delay, Event::Propose(process, proposals.to_vec()));
+        }
+    }
+
+    /// Applies proposals that have arrived and answers them. Returns what watchers must hear of.
+    pub fn decide(&mut self, from: Process, proposals: &[Proposal]) -> MapUpdate {
+        *self.coordinators.in_flight.entry(from.host).or_default() -= 1;
+        if !self.is_awake(Host::Coordinators) {
+            return MapUpdate::default();
+        }
+        self.coordinators.calls += 1;
+        let state = &mut self.coordinators.state;
+        let changed = proposals.iter().filter_map(|proposal| state.propose(proposal, 0)).collect();
+        let shards = proposals.iter().map(|it| state.map().shards[it.shard.0 as usize]).collect();
+        if self.process(from.host) == Some(from) && !self.mishap() {
+            self.tell(from.host, &Rc::new(MapUpdate { shards, volumes: None }));
+        }
+        MapUpdate { shards: changed, volumes: None }
+    }
+
+    pub fn broadcast(&mut self, update: MapUpdate) {
+        for entry in &update.shards {
+            self.trace(Host::Coordinators, format_args!("commits {:?}", Short(entry)));
+        }
+        self.coordinators.changes.1 += update.shards.len() as u64;
+        self.coordinators.past.push(Rc::new(update));
+        let newest = self.coordinators.past.len() - 1;
+        for host in self.config.hosts() {
+            self.tell(host, &self.coordinators.past[newest].clone());
+            if self.mishap() {
+                let stale = self.coordinators.past[self.dice.below(newest + 1)].clone();
+                self.tell(host, &stale);
+            }
+        }
+    }
+
+    /// Sends the whole map to the watchers that missed some of it.
+    pub fn catch_watchers_up(&mut self) {
+        for host in std::mem::take(&mut self.coordinators.behind) {
+            let ClusterMap { shards, volumes } = self.coordinators.map().clone();
+            self.tell(host, &Rc::new(MapUpdate { shards, volumes: Some(volumes) }));
+        }
+    }
+
+    fn tell(&mut self, host: Host, update: &Rc<MapUpdate>) {
+        if !self.reaches_map(host) {
+            self.coordinators.behind.insert(host);
+        } else if self.machine(host).running {
+            self.machine_mut(Host::Coordinators).sent += 1;
+            let delay = self.map_delay();
+            self.wake(host, delay, Input::Map(Rc::clone(update)));
+        }
+    }
+
+    fn mishap(&mut self) -> bool {
+        self.dice.chance(self.config.map_mishaps)
+    }
+
+    fn map_delay(&mut self) -> Duration {
+        if self.mishap() {
+            self.dice.up_to(LATEST)
+        } else {
+            self.dice.around(self.config.map_delay)
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! A server's connections: who is at the far end of each, and the handshakes that decide it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::server::{ConnId, ServerNet};
+use onecopy_wire::frame::Caller;
+use onecopy_wire::map::Proposal;
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{Member, ServerId, Time};
+use rustc_hash::FxHashMap;
+
+use super::network::End;
+use crate::dice::ms;
+use crate::timeline::Host;
+use crate::world::World;
+
+const DIAL_GAP: Duration = ms(100);
+const DIAL_PATIENCE: Duration = ms(1000);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Node,
+    Dialling(ServerId),
+    Peer(ServerId),
+}
+
+#[derive(Default)]
+pub struct Links {
+    roles: FxHashMap<End, Role>,
+    peers: BTreeMap<ServerId, End>,
+    /// The partners that this server dials, and when it last did.
+    dialled: BTreeMap<ServerId, Time>,
+}
+
+impl Links {
+    pub fn dialling(partners: impl Iterator<Item = ServerId>) -> Self {
+        Self { dialled: partners.map(|partner| (partner, Time::ZERO)).collect(), ..Self::default() }
+    }
+
+    pub fn role(&self, end: End) -> Option<Role> {
+        self.roles.get(&end).copied()
+    }
+
+    /// Gives `end` a role. A partner's older link is closed.
+    pub fn assign(&mut self, world: &mut World, end: End, role: Role) {
+        if let Role::Dialling(peer) | Role::Peer(peer) = role {
+            if let Some(&older) = self.peers.get(&peer).filter(|&&older| older != end) {
+                self.close(world, older);
+            }
+            self.peers.insert(peer, end);
+        }
+        self.roles.insert(end, role);
+    }
+
+    pub fn close(&mut self, world: &mut World, end: End) {
+        if let Some(Role::Dialling(peer) | Role::Peer(peer)) = self.roles.remove(&end) {
+            self.peers.remove(&peer);
+        }
+        world.close(end);
+    }
+
+    /// Dials the partners that have no link.
+    pub fn redial(&mut self, world: &mut World, me: Member) {
+        let now = world.timeline.now();
+        let is_due = |&(peer, &last): &(&ServerId, &Time)| match self.peers.get(peer) {
+            None => now - last >= DIAL_GAP,
+            Some(end) => self.roles[end] != Role::Peer(*peer) && now - last >= DIAL_PATIENCE,
+        };
+        let due: Vec<_> = self.dialled.iter().filter(is_due).map(|(&peer, _)| peer).collect();
+        for peer in due {
+            self.dialled.insert(peer, now);
+            let end = world.dial(me.server.into(), peer.into(), Caller::Server(me));
+            self.assign(world, end, Role::Dialling(peer));
+        }
+    }
+}
+
+/// The network, as one server sees it.
+pub struct ServerWires<'a> {
+    pub host: Host,
+    pub world: &'a mut World,
+    pub links: &'a mut Links,
+}
+
+impl ServerNet for ServerWires<'_> {
+    fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>) {
+        if self.links.role(conn.into()).is_some() {
+            self.world.send(conn.into(), message);
+        }
+    }
+
+    fn close_node(&mut self, conn: ConnId) {
+        if self.links.role(conn.into()).is_some() {
+            self.links.close(self.world, conn.into());
+        }
+    }
+
+    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {
+        let link = self.links.peers.get(&server);
+        if let Some(&end) = link.filter(|end| self.links.roles[end] == Role::Peer(server)) {
+            self.world.send(end, message);
+        }
+    }
+
+    fn close_peer(&mut self, server: ServerId) {
+        if let Some(&end) = self.links.peers.get(&server) {
+            self.links.close(self.world, end);
+        }
+    }
+
+    fn propose(&mut self, proposals: &[Proposal]) {
+        self.world.propose(self.host, proposals);
+    }
+
+    fn observe(&mut self, event: CopyEvent) {
+        self.world.observe(self.host, event);
+    }
+}
+
+impl From<ConnId> for End {
+    fn from(conn: ConnId) -> Self {
+        Self(conn.0 as usize)
+    }
+}
+
+impl From<End> for ConnId {
+    fn from(end: End) -> Self {
+        Self(end.0 as u64)
+    }
+}

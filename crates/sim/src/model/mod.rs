@@ -1,0 +1,9 @@
+//! Stand-ins for all that is outside the state machines, each as hostile as its contract allows.
+
+pub mod clock;
+pub mod coordinators;
+pub mod disk;
+pub mod links;
+pub mod network;
+pub mod node;
+pub mod server;

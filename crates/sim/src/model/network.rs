@@ -1,0 +1,269 @@
+//! Connections that behave like TCP: ordered within themselves, and in no order among each other.
+//!
+//! A cut path holds packets back until it heals. A connection may instead lose them for good, and
+//! then stays silent until its owner gives up. Messages travel in the production encoding.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use onecopy_wire::block::{checksum, mix};
+use onecopy_wire::frame::{self, Caller, Hello, WIRE_VERSION};
+use onecopy_wire::{ClusterId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::dice::{ms, us};
+use crate::timeline::{Event, Host, Process};
+use crate::world::World;
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct End(pub usize);
+
+impl End {
+    pub fn far(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+pub enum Packet {
+    Frame(Vec<u8>),
+    /// The far end has closed or reset the connection.
+    Closed,
+}
+
+/// Reads the message in a [`Packet::Frame`].
+pub fn decode<'a, M: Deserialize<'a>>(bytes: &'a [u8]) -> M {
+    let body = frame::body(bytes, frame::MAX_FRAME).expect("a message fits a frame");
+    frame::decode(body.expect("frames travel whole")).expect("both sides agree on the protocol")
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Dialled, but no process has seen it yet.
+    Unaccepted,
+    Open,
+    Closed,
+}
+
+struct Socket {
+    host: Host,
+    state: State,
+    /// What is on its way here, and when it is due.
+    incoming: VecDeque<(Time, Packet)>,
+    incoming_bytes: usize,
+    /// Nothing more that is sent to it will arrive.
+    deaf: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    sockets: Vec<Socket>,
+    open: BTreeSet<(Host, End)>,
+    /// Packets from the first to the second wait.
+    cuts: BTreeSet<(Host, Host)>,
+    /// Ends whose next packet is due but cannot be delivered.
+    stalled: Vec<End>,
+    scratch: Vec<u8>,
+    /// A hash of the start of every message, and of its time.
+    pub fingerprint: u64,
+}
+
+impl Network {
+    pub fn host_of(&self, end: End) -> Host {
+        self.sockets[end.0].host
+    }
+
+    /// The bytes that `end` has sent and that have not arrived.
+    pub fn backlog(&self, end: End) -> usize {
+        self.sockets[end.far().0].incoming_bytes
+    }
+
+    pub fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.contains(&(from, to))
+    }
+
+    pub fn cut(&mut self, from: Host, to: Host) {
+        self.cuts.insert((from, to));
+    }
+
+    /// Ends the cuts that `chosen` picks. Call [`World::retransmit`] next.
+    pub fn mend(&mut self, chosen: impl Fn(Host, Host) -> bool) {
+        self.cuts.retain(|&(from, to)| !chosen(from, to));
+    }
+
+    /// The ends that a host's process has open.
+    pub fn ends_of(&self, host: Host) -> Vec<End> {
+        self.open.range((host, End(0))..=(host, End(usize::MAX))).map(|&(_, end)| end).collect()
+    }
+
+    /// Loses all that is on its way to `end`, and all that will be.
+    fn deafen(&mut self, end: End) {
+        let socket = &mut self.sockets[end.0];
+        socket.deaf = true;
+        socket.incoming.clear();
+        socket.incoming_bytes = 0;
+    }
+
+    /// Closes `end` without telling the far one.
+    pub fn abandon(&mut self, end: End) {
+        self.sockets[end.0].state = State::Closed;
+        self.open.remove(&(self.host_of(end), end));
+    }
+
+    fn accept(&mut self, end: End) {
+        self.sockets[end.0].state = State::Open;
+        self.open.insert((self.host_of(end), end));
+    }
+}
+
+impl World {
+    /// Opens a connection and sends its first message.
+    pub fn dial(&mut self, from: Host, to: Host, caller: Caller) -> End {
+        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), caller };
+        let end = End(self.network.sockets.len());
+        self.network.sockets.extend([from, to].map(|host| Socket {
+            host,
+            state: State::Unaccepted,
+            incoming: VecDeque::new(),
+            incoming_bytes: 0,
+            deaf: false,
+        }));
+        self.network.accept(end);
+        self.send_after(self.config.network_delay * 2, end, hello);
+        end
+    }
+
+    pub fn send(&mut self, from: End, message: &impl Serialize) {
+        self.send_after(Duration::ZERO, from, message);
+    }
+
+    pub fn send_after(&mut self, hold: Duration, from: End, message: &impl Serialize) {
+        self.network.scratch.clear();
+        frame::encode(message, &mut self.network.scratch);
+        let bytes = self.network.scratch.clone();
+        let start = u64::from(checksum(&bytes[..bytes.len().min(64)]));
+        self.network.fingerprint = mix(self.network.fingerprint ^ self.timeline.now().0 ^ start);
+        self.machine_mut(self.network.host_of(from)).sent += 1;
+        self.transmit(hold, from.far(), Packet::Frame(bytes));
+    }
+
+    /// Closes a connection. What was sent may or may not arrive first.
+    pub fn close(&mut self, end: End) {
+        self.network.abandon(end);
+        if self.dice.chance(0.5) {
+            self.reset(end.far(), Duration::ZERO);
+        } else {
+            self.transmit(Duration::ZERO, end.far(), Packet::Closed);
+        }
+    }
+
+    /// Loses a tail of what is on its way to `end`, which sees the connection end after `hold`.
+    fn reset(&mut self, end: End, hold: Duration) {
+        self.lose_tail(end);
+        self.transmit(hold, end, Packet::Closed);
+    }
+
+    /// Only for a connection on which nothing more will be sent to `end`.
+    pub fn lose_tail(&mut self, end: End) {
+        let socket = &mut self.network.sockets[end.0];
+        if !socket.deaf {
+            socket.incoming.truncate(self.dice.below(socket.incoming.len() + 1));
+            socket.incoming_bytes = socket.incoming.iter().map(|(_, packet)| size(packet)).sum();
+        }
+    }
+
+    pub fn isolate(&mut self, host: Host) {
+        for other in self.config.hosts().chain([Host::Coordinators]) {
+            self.network.cuts.extend([(host, other), (other, host)]);
+        }
+    }
+
+    pub fn rejoin(&mut self, host: Host) {
+        self.network.mend(|from, to| from == host || to == host);
+        self.retransmit();
+    }
+
+    pub fn reset_one(&mut self, host: Host) {
+        for end in self.pick_end(host).into_iter().flat_map(|end| [end, end.far()]) {
+            let hold = self.dice.any_scale(us(10)..=ms(2000));
+            self.reset(end, hold);
+        }
+    }
+
+    pub fn silence_one(&mut self, host: Host) {
+        if let Some(end) = self.pick_end(host) {
+            self.network.deafen(self.dice.pick(&[end, end.far()]));
+            self.network.deafen(self.dice.pick(&[end, end.far()]));
+        }
+    }
+
+    fn pick_end(&mut self, host: Host) -> Option<End> {
+        let ends = self.network.ends_of(host);
+        (!ends.is_empty()).then(|| self.dice.pick(&ends))
+    }
+
+    fn transmit(&mut self, hold: Duration, to: End, packet: Packet) {
+        let now = self.timeline.now();
+        let hosts = [to, to.far()].map(|end| self.machine(self.network.host_of(end)));
+        let on_wire = hosts[0].time_per_byte.max(hosts[1].time_per_byte) * size(&packet) as u32;
+        let flight = hold + self.dice.around(self.config.network_delay);
+        let socket = &mut self.network.sockets[to.0];
+        if socket.deaf {
+            return;
+        }
+        let ahead = socket.incoming.back().map(|&(due, _)| due);
+        let due = (now + flight).max(ahead.unwrap_or(now)) + on_wire;
+        socket.deaf = matches!(packet, Packet::Closed);
+        socket.incoming_bytes += size(&packet);
+        socket.incoming.push_back((due, packet));
+        if ahead.is_none() {
+            self.timeline.after(due - now, Event::Arrive(to));
+        }
+    }
+
+    /// Takes the packet that is due at `end`, if it can reach a process there.
+    pub fn receive(&mut self, end: End) -> Option<(Process, Packet)> {
+        let now = self.timeline.now();
+        let (from, to) = (self.network.host_of(end.far()), self.network.host_of(end));
+        self.network.sockets[end.0].incoming.front().filter(|(due, _)| *due <= now)?;
+        let machine = self.machine(to);
+        if machine.frozen || !machine.powered || self.network.is_cut(from, to) {
+            self.network.stalled.push(end);
+            return None;
+        }
+        let process = self.process(to);
+        let socket = &mut self.network.sockets[end.0];
+        let (_, packet) = socket.incoming.pop_front()?;
+        socket.incoming_bytes -= size(&packet);
+        if let Some(&(due, _)) = socket.incoming.front() {
+            self.timeline.after(due - now, Event::Arrive(end));
+        }
+        match (socket.state, process) {
+            (State::Open, Some(process)) => Some((process, packet)),
+            (State::Unaccepted, Some(process)) => {
+                self.network.accept(end);
+                Some((process, packet))
+            }
+            _ => {
+                self.network.abandon(end);
+                self.reset(end.far(), Duration::ZERO);
+                None
+            }
+        }
+    }
+
+    /// Tries the stalled packets again, each connection on its own timer.
+    pub fn retransmit(&mut self) {
+        let longest = self.dice.pick(&[us(100), ms(5), ms(200)]);
+        for end in std::mem::take(&mut self.network.stalled) {
+            self.timeline.after(self.dice.up_to(longest), Event::Arrive(end));
+        }
+    }
+}
+
+fn size(packet: &Packet) -> usize {
+    match packet {
+        Packet::Frame(bytes) => bytes.len(),
+        Packet::Closed => 0,
+    }
+}

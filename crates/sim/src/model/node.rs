@@ -1,0 +1,181 @@
+//! The process around a production [`Node`] and its buffer pool.
+//!
+//! It can also do what an engine or a queue might: change a page before it is shipped, and deliver
+//! a notice a second time, much later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_pool::{Page, Pool};
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::node::{Node, NodeIo, NodeNet, OpId, Outcome};
+use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_wire::inspect::{FramePage, Scope};
+use onecopy_wire::session::{Notice, Reason, ToServer};
+use onecopy_wire::{Bytes, NodeId, ServerId, Time};
+
+use super::network::{End, Packet, decode};
+use crate::dice::ms;
+use crate::stamp::Stamp;
+use crate::timeline::Host;
+use crate::world::World;
+
+const LAZIEST_SEND: Duration = ms(3);
+
+#[derive(Clone, Copy)]
+struct Connection {
+    end: End,
+    welcomed: bool,
+}
+
+#[derive(Default)]
+struct Outputs {
+    id: NodeId,
+    connections: BTreeMap<ServerId, Connection>,
+    completed: Vec<(OpId, Outcome<Page>)>,
+    kept_notice: Option<(ServerId, Notice<'static>, Option<Stamp>)>,
+}
+
+pub struct NodeHost {
+    host: Host,
+    node: Option<Node<Pool>>,
+    outputs: Outputs,
+}
+
+impl NodeHost {
+    pub fn new(index: usize) -> Self {
+        Self { host: Host::Node(index), node: None, outputs: Outputs::default() }
+    }
+
+    pub fn id(&self) -> Option<NodeId> {
+        self.node.as_ref().map(|_| self.outputs.id)
+    }
+
+    pub fn start(&mut self, world: &mut World) {
+        let map = world.coordinators.map().clone();
+        let pool = Pool::new(world.config.cache_blocks, map.shards.len());
+        self.node = Some(Node::new(map, world.config.node, pool.expect("a small pool fits")));
+        self.outputs.id = NodeId(world.dice.any());
+    }
+
+    pub fn stop(&mut self) {
+        *self = Self { host: self.host, node: None, outputs: Outputs::default() };
+    }
+
+    pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
+        self.node.as_ref().map(|node| node.inspect(now, scope)).unwrap_or_default()
+    }
+
+    pub fn take_completed(&mut self) -> Vec<(OpId, Outcome<Page>)> {
+        std::mem::take(&mut self.outputs.completed)
+    }
+
+    /// Sends the notice of the last eviction again.
+    pub fn repeat_notice(&mut self, world: &mut World) {
+        let Some((server, notice, stamp)) = self.outputs.kept_notice else { return };
+        if let Some(Connection { end, welcomed: true }) = self.outputs.connections.get(&server) {
+            let block = stamp.map(Stamp::block);
+            let bytes = block.as_ref().map(Bytes);
+            world.send(*end, &ToServer::Notice(Notice { bytes, ..notice }));
+        }
+    }
+
+    pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
+        let from = world.network.host_of(end.far());
+        let Host::Server(index) = from else { unreachable!("nodes dial only servers") };
+        let server = ServerId(index as u32);
+        let connection = self.outputs.connections.get_mut(&server).expect("its end is open");
+        match packet {
+            Packet::Frame(bytes) if connection.welcomed => {
+                let message = decode(&bytes);
+                world.trace(self.host, format_args!("<- {from:?} {message:?}"));
+                self.drive(world, |node, io| node.on_message(io, server, message));
+            }
+            Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Welcome(_)) => {
+                world.trace(self.host, format_args!("connected to {from:?}"));
+                connection.welcomed = true;
+                self.drive(world, |node, io| node.on_connected(io, server));
+            }
+            _ => {
+                world.trace(self.host, format_args!("<- {from:?} closed"));
+                self.drive(world, |node, io| {
+                    io.net.disconnect(server);
+                    node.on_disconnected(io, server);
+                });
+            }
+        }
+    }
+
+    pub fn drive(
+        &mut self,
+        world: &mut World,
+        event: impl FnOnce(&mut Node<Pool>, &mut NodeIo<'_, Page>),
+    ) {
+        if let Some(node) = &mut self.node {
+            let now = world.clock(self.host);
+            let net = &mut NodeWires { host: self.host, world, outputs: &mut self.outputs };
+            event(node, &mut NodeIo { now, net });
+        }
+    }
+}
+
+/// The network and the callers, as one node sees them.
+struct NodeWires<'a> {
+    host: Host,
+    world: &'a mut World,
+    outputs: &'a mut Outputs,
+}
+
+impl NodeWires<'_> {
+    fn send_after(&mut self, hold: Duration, server: ServerId, message: &ToServer<'_>) {
+        let connection = self.outputs.connections.get(&server).filter(|it| it.welcomed);
+        let end = connection.expect("a node sends only to connected servers").end;
+        if let ToServer::Notice(notice @ Notice { reason: Reason::Evicted, .. }) = *message {
+            let stamp = notice.bytes.and_then(|bytes| Stamp::of(bytes.0));
+            self.outputs.kept_notice = Some((server, Notice { bytes: None, ..notice }, stamp));
+            if stamp.is_some() && self.world.dice.chance(self.world.config.dirty_evictions) {
+                let dirty = Notice { bytes: Some(Bytes(&Stamp::DIRTY.block())), ..notice };
+                return self.world.send_after(hold, end, &ToServer::Notice(dirty));
+            }
+        }
+        self.world.send_after(hold, end, message);
+    }
+}
+
+impl NodeNet<Page> for NodeWires<'_> {
+    fn connect(&mut self, server: ServerId, dial: u64) {
+        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new() };
+        let end = self.world.dial(self.host, server.into(), caller);
+        let older = self.outputs.connections.insert(server, Connection { end, welcomed: false });
+        assert!(older.is_none(), "a node has one connection to a server at most");
+    }
+
+    fn disconnect(&mut self, server: ServerId) {
+        if let Some(connection) = self.outputs.connections.remove(&server) {
+            self.world.close(connection.end);
+        }
+    }
+
+    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
+        self.send_after(Duration::ZERO, server, message);
+    }
+
+    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>) {
+        let hold = self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND);
+        self.send_after(hold, server, message);
+    }
+
+    fn is_backed_up(&self, server: ServerId) -> bool {
+        let backlog = |connection: &Connection| self.world.network.backlog(connection.end);
+        let waiting = self.outputs.connections.get(&server).map_or(0, backlog);
+        waiting >= self.world.config.backed_up_bytes
+    }
+
+    fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
+        self.outputs.completed.push((op, outcome));
+    }
+
+    fn observe(&mut self, event: CopyEvent) {
+        self.world.observe(self.host, event);
+    }
+}

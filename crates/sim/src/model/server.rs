@@ -1,0 +1,211 @@
+//! The process around a production [`Server`]: its event loop, and the timing of its disk.
+
+use std::time::Duration;
+
+use onecopy_protocol::disk::Loaded;
+use onecopy_protocol::server::{Server, ServerIo};
+use onecopy_wire::frame::{Caller, Greeting, Hello};
+use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, Incarnation, Member, ServerId};
+
+use super::disk::{Image, SimDisk};
+use super::links::{Links, Role, ServerWires};
+use super::network::{End, Packet, decode};
+use crate::check::Verdict;
+use crate::timeline::{Host, Input};
+use crate::trace::Short;
+use crate::world::World;
+
+pub struct ServerHost {
+    id: ServerId,
+    running: Option<(Member, Server)>,
+    links: Links,
+    pub disk: SimDisk,
+    /// The runs that have used this very disk.
+    pub disk_users: Vec<Incarnation>,
+    /// An older state of the disk, to put back later.
+    pub backup: Image,
+    pub reads_stall: bool,
+    pub syncs_stall: bool,
+    /// What the disk would have finished, but for a stall.
+    stalled: Vec<Input>,
+    syncing: bool,
+}
+
+impl ServerHost {
+    pub fn new(index: usize) -> Self {
+        Self {
+            id: ServerId(index as u32),
+            running: None,
+            links: Links::default(),
+            disk: SimDisk::default(),
+            disk_users: Vec::new(),
+            backup: Image::default(),
+            reads_stall: false,
+            syncs_stall: false,
+            stalled: Vec::new(),
+            syncing: false,
+        }
+    }
+
+    pub fn member(&self) -> Option<Member> {
+        self.running.as_ref().map(|(member, _)| *member)
+    }
+
+    pub fn start(&mut self, world: &mut World) {
+        let me = Member { server: self.id, incarnation: Incarnation(world.dice.any()) };
+        let (map, settings) = (world.coordinators.map().clone(), world.config.server);
+        let arena = Box::new(vec![0; world.config.ram_blocks * BLOCK_SIZE]);
+        let (host, now) = (self.id.into(), world.clock(self.id.into()));
+        world.trace(host, format_args!("runs as {:?}", Short(Some(me))));
+        let net = &mut ServerWires { host, world, links: &mut self.links };
+        let io = &mut ServerIo { now, net, disk: &mut self.disk };
+        let server = Server::new(io, me, &map, settings, arena);
+        self.links = Links::dialling(server.partners().into_iter().filter(|&id| id > self.id));
+        self.disk_users.push(me.incarnation);
+        self.running = Some((me, server));
+    }
+
+    /// Loses the process, and any tail of what it had not synced.
+    pub fn stop(&mut self, world: &mut World) {
+        (self.running, self.links, self.syncing) = (None, Links::default(), false);
+        self.stalled.clear();
+        self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
+    }
+
+    pub fn replace_disk(&mut self, image: Image) {
+        self.disk = SimDisk::holding(image);
+        self.disk_users.clear();
+    }
+
+    /// Ends the stalls. What they held back finishes in the order in which it began.
+    pub fn resume_disk(&mut self, world: &mut World) {
+        (self.reads_stall, self.syncs_stall) = (false, false);
+        for input in self.stalled.drain(..) {
+            world.wake(self.id.into(), Duration::ZERO, input);
+        }
+    }
+
+    pub fn ask(&mut self, world: &mut World, query: &Query) -> Option<Answer> {
+        self.drive(world, |server, io| server.inspect(io, query))
+    }
+
+    /// Returns the blocks that changed on the medium.
+    pub fn on_input(&mut self, world: &mut World, input: Input) -> Vec<BlockAddr> {
+        match input {
+            Input::Synced(_) if self.syncs_stall => self.stalled.push(input),
+            Input::Loaded(_) if self.reads_stall => self.stalled.push(input),
+            Input::Synced(ticket) => {
+                world.trace(self.id.into(), format_args!("synced {ticket:?}"));
+                let changed = self.disk.sync(ticket);
+                self.syncing = false;
+                self.drive(world, |server, io| server.on_durable(io, ticket));
+                return changed;
+            }
+            Input::Loaded(tag) => self.finish_read(world, tag),
+            Input::Map(update) => {
+                self.drive(world, |server, io| server.on_map(io, (*update).clone()));
+            }
+            Input::Tick => {
+                self.drive(world, |server, io| server.tick(io));
+                if let Some(me) = self.member() {
+                    self.links.redial(world, me);
+                }
+            }
+            Input::Call => unreachable!("only nodes have callers"),
+        }
+        Vec::new()
+    }
+
+    pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
+        let (host, from) = (Host::from(self.id), world.network.host_of(end.far()));
+        let role = self.links.role(end);
+        let Packet::Frame(bytes) = packet else {
+            world.trace(host, format_args!("<- {from:?} closed"));
+            self.links.close(world, end);
+            self.drive(world, |server, io| match role {
+                Some(Role::Node) => server.on_node_down(io, end.into()),
+                Some(Role::Peer(peer)) => server.on_peer_down(io, peer),
+                Some(Role::Dialling(_)) | None => {}
+            });
+            return;
+        };
+        match role {
+            None => self.greet(world, end, decode::<Hello>(&bytes).caller),
+            Some(Role::Dialling(_)) => match decode(&bytes) {
+                Greeting::Welcome(peer) => self.link_up(world, end, peer),
+                Greeting::Refused(_) => self.links.close(world, end),
+            },
+            Some(Role::Node) => {
+                let message = decode(&bytes);
+                world.trace(host, format_args!("<- {from:?} {message:?}"));
+                self.drive(world, |server, io| server.on_node_message(io, end.into(), message));
+            }
+            Some(Role::Peer(peer)) => {
+                let message = decode(&bytes);
+                world.trace(host, format_args!("<- {from:?} {:?}", Short(&message)));
+                self.drive(world, |server, io| server.on_peer_message(io, peer, message));
+            }
+        }
+    }
+
+    /// Starts the disk work that the last step asked for, and tells whether it misused the disk.
+    pub fn start_disk_work(&mut self, world: &mut World) -> Verdict {
+        for tag in self.disk.new_reads.drain(..) {
+            let delay = world.dice.around(world.config.read_delay);
+            world.wake(self.id.into(), delay, Input::Loaded(tag));
+        }
+        if !self.syncing && self.disk.unsynced() > 0 {
+            self.syncing = true;
+            let ticket = self.disk.ticket_after(1 + world.dice.most_of(self.disk.unsynced() - 1));
+            let delay = world.dice.around(world.config.sync_delay);
+            world.wake(self.id.into(), delay, Input::Synced(ticket));
+        }
+        self.disk.verdict.take().unwrap_or(Ok(()))
+    }
+
+    fn greet(&mut self, world: &mut World, end: End, caller: Caller) {
+        world.send(end, &Greeting::Welcome(self.member().expect("it runs")));
+        match caller {
+            Caller::Server(peer) => self.link_up(world, end, peer),
+            Caller::Node { node, dial, label } => {
+                self.links.assign(world, end, Role::Node);
+                let up =
+                    self.drive(world, |it, io| it.on_node_up(io, end.into(), node, dial, &label));
+                if up == Some(false) {
+                    self.links.close(world, end);
+                }
+            }
+            Caller::Admin => unreachable!("tools ask the machine directly"),
+        }
+    }
+
+    fn link_up(&mut self, world: &mut World, end: End, peer: Member) {
+        world.trace(self.id.into(), format_args!("linked to {:?}", Short(Some(peer))));
+        self.links.assign(world, end, Role::Peer(peer.server));
+        self.drive(world, |server, io| server.on_peer_up(io, peer));
+    }
+
+    fn finish_read(&mut self, world: &mut World, tag: u64) {
+        let cell = self.disk.finish_read(tag);
+        world.trace(self.id.into(), format_args!("loaded {tag}: {cell:?}"));
+        let bytes = cell.stamp.map(|stamp| stamp.block());
+        let loaded = match &bytes {
+            _ if cell.damaged => Loaded::Damaged,
+            Some(bytes) => Loaded::Data(Content::of(bytes)),
+            None => Loaded::Zeros,
+        };
+        self.drive(world, |server, io| server.on_loaded(io, tag, loaded));
+    }
+
+    fn drive<T>(
+        &mut self,
+        world: &mut World,
+        event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
+    ) -> Option<T> {
+        let (_, server) = self.running.as_mut()?;
+        let (host, now) = (self.id.into(), world.clock(self.id.into()));
+        let net = &mut ServerWires { host, world, links: &mut self.links };
+        Some(event(server, &mut ServerIo { now, net, disk: &mut self.disk }))
+    }
+}

@@ -1,0 +1,36 @@
+//! A lone primary's disk is set back. Its shards must refuse until an operator accepts the loss.
+
+use onecopy_wire::session::Failure;
+
+use crate::check::Verdict;
+use crate::dice::{Dice, ms};
+use crate::{Fault, Host, Load, Sim};
+
+pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+    let [server, partner] = sim.map().shards[0].home.map(|id| id.0 as usize);
+    let (server, partner) = dice.pick(&[(server, partner), (partner, server)]);
+    sim.await_health()?;
+    run_load(sim, dice, load)?;
+    sim.inject(&[Fault::BackUp(server), Fault::Crash(Host::Server(partner))])?;
+    run_load(sim, dice, load)?;
+    // A disk that is set back by under a second may go unseen.
+    sim.run_for(ms(2500))?;
+    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+    sim.inject(&[dice.pick(&[Fault::OldDisk(server), Fault::EmptyDisk(server)])])?;
+    if dice.chance(0.5) {
+        let nodes = (0..sim.nodes.len()).map(|node| Fault::Crash(Host::Node(node)));
+        sim.inject(&nodes.collect::<Vec<_>>())?;
+    }
+    sim.repair()?;
+    run_load(sim, dice, load)?;
+    sim.inject(&[Fault::AcceptDiskLoss(server)])?;
+    sim.set_load(Some(load.clone()));
+    Ok(())
+}
+
+fn run_load(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+    sim.set_load(Some(load.clone()));
+    sim.run_for(dice.any_scale(ms(100)..=ms(4000)))?;
+    sim.set_load(None);
+    sim.await_idle()
+}

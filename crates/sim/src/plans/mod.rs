@@ -1,0 +1,165 @@
+//! What a seed does: it draws a cluster, a load and a plan of faults, and ends with a full audit.
+
+mod lost_disks;
+pub mod scale;
+mod single;
+mod storm;
+
+use std::ops::Add;
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use onecopy_wire::session::Placement;
+
+use crate::check::{Promise, Verdict, ensure};
+use crate::dice::{Dice, ms};
+use crate::{Config, Load, Op, Sim};
+
+/// The kinds of run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// No faults. No call may fail, and the map may not change.
+    Quiet,
+    /// One server fails at a time. No call may fail or wait for over 5 s.
+    Single,
+    /// Any faults at once, but every shard keeps a current disk.
+    Storm,
+    /// Shards lose their last current disk, and an operator accepts that.
+    LostDisks,
+}
+
+impl Plan {
+    /// The plan that a seed follows.
+    pub fn of(seed: u64) -> Self {
+        match seed % 10 {
+            0 => Self::Quiet,
+            1 | 2 => Self::Single,
+            3 => Self::LostDisks,
+            _ => Self::Storm,
+        }
+    }
+}
+
+/// What some runs came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Simulated time.
+    pub time: Duration,
+    /// Events handled.
+    pub steps: u64,
+    /// Reads and writes.
+    pub calls: u64,
+    /// Faults injected.
+    pub faults: u64,
+    /// Changes to in-sync sets.
+    pub map_changes: u64,
+    /// The longest wait for a call while P6 applied.
+    pub longest_wait: Duration,
+    /// A hash of every message and its time.
+    pub fingerprint: u64,
+}
+
+impl Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            time: self.time + other.time,
+            steps: self.steps + other.steps,
+            calls: self.calls + other.calls,
+            faults: self.faults + other.faults,
+            map_changes: self.map_changes + other.map_changes,
+            longest_wait: self.longest_wait.max(other.longest_wait),
+            fingerprint: self.fingerprint ^ other.fingerprint,
+        }
+    }
+}
+
+/// Runs one seed. With `trace` it prints every step.
+pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
+    let dice = &mut Dice::new(seed);
+    let config = Config { trace, ..Config::draw(dice) };
+    let load = Load::draw(dice, &config);
+    if trace {
+        println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
+    }
+    let run = || {
+        let mut sim = Sim::boot(config)?;
+        match Plan::of(seed) {
+            Plan::Quiet => quiet(&mut sim, &load)?,
+            Plan::Single => single::run(&mut sim, dice, &load)?,
+            Plan::Storm => storm::run(&mut sim, dice, &load)?,
+            Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
+        }
+        sim.finish().map(|()| sim.totals())
+    };
+    panic::catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Err(Promise::Contract.broken(format!("panic: {text}")))
+    })
+}
+
+fn quiet(sim: &mut Sim, load: &Load) -> Verdict {
+    sim.await_health()?;
+    sim.set_load(Some(load.clone()));
+    sim.run_without_failover(ms(8000))
+}
+
+impl Sim {
+    /// Runs for a while, in which no in-sync set may change.
+    pub fn run_without_failover(&mut self, span: Duration) -> Verdict {
+        let before = self.world.coordinators.changes.1;
+        let changed = self.run_until(span, |sim| sim.world.coordinators.changes.1 != before)?;
+        ensure(!changed, Promise::Progress, || "a healthy server was thrown out".into())
+    }
+
+    /// Ends the faults and the load. The cluster must heal, give back every block and pass an audit.
+    pub fn finish(&mut self) -> Verdict {
+        self.repair()?;
+        self.await_health()?;
+        self.set_load(None);
+        self.await_idle()?;
+        self.await_health()?;
+        self.excuse(&[]);
+        let live =
+            |addr: &_| !self.map().volumes.is_deleted(onecopy_wire::BlockAddr::volume(*addr));
+        let blocks: Vec<_> = self.world.history.blocks().filter(live).collect();
+        for (index, addr) in blocks.into_iter().enumerate() {
+            let op =
+                if self.damaged.contains(&addr) { Op::Write(Placement::Keep) } else { Op::Read };
+            self.call(index % self.nodes.len(), addr, op)?;
+        }
+        self.await_clean_audit()
+    }
+
+    /// What this run has come to.
+    pub fn totals(&self) -> Totals {
+        Totals {
+            time: self.now() - Time::ZERO,
+            steps: self.steps,
+            calls: self.callers.calls(),
+            faults: self.faults,
+            map_changes: self.world.coordinators.changes.1,
+            longest_wait: self.callers.longest_wait,
+            fingerprint: self.world.network.fingerprint,
+        }
+    }
+
+    /// Runs to a moment when something is likely to be half done.
+    fn await_tender_moment(&mut self, dice: &mut Dice, limit: Duration) -> Verdict {
+        let before = self.world.coordinators.changes;
+        match dice.below(4) {
+            0 => self.run_until(limit, |sim| sim.world.coordinators.changes.0 != before.0)?,
+            1 => self.run_until(limit, |sim| sim.world.coordinators.changes.1 != before.1)?,
+            2 => {
+                self.run_until(limit, |sim| sim.servers.iter().any(|it| it.disk.is_resyncing()))?
+            }
+            _ => self.run_until(dice.any_scale(ms(1)..=limit), |_| false)?,
+        };
+        self.burst();
+        let last = self.steps + dice.below(60) as u64;
+        self.run_until(limit, |sim| sim.steps >= last).map(drop)
+    }
+}

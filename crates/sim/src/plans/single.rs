@@ -1,0 +1,43 @@
+//! One server fails at a time, and callers see only a wait.
+
+use crate::check::Verdict;
+use crate::dice::{Dice, ms};
+use crate::{Fault, Host, Load, Sim};
+
+pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+    sim.await_health()?;
+    sim.set_load(Some(load.clone()));
+    for _ in 0..2 {
+        let server = dice.below(sim.servers.len());
+        sim.inject(&[Fault::BackUp(server)])?;
+        sim.await_tender_moment(dice, ms(1500))?;
+        let faults = failure(sim, dice, server);
+        sim.inject(&faults)?;
+        let short = dice.any_scale(ms(10)..=ms(3000));
+        sim.run_for(dice.pick(&[short, ms(7000)]))?;
+        sim.repair()?;
+        sim.run_for(ms(1500))?;
+        sim.await_health()?;
+    }
+    Ok(())
+}
+
+fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
+    let host = Host::Server(server);
+    let nodes = (0..sim.nodes.len()).map(Host::Node);
+    let others = (0..sim.servers.len()).map(Host::Server).filter(|&other| other != host);
+    match dice.below(12) {
+        0 => vec![Fault::Crash(host)],
+        1 => vec![Fault::PowerCut(host)],
+        2 => vec![Fault::Freeze(host)],
+        3 => vec![Fault::Isolate(host)],
+        4 => vec![Fault::StallSyncs(server), Fault::StallReads(server)],
+        5 => vec![Fault::StallSyncs(server)],
+        6 => vec![Fault::OldDisk(server)],
+        7 => vec![Fault::EmptyDisk(server)],
+        8 => vec![Fault::DeclareLost(server)],
+        9 => nodes.flat_map(|node| [Fault::Cut(node, host), Fault::Cut(host, node)]).collect(),
+        10 => nodes.chain(others).map(|other| Fault::Cut(other, host)).collect(),
+        _ => nodes.chain(others).map(|other| Fault::Cut(host, other)).collect(),
+    }
+}

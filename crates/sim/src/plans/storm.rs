@@ -1,0 +1,124 @@
+//! Faults that overlap. Each storm draws its own mix, so that rare kinds get to meet.
+
+use onecopy_wire::session::Failure;
+
+use crate::check::Verdict;
+use crate::dice::{Dice, ms};
+use crate::timeline::Event;
+use crate::{Fault, Host, Load, Sim};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Restart,
+    Blackout,
+    Pause,
+    OneWayCut,
+    Isolation,
+    Split,
+    BrokenConnection,
+    NarrowLink,
+    HungDisk,
+    FullDisk,
+    Damage,
+    DiskSwap,
+    DeclaredLost,
+    MapTrouble,
+    VolumeDeletion,
+}
+
+/// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
+const KINDS: [(Kind, u32, Option<Failure>); 15] = [
+    (Kind::Restart, 10, None),
+    (Kind::Blackout, 2, None),
+    (Kind::Pause, 8, None),
+    (Kind::OneWayCut, 8, None),
+    (Kind::Isolation, 4, None),
+    (Kind::Split, 4, None),
+    (Kind::BrokenConnection, 8, None),
+    (Kind::NarrowLink, 2, None),
+    (Kind::HungDisk, 4, None),
+    (Kind::FullDisk, 2, Some(Failure::DiskFull)),
+    (Kind::Damage, 4, Some(Failure::Corrupt)),
+    (Kind::DiskSwap, 6, Some(Failure::DiskBehind)),
+    (Kind::DeclaredLost, 2, None),
+    (Kind::MapTrouble, 4, None),
+    (Kind::VolumeDeletion, 1, Some(Failure::UnknownVolume)),
+];
+
+pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+    let always = dice.pick(&[Kind::Restart, Kind::Pause, Kind::OneWayCut]);
+    let kinds: Vec<_> = KINDS.iter().filter(|it| it.0 == always || dice.chance(0.4)).collect();
+    let weights: Vec<_> = kinds.iter().map(|it| it.1).collect();
+    let mut excused = vec![Failure::Unavailable, Failure::OutcomeUnknown];
+    sim.excuse(&excused);
+    sim.set_load(Some(load.clone()));
+    if dice.chance(0.9) {
+        sim.await_health()?;
+    }
+    let (calm, longest) = (dice.pick(&[ms(300), ms(2000), ms(4000)]), dice.pick(&[2000, 12_000]));
+    for _ in 0..dice.pick(&[3, 8, 16]) {
+        sim.await_tender_moment(dice, calm)?;
+        let (kind, _, failure) = *kinds[dice.weighted(&weights)];
+        excused.extend(failure);
+        sim.excuse(&excused);
+        let (faults, ends) = draw(sim, dice, load, kind);
+        sim.inject(&faults)?;
+        for end in ends {
+            let shortest = dice.pick(&[ms(1), ms(500)]);
+            sim.world.timeline.after(dice.any_scale(shortest..=ms(longest)), Event::Inject(end));
+        }
+    }
+    sim.run_for(dice.up_to(ms(4000)))
+}
+
+/// Some faults, and what ends them.
+fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec<Fault>) {
+    use Fault::*;
+    let everyone: Vec<_> = sim.hosts().chain([Host::Coordinators]).collect();
+    let at = dice.below(sim.servers.len());
+    let (server, anyone) = (Host::Server(at), dice.pick(&everyone));
+    let host = dice.pick(&[server, anyone]);
+    let one = |fault, end| (vec![fault], vec![end]);
+    match kind {
+        Kind::Restart => match host {
+            Host::Node(node) if dice.chance(0.3) => one(Close(node), Start(host)),
+            _ => one(dice.pick(&[Crash(host), PowerCut(host)]), Start(host)),
+        },
+        Kind::Blackout => {
+            let spare_nodes = dice.chance(0.5);
+            let hit = everyone.iter().filter(|it| !(spare_nodes && matches!(it, Host::Node(_))));
+            hit.map(|&host| (PowerCut(host), Start(host))).unzip()
+        }
+        Kind::Pause => one(Freeze(host), Thaw(host)),
+        Kind::OneWayCut => {
+            one(dice.pick(&[Cut(server, anyone), Cut(anyone, server)]), Rejoin(host))
+        }
+        Kind::Isolation => one(Isolate(host), Rejoin(host)),
+        Kind::Split => {
+            let (with, apart): (Vec<_>, Vec<_>) =
+                everyone.iter().partition(|&&it| it == server || dice.chance(0.3));
+            let across = |a: Host| apart.iter().flat_map(move |&b| [Cut(a, b), Cut(b, a)]);
+            (
+                with.iter().copied().flat_map(across).collect(),
+                with.into_iter().map(Rejoin).collect(),
+            )
+        }
+        Kind::BrokenConnection => (vec![dice.pick(&[Reset(host), Silence(host)])], vec![]),
+        Kind::NarrowLink => {
+            one(Narrow(host, Some(dice.pick(&[200_000, 2_000_000]))), Narrow(host, None))
+        }
+        Kind::HungDisk => one(dice.pick(&[StallReads(at), StallSyncs(at)]), ResumeDisk(at)),
+        Kind::FullDisk => one(DiskFull(at, true), DiskFull(at, false)),
+        Kind::Damage => {
+            let addr = load.addr(dice.below(load.blocks.min(8)), sim.world.config.volumes.len());
+            (vec![Damage(at, addr)], vec![])
+        }
+        Kind::DiskSwap if sim.can_spare_disk(at) && dice.chance(0.7) => {
+            one(dice.pick(&[OldDisk(at), OldDisk(at), EmptyDisk(at)]), Start(server))
+        }
+        Kind::DeclaredLost if sim.can_spare_disk(at) => one(DeclareLost(at), Start(server)),
+        Kind::DiskSwap | Kind::DeclaredLost => (vec![BackUp(at)], vec![]),
+        Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
+        Kind::VolumeDeletion => (vec![DeleteVolume(2)], vec![]),
+    }
+}

@@ -1,0 +1,182 @@
+//! The event loop.
+
+use std::time::Duration;
+
+use onecopy_protocol::timing::TICK;
+use onecopy_wire::inspect::{Answer, Query, ServerStatus};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{BlockAddr, ShardId, Time};
+
+use crate::callers::Callers;
+use crate::check::Verdict;
+use crate::config::Config;
+use crate::faults::Fault;
+use crate::model::node::NodeHost;
+use crate::model::server::ServerHost;
+use crate::timeline::{Event, Host, Input};
+use crate::world::World;
+
+/// A whole cluster. Whatever runs it returns the first broken promise.
+pub struct Sim {
+    pub(crate) world: World,
+    pub(crate) servers: Vec<ServerHost>,
+    pub(crate) nodes: Vec<NodeHost>,
+    pub(crate) callers: Callers,
+    /// Blocks that were damaged on some disk.
+    pub(crate) damaged: Vec<BlockAddr>,
+    /// Shards that have lost their last current disk, until an operator accepts that.
+    pub(crate) ruined: Vec<ShardId>,
+    pub(crate) steps: u64,
+    pub(crate) faults: u64,
+}
+
+impl Sim {
+    /// Starts every process of a new cluster.
+    pub fn boot(config: Config) -> Verdict<Self> {
+        let mut sim = Self {
+            servers: (0..config.servers).map(ServerHost::new).collect(),
+            nodes: (0..config.nodes).map(NodeHost::new).collect(),
+            world: World::new(config),
+            callers: Callers::default(),
+            damaged: Vec::new(),
+            ruined: Vec::new(),
+            steps: 0,
+            faults: 0,
+        };
+        sim.world.boot(Host::Coordinators);
+        sim.hosts().try_for_each(|host| sim.apply(Fault::Start(host)))?;
+        Ok(sim)
+    }
+
+    /// Starts a new cluster and waits until it is healthy.
+    pub fn healthy(config: Config) -> Verdict<Self> {
+        let mut sim = Self::boot(config)?;
+        sim.await_health().map(|()| sim)
+    }
+
+    /// True time.
+    pub fn now(&self) -> Time {
+        self.world.timeline.now()
+    }
+
+    /// The committed map.
+    pub fn map(&self) -> &ClusterMap {
+        self.world.coordinators.map()
+    }
+
+    /// The servers and the nodes.
+    pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        self.world.config.hosts()
+    }
+
+    /// Asks a server as a tool would. `None` if it is not running.
+    pub fn ask(&mut self, server: usize, query: &Query) -> Option<Answer> {
+        self.servers[server].ask(&mut self.world, query)
+    }
+
+    /// A running server's status.
+    pub fn status(&mut self, server: usize) -> Option<ServerStatus> {
+        match self.ask(server, &Query::Status)? {
+            Answer::Status(status) => Some(*status),
+            _ => None,
+        }
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) -> Verdict {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `done`, which is asked before each step, or for `limit`. Tells whether it was.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Verdict<bool> {
+        let deadline = self.now() + limit;
+        while !done(self) {
+            let Some(event) = self.world.timeline.advance(deadline) else { return Ok(false) };
+            self.steps += 1;
+            self.step(event)?;
+        }
+        Ok(true)
+    }
+
+    fn step(&mut self, event: Event) -> Verdict {
+        match event {
+            Event::Input(process, input) => match self.world.admit(process, input) {
+                Some(input) => self.on_input(process.host, input),
+                None => Ok(()),
+            },
+            Event::Arrive(end) => {
+                let Some((process, packet)) = self.world.receive(end) else { return Ok(()) };
+                match process.host {
+                    Host::Server(at) => self.servers[at].on_packet(&mut self.world, end, packet),
+                    Host::Node(at) => self.nodes[at].on_packet(&mut self.world, end, packet),
+                    Host::Coordinators => unreachable!("nobody dials them"),
+                }
+                self.after_step(process.host)
+            }
+            Event::Propose(from, proposals) => {
+                let update = self.world.decide(from, &proposals);
+                self.publish(update)
+            }
+            Event::Burst(load_number) => {
+                self.on_burst(load_number);
+                Ok(())
+            }
+            Event::Inject(fault) => self.apply(fault),
+        }
+    }
+
+    fn on_input(&mut self, host: Host, input: Input) -> Verdict {
+        if matches!(input, Input::Tick) {
+            let delay = TICK + self.world.dice.up_to(TICK / 10);
+            self.world.wake(host, delay, Input::Tick);
+        }
+        match (host, input) {
+            (Host::Server(server), input) => {
+                let changed = self.servers[server].on_input(&mut self.world, input);
+                changed.into_iter().try_for_each(|addr| self.check_saved(addr))?;
+            }
+            (Host::Node(node), Input::Call) => return self.call_at_random(node),
+            (Host::Node(node), Input::Map(update)) => {
+                self.nodes[node].drive(&mut self.world, |it, io| it.on_map(io, (*update).clone()));
+            }
+            (Host::Node(node), Input::Tick) => {
+                self.nodes[node].drive(&mut self.world, |node, io| node.tick(io));
+            }
+            _ => unreachable!("only servers have disks"),
+        }
+        self.after_step(host)
+    }
+
+    /// Takes what a process put out in its last step, and checks it.
+    pub(crate) fn after_step(&mut self, host: Host) -> Verdict {
+        self.world.verdict.clone()?;
+        match host {
+            Host::Server(server) => self.servers[server].start_disk_work(&mut self.world)?,
+            Host::Node(node) => {
+                for (id, outcome) in self.nodes[node].take_completed() {
+                    self.judge(node, id, outcome)?;
+                }
+            }
+            Host::Coordinators => return Ok(()),
+        }
+        if self.world.dice.chance(self.world.config.inspections) {
+            self.check_ledger(host)?;
+        }
+        Ok(())
+    }
+
+    /// Tells the watchers of a change to the map, which must not have put any write at risk.
+    pub(crate) fn publish(&mut self, update: MapUpdate) -> Verdict {
+        if update == MapUpdate::default() {
+            return Ok(());
+        }
+        let shards: Vec<_> = update.shards.iter().map(|entry| entry.shard).collect();
+        self.world.broadcast(update);
+        let moved = |addr: &BlockAddr| shards.contains(&self.map().locate(*addr).shard);
+        self.world.history.blocks().filter(moved).try_for_each(|addr| self.check_saved(addr))
+    }
+}

@@ -1,0 +1,122 @@
+//! True time, and what is due to happen in it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use onecopy_protocol::disk::Ticket;
+use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::{ServerId, Time};
+
+use crate::faults::Fault;
+use crate::model::network::End;
+
+/// A machine with one process on it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Host {
+    /// A storage server.
+    Server(usize),
+    /// A database node.
+    Node(usize),
+    /// All the coordinators, as one.
+    Coordinators,
+}
+
+impl From<ServerId> for Host {
+    fn from(server: ServerId) -> Self {
+        Self::Server(server.0 as usize)
+    }
+}
+
+impl fmt::Debug for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(index) => write!(f, "s{index}"),
+            Self::Node(index) => write!(f, "n{index}"),
+            Self::Coordinators => f.write_str("map"),
+        }
+    }
+}
+
+/// One run of a host's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Process {
+    pub host: Host,
+    pub life: u32,
+}
+
+/// What wakes a process. It waits while the process is frozen, and is lost if that has died.
+pub enum Input {
+    Tick,
+    Synced(Ticket),
+    Loaded(u64),
+    Map(Rc<MapUpdate>),
+    /// A caller starts a random operation.
+    Call,
+}
+
+pub enum Event {
+    Input(Process, Input),
+    /// The next packet for this end of a connection is due.
+    Arrive(End),
+    /// Proposals reach the coordinators.
+    Propose(Process, Vec<Proposal>),
+    /// A burst of calls begins, if the load with this number still runs.
+    Burst(u32),
+    Inject(Fault),
+}
+
+/// Events in the order of their times, and of their scheduling where those are equal.
+#[derive(Default)]
+pub struct Timeline {
+    now: Time,
+    scheduled: u64,
+    due: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    /// Kept apart, so that the heap moves only small keys.
+    events: Vec<Option<Event>>,
+    free: Vec<usize>,
+}
+
+impl Timeline {
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[slot] = Some(event);
+        self.scheduled += 1;
+        self.due.push(Reverse((self.now + delay, self.scheduled, slot)));
+    }
+
+    /// Drops the faults that have yet to happen.
+    pub fn cancel_faults(&mut self) {
+        self.due.retain(|&Reverse((_, _, slot))| {
+            let cancelled =
+                self.events[slot].take_if(|it| matches!(it, Event::Inject(_))).is_some();
+            self.free.extend(cancelled.then_some(slot));
+            !cancelled
+        });
+    }
+
+    /// Moves to the next event, or to `limit` if none is due by then.
+    pub fn advance(&mut self, limit: Time) -> Option<Event> {
+        match self.due.peek() {
+            Some(&Reverse((at, _, slot))) if at <= limit => {
+                self.due.pop();
+                self.now = at;
+                self.free.push(slot);
+                self.events[slot].take()
+            }
+            _ => {
+                self.now = limit;
+                None
+            }
+        }
+    }
+}

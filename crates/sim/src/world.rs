@@ -1,0 +1,165 @@
+//! All that the processes share: time, chance, the network, the map and the checkers' records.
+
+use std::fmt;
+use std::time::Duration;
+
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_wire::Time;
+
+use crate::check::Verdict;
+use crate::check::copies::Ledger;
+use crate::check::history::History;
+use crate::config::Config;
+use crate::dice::{Dice, us};
+use crate::model::clock::Clock;
+use crate::model::coordinators::Coordinators;
+use crate::model::network::Network;
+use crate::timeline::{Event, Host, Input, Process, Timeline};
+
+/// The hardware under one process.
+#[derive(Default)]
+pub struct Machine {
+    pub powered: bool,
+    pub running: bool,
+    pub frozen: bool,
+    /// How slow its network card is.
+    pub time_per_byte: Duration,
+    /// Messages sent, over all its lives.
+    pub sent: u64,
+    life: u32,
+    clock: Clock,
+    /// What came due while it was frozen.
+    waiting: Vec<Input>,
+}
+
+pub struct World {
+    pub config: Config,
+    pub dice: Dice,
+    pub timeline: Timeline,
+    pub network: Network,
+    pub coordinators: Coordinators,
+    pub history: History,
+    pub ledger: Ledger,
+    /// The first failed check of the current step.
+    pub verdict: Verdict,
+    machines: Vec<Machine>,
+}
+
+impl World {
+    pub fn new(config: Config) -> Self {
+        Self {
+            dice: Dice::new(config.seed),
+            timeline: Timeline::default(),
+            network: Network::default(),
+            coordinators: Coordinators::new(&config),
+            history: History::default(),
+            ledger: Ledger::new(config.server.fence),
+            verdict: Ok(()),
+            machines: config.hosts().chain([Host::Coordinators]).map(|_| <_>::default()).collect(),
+            config,
+        }
+    }
+
+    pub fn machine(&self, host: Host) -> &Machine {
+        &self.machines[self.index(host)]
+    }
+
+    pub fn machine_mut(&mut self, host: Host) -> &mut Machine {
+        let index = self.index(host);
+        &mut self.machines[index]
+    }
+
+    fn index(&self, host: Host) -> usize {
+        match host {
+            Host::Server(index) => index,
+            Host::Node(index) => self.config.servers + index,
+            Host::Coordinators => self.config.servers + self.config.nodes,
+        }
+    }
+
+    pub fn process(&self, host: Host) -> Option<Process> {
+        let machine = self.machine(host);
+        machine.running.then_some(Process { host, life: machine.life })
+    }
+
+    pub fn is_awake(&self, host: Host) -> bool {
+        self.machine(host).running && !self.machine(host).frozen
+    }
+
+    /// What the host's own clock shows.
+    pub fn clock(&self, host: Host) -> Time {
+        self.machine(host).clock.read(self.timeline.now())
+    }
+
+    /// Begins a new life, with a new clock.
+    pub fn boot(&mut self, host: Host) {
+        let clock = Clock::draw(&mut self.dice, self.timeline.now(), self.config.drift_ppm);
+        let machine = self.machine_mut(host);
+        (machine.powered, machine.running, machine.clock) = (true, true, clock);
+        machine.life += 1;
+        self.ledger.started(host, clock);
+        self.retransmit();
+    }
+
+    /// Ends the process. Only a machine that keeps its power tells the far ends.
+    pub fn halt(&mut self, host: Host, powered: bool) {
+        let machine = self.machine_mut(host);
+        (machine.running, machine.frozen) = (false, false);
+        machine.powered &= powered;
+        machine.waiting.clear();
+        self.ledger.died(host);
+        for end in self.network.ends_of(host) {
+            if powered {
+                self.close(end);
+            } else {
+                self.network.abandon(end);
+                self.lose_tail(end.far());
+            }
+        }
+        self.retransmit();
+    }
+
+    pub fn thaw(&mut self, host: Host) {
+        if !std::mem::take(&mut self.machine_mut(host).frozen) {
+            return;
+        }
+        self.ledger.woke(host, self.timeline.now());
+        for input in std::mem::take(&mut self.machine_mut(host).waiting) {
+            let delay = self.dice.up_to(us(500));
+            self.wake(host, delay, input);
+        }
+        self.retransmit();
+    }
+
+    /// Gives `input` to the process that runs on `host` now, if it lives that long.
+    pub fn wake(&mut self, host: Host, delay: Duration, input: Input) {
+        if let Some(process) = self.process(host) {
+            self.timeline.after(delay, Event::Input(process, input));
+        }
+    }
+
+    /// Passes `input` on if its process can take it now.
+    pub fn admit(&mut self, process: Process, input: Input) -> Option<Input> {
+        self.process(process.host).filter(|running| *running == process)?;
+        let machine = self.machine_mut(process.host);
+        if machine.frozen {
+            machine.waiting.push(input);
+            return None;
+        }
+        Some(input)
+    }
+
+    pub fn observe(&mut self, host: Host, event: CopyEvent) {
+        self.trace(host, format_args!("{event:?}"));
+        let verdict = self.ledger.observe(host, event, self.timeline.now(), &self.history);
+        if self.verdict.is_ok() {
+            self.verdict = verdict;
+        }
+    }
+
+    pub fn trace(&self, host: Host, what: fmt::Arguments<'_>) {
+        if self.config.trace {
+            println!("{:11.6} {host:?} {what}", (self.timeline.now() - Time::ZERO).as_secs_f64());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The cache tiers on a healthy cluster, and under overload.
+
+use onecopy_protocol::server::{Population, Sharing};
+use onecopy_sim::Sim;
+use onecopy_sim::{Config, Fault, Host, Load, Verdict, ms};
+use onecopy_wire::session::{Placement, Source};
+
+use crate::script::*;
+
+const SHARINGS: [Sharing; 5] =
+    [Sharing::Adaptive, Sharing::Move, Sharing::Borrow, Sharing::Flash, Sharing::Ram];
+const POPULATIONS: [Population; 3] = [Population::ByLoad, Population::Ship, Population::Reload];
+
+fn churn() -> Load {
+    Load { blocks: 64, skew: 1, mix: [10, 1, 1, 0, 0, 2], burst: 40, ..Load::default() }
+}
+
+#[test]
+fn an_evicted_block_lands_in_ram_and_leaves_it_when_read_back() -> Verdict {
+    for population in POPULATIONS {
+        let mut sim = Sim::healthy(config_with(Sharing::Adaptive, population))?;
+        let version = sim.write(0, BLOCK, Placement::Keep)?;
+        assert_eq!(sim.read(0, BLOCK)?, (version, Source::Local));
+        sim.evict(0, BLOCK)?;
+        sim.run_for(ms(20))?;
+        assert_eq!(sim.holders(BLOCK)?, [S0]);
+        assert_eq!(sim.read(0, BLOCK)?, (version, Source::Ram));
+        assert_eq!(sim.holders(BLOCK)?, [Host::Node(0)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn counters_equal_a_scan_while_a_few_blocks_are_hammered() -> Verdict {
+    let load = Load { blocks: 3, repeated_notices: 0.3, burst_gap: ms(3), ..Load::default() };
+    for (sharing, population) in SHARINGS.iter().flat_map(|&it| POPULATIONS.map(|of| (it, of))) {
+        let config = Config { cache_blocks: 2, ram_blocks: 2, ..config_with(sharing, population) };
+        let mut sim = busy(config, load.clone())?;
+        assert!(sim.counters(0).late_notices > 0);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn writes_still_invalidate_when_every_population_is_dropped() -> Verdict {
+    let config = Config { backed_up_bytes: 0, ..config_with(Sharing::Move, Population::Ship) };
+    let mut sim = busy(config, churn())?;
+    sim.run_for(ms(1000))?;
+    assert!(sim.counters(0).dropped_populations() > 100);
+    sim.finish()
+}
+
+#[test]
+fn the_audit_holds_while_the_reload_queue_is_full() -> Verdict {
+    let config = Config { cache_blocks: 2000, ..config_with(Sharing::Move, Population::Reload) };
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
+    (0..2000).try_for_each(|number| sim.write(0, block(number), Placement::Keep).map(drop))?;
+    sim.inject(&[Fault::StallReads(0)])?;
+    (0..2000).try_for_each(|number| sim.evict(0, block(number)))?;
+    sim.run_for(ms(100))?;
+    assert!(sim.counters(0).dropped_overload > 0);
+    sim.await_clean_audit()?;
+    sim.finish()
+}
+
+#[test]
+fn a_narrow_link_sheds_populations_and_throws_nobody_out() -> Verdict {
+    let config =
+        Config { backed_up_bytes: 1 << 14, ..config_with(Sharing::Move, Population::Ship) };
+    let mut sim = busy(config, churn())?;
+    sim.inject(&[Fault::Narrow(S0, Some(1_000_000))])?;
+    sim.run_without_failover(ms(10_000))?;
+    assert!(sim.counters(0).dropped_overload > 0);
+    sim.finish()
+}

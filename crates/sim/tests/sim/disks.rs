@@ -1,0 +1,126 @@
+//! Disks that fill, hang, fail, rot or go back in time.
+
+use onecopy_sim::Fault::*;
+use onecopy_sim::{Done, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Failure, Placement};
+
+use crate::script::*;
+
+const WRITE: Op = Op::Write(Placement::Uncached);
+
+#[test]
+fn full_disks_fail_writes_clearly_and_reads_go_on() -> Verdict {
+    for first in [0, 1] {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::DiskFull]);
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        for server in [first, 1 - first] {
+            sim.inject(&[DiskFull(server, true)])?;
+            sim.run_without_failover(ms(500))?;
+            assert_eq!(sim.perform(0, BLOCK, WRITE)?, Done::Failed(Failure::DiskFull));
+            assert_eq!(sim.read(1, BLOCK)?.0, version);
+        }
+        sim.repair()?;
+        sim.run_for(ms(500))?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mirror_whose_sync_fails_acknowledges_nothing_and_leaves_service() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[StallSyncs(1)])?;
+    let write = sim.call(0, BLOCK, WRITE)?;
+    sim.run_for(ms(500))?;
+    assert_eq!(sim.result(write), None);
+    sim.inject(&[Crash(S1)])?;
+    assert!(matches!(sim.wait(write)?, Done::Written(_)));
+    assert_eq!(sim.in_sync(), [S0]);
+    sim.finish()
+}
+
+pub fn hang_a_disk() -> Verdict {
+    for (hung, left) in [(0, S1), (1, S0)] {
+        let mut sim = busy(config(), Load::default())?;
+        sim.inject(&[StallReads(hung), StallSyncs(hung)])?;
+        sim.run_for(ms(8000))?;
+        let in_sync = sim.in_sync();
+        sim.finish()?;
+        assert_eq!(in_sync, [left]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hung_disk_fails_over_within_five_seconds() -> Verdict {
+    hang_a_disk()
+}
+
+#[test]
+fn a_damaged_block_is_repaired_from_the_mirror() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Damage(0, BLOCK)])?;
+    assert_eq!(sim.read(1, BLOCK)?.0, version);
+    sim.run_for(ms(100))?;
+    sim.inject(&[Crash(S1), Crash(onecopy_sim::Host::Node(1))])?;
+    assert_eq!(sim.read(2, BLOCK)?.0, version);
+    sim.finish()
+}
+
+#[test]
+fn a_block_damaged_on_both_disks_fails_clearly_until_it_is_written() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::Corrupt]);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Damage(0, BLOCK), Damage(1, BLOCK)])?;
+    assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::Corrupt));
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    assert_eq!(sim.read(1, BLOCK)?.0, version);
+    sim.finish()
+}
+
+/// Node 0 writes, the disks in `set_back` lose that, and `reader` must be refused.
+fn refuses(sim: &mut Sim, set_back: &[usize], wait_ms: u64, forgetful: bool) -> Verdict {
+    sim.excuse(&[Failure::DiskBehind]);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[BackUp(0), BackUp(1)])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.run_for(ms(wait_ms))?;
+    set_back.iter().try_for_each(|&server| sim.inject(&[OldDisk(server)]))?;
+    if forgetful {
+        sim.inject(&[Crash(onecopy_sim::Host::Node(0))])?;
+    }
+    sim.repair()?;
+    assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::DiskBehind));
+    assert!([sim.duty(0), sim.duty(1)].contains(&Duty::Behind));
+    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.finish()
+}
+
+fn without_mirror() -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[Crash(S1)]).map(|()| sim)
+}
+
+pub fn set_a_lone_disk_back() -> Verdict {
+    refuses(&mut without_mirror()?, &[0], 1500, true)
+}
+
+#[test]
+fn a_lone_disk_that_is_behind_the_floor_refuses_to_serve() -> Verdict {
+    set_a_lone_disk_back()
+}
+
+#[test]
+fn a_lone_disk_that_is_behind_a_nodes_memory_refuses_to_serve() -> Verdict {
+    refuses(&mut without_mirror()?, &[0], 0, false)
+}
+
+#[test]
+fn two_disks_that_are_both_set_back_refuse_to_serve() -> Verdict {
+    refuses(&mut Sim::healthy(config())?, &[0, 1], 0, false)
+}

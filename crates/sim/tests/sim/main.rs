@@ -1,0 +1,11 @@
+//! Scripted scenarios and random seeds, on the simulator.
+
+mod caches;
+mod disks;
+#[cfg(debug_assertions)]
+mod guards;
+mod outages;
+#[cfg(debug_assertions)]
+mod races;
+mod resync;
+mod script;

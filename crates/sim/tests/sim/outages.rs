@@ -1,0 +1,135 @@
+//! Servers, nodes and coordinators that stop, pause or are cut off.
+
+use onecopy_sim::Fault::*;
+use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Placement, Source};
+
+use crate::script::*;
+
+const N0: Host = Host::Node(0);
+
+#[test]
+fn a_primary_cut_off_with_one_node_gives_it_nothing_old() -> Verdict {
+    let rest = [S1, Host::Node(1), Host::Node(2), Host::Coordinators];
+    let apart = [S0, N0].map(|near| rest.map(|far| [Cut(near, far), Cut(far, near)]));
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&OUTAGE);
+    sim.write(0, block(0), Placement::Keep)?;
+    sim.write(0, block(1), Placement::Evict)?;
+    sim.inject(apart.as_flattened().as_flattened())?;
+    for addr in [block(0), block(1)] {
+        sim.write(1, addr, Placement::Uncached)?;
+        let read = sim.call(0, addr, Op::Read)?;
+        sim.run_for(ms(500))?;
+        assert_eq!(sim.result(read), None);
+    }
+    sim.finish()
+}
+
+#[test]
+fn a_primary_frozen_with_one_node_gives_it_nothing_old() -> Verdict {
+    for_each_timing(10, |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Freeze(S0), Freeze(N0)])?;
+        let version = sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Thaw(S0), Thaw(N0)])?;
+        assert_eq!(sim.read(0, BLOCK)?.0, version);
+        sim.finish()
+    })
+}
+
+#[test]
+fn service_resumes_unaided_after_renewals_are_lost() -> Verdict {
+    for_each_timing(20, |config| {
+        let host = [N0, S1][config.seed as usize % 2];
+        let mut sim = busy(config, Load::default())?;
+        sim.inject(&[Silence(host)])?;
+        sim.run_for(ms(6000))?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_server_that_vanishes_without_a_reset_leaves_the_map() -> Verdict {
+    for (gone, left) in [(S0, S1), (S1, S0)] {
+        let mut sim = busy(config(), Load::default())?;
+        sim.inject(&[PowerCut(gone)])?;
+        sim.run_for(ms(5000))?;
+        assert_eq!(sim.in_sync(), [left]);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_or_frozen_node_delays_others_by_one_lease() -> Verdict {
+    for fault in [Crash(N0), PowerCut(N0), Freeze(N0), Isolate(N0)] {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[fault])?;
+        let began = sim.now();
+        sim.write(1, BLOCK, Placement::Keep)?;
+        assert!(sim.now() - began < onecopy_protocol::timing::LEASE + ms(100), "{fault:?}");
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn database_caches_stay_warm_through_a_failover_and_the_hand_back() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Keep)?;
+    sim.inject(&[Crash(S0)])?;
+    sim.run_for(ms(4000))?;
+    assert_eq!(sim.read(0, BLOCK)?, (version, Source::Local));
+    sim.write(1, block(1), Placement::Evict)?;
+    sim.repair()?;
+    sim.await_health()?;
+    sim.run_for(ms(1000))?;
+    assert_eq!(sim.read(0, BLOCK)?, (version, Source::Local));
+    assert_eq!(sim.read(2, block(1))?.1, Source::Ram);
+    sim.finish()
+}
+
+#[test]
+fn a_healthy_cluster_works_with_every_coordinator_down() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.run_for(ms(20_000))?;
+    assert_eq!([sim.duty(0), sim.duty(1)], [Duty::Serving, Duty::Mirroring]);
+    sim.finish()
+}
+
+#[test]
+fn a_crash_between_the_two_mirror_writes_never_flips_the_value() -> Verdict {
+    for_each_timing(40, |config| {
+        let (slow, dead) = (config.seed as usize % 2, [S0, S1][config.seed as usize / 2 % 2]);
+        let mut sim = Sim::healthy(config)?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[StallSyncs(slow)])?;
+        sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Crash(N0), PowerCut(dead), ResumeDisk(slow)])?;
+        sim.run_for(ms(3000))?;
+        let (version, _) = sim.read(1, BLOCK)?;
+        sim.finish()?;
+        assert_eq!(sim.read(2, BLOCK)?.0, version);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_write_leaves_the_old_or_the_new_value() -> Verdict {
+    for_each_timing(60, |config| {
+        let steps = config.seed % 15;
+        let mut sim = Sim::healthy(Config { nodes: 2, ..config })?;
+        sim.write(1, BLOCK, Placement::Keep)?;
+        sim.call(0, BLOCK, Op::Write(Placement::Keep))?;
+        sim.run_steps(steps)?;
+        let everything: Vec<_> = sim.hosts().chain([Host::Coordinators]).map(PowerCut).collect();
+        sim.inject(&everything)?;
+        sim.finish()
+    })
+}

@@ -1,0 +1,109 @@
+//! A server's return, and what can go wrong during it.
+
+use onecopy_sim::Fault::*;
+use onecopy_sim::{Config, Done, Fault, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Failure, Placement};
+
+use crate::script::*;
+
+const BLOCKS: u64 = 200;
+
+fn write_blocks(sim: &mut Sim, count: u64) -> Verdict {
+    (0..count)
+        .try_for_each(|at| sim.write(0, block(at * STRIPE_BLOCKS), Placement::Uncached).map(drop))
+}
+
+/// A cluster in which the mirror has just started again after `loss`, and missed `missed` writes.
+fn returning(config: Config, loss: Fault, missed: u64) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
+    write_blocks(&mut sim, BLOCKS)?;
+    sim.inject(&[loss])?;
+    write_blocks(&mut sim, missed)?;
+    sim.inject(&[Start(S1)]).map(|()| sim)
+}
+
+fn throttled(mut config: Config) -> Config {
+    config.server.resync_blocks_per_s = 200;
+    config
+}
+
+fn writes() -> Load {
+    let mix = [1, 0, 10, 1, 1, 0];
+    Load { blocks: BLOCKS as usize, skew: 1, mix, burst_gap: ms(10), ..Load::default() }
+}
+
+#[test]
+fn a_resync_moves_only_what_changed() -> Verdict {
+    for (loss, copies) in [(Crash(S1), 7), (EmptyDisk(1), BLOCKS)] {
+        let mut sim = returning(config(), loss, 7)?;
+        sim.finish()?;
+        assert_eq!(sim.counters(0).resync_copies, copies);
+    }
+    Ok(())
+}
+
+pub fn write_during_resync() -> Verdict {
+    for_each_timing(10, |config| {
+        let mut sim = returning(Config { read_delay: ms(5), ..config }, EmptyDisk(1), 1)?;
+        sim.set_load(Some(writes()));
+        sim.await_health()?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn writes_aimed_at_a_resync_leave_the_mirrors_equal() -> Verdict {
+    write_during_resync()
+}
+
+#[test]
+fn a_crash_of_either_side_at_the_end_of_a_resync_converges() -> Verdict {
+    for_each_timing(60, |config| {
+        let (victim, steps) = ([S0, S1][config.seed as usize % 2], config.seed / 2);
+        let mut sim = returning(config, Crash(S1), 3)?;
+        sim.run_to(|sim| sim.counters(0).resync_copies == 3)?;
+        sim.run_steps(steps)?;
+        sim.inject(&[PowerCut(victim)])?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_partial_mirror_refuses_to_serve_when_the_survivor_dies() -> Verdict {
+    let mut sim = returning(throttled(config()), Crash(S1), BLOCKS)?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 50)?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Crash(S0)])?;
+    assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::Unavailable));
+    assert_eq!((sim.in_sync(), sim.duty(1)), (vec![S0], Duty::Waiting));
+    sim.finish()
+}
+
+#[test]
+fn a_kill_with_unsynced_data_then_a_resync_then_a_power_cut_loses_nothing() -> Verdict {
+    for_each_timing(10, |config| {
+        let mut sim = busy(config, writes())?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[StallSyncs(1)])?;
+        sim.run_for(ms(50))?;
+        sim.inject(&[Crash(S1), ResumeDisk(1), Start(S1)])?;
+        sim.run_to(|sim| sim.is_healthy())?;
+        sim.inject(&[PowerCut(S1), EmptyDisk(0)])?;
+        sim.excuse(&[Failure::DiskBehind]);
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_resync_over_a_narrow_link_throws_nobody_out() -> Verdict {
+    let mut sim = returning(config(), EmptyDisk(1), 1)?;
+    let before = sim.map().shards[0].revision;
+    sim.inject(&[Narrow(S1, Some(500_000))])?;
+    sim.set_load(Some(Load::default()));
+    sim.await_health()?;
+    sim.run_without_failover(ms(5000))?;
+    assert_eq!(sim.map().shards[0].revision, before + 1);
+    sim.finish()
+}
