@@ -1,6 +1,5 @@
 //! The seam between the store and its medium. Every call blocks.
 
-mod aio;
 mod file;
 
 use std::io;
