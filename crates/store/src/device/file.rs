@@ -1,31 +1,27 @@
 //! The device as one file.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, IoSlice, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use onecopy_wire::BLOCK_SIZE;
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, statfs};
-use rustix::io::{pwritev, retry_on_intr};
 
+use super::aio::Aio;
 use super::{Buffer, Device, Slot, byte_offset};
 use crate::error::Unusable;
 
 /// The file's name in the data directory.
 pub const FILE_NAME: &str = "blocks";
-/// Threads that put the scattered writes of one commit at the device together.
-const HELPERS: usize = 15;
 
 /// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
 pub struct FileDevice {
     file: File,
     kind: &'static str,
     /// `None` on tmpfs.
-    helpers: Option<ThreadPool>,
+    aio: Option<Mutex<Aio>>,
 }
 
 impl FileDevice {
@@ -46,21 +42,7 @@ impl FileDevice {
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let pool =
-            ThreadPoolBuilder::new().num_threads(HELPERS).thread_name(|_| "store-help".into());
-        let helpers = direct.then(|| pool.build()).transpose().map_err(io::Error::other)?;
-        Ok(Self { file, kind, helpers })
-    }
-
-    fn write_run(&self, (first, buffers): (Slot, &[Buffer])) -> io::Result<()> {
-        let mut slices: Vec<_> = buffers.iter().map(|buffer| IoSlice::new(&buffer.0)).collect();
-        let (mut rest, mut offset) = (&mut slices[..], byte_offset(first));
-        while !rest.is_empty() {
-            let written = retry_on_intr(|| pwritev(&self.file, rest, offset))?;
-            IoSlice::advance_slices(&mut rest, written);
-            offset += written as u64;
-        }
-        Ok(())
+        Ok(Self { file, kind, aio: direct.then(Aio::new).transpose()?.map(Mutex::new) })
     }
 
     /// Keeps other stores out for as long as the file is open.
@@ -78,7 +60,7 @@ impl Device for FileDevice {
     }
 
     fn is_memory(&self) -> bool {
-        self.helpers.is_none()
+        self.aio.is_none()
     }
 
     fn slots(&self) -> io::Result<Slot> {
@@ -99,27 +81,11 @@ impl Device for FileDevice {
     }
 
     fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
-        let mut rest = buffers;
-        let mut runs = slots
-            .chunk_by(|slot, next| slot + 1 == *next)
-            .map(|run| (run[0], rest.split_off(..run.len()).expect("a buffer for each slot")));
-        let Some(helpers) = &self.helpers else {
-            return runs.try_for_each(|run| self.write_run(run));
-        };
-        let runs: Vec<_> = runs.collect();
-        let (next, failure) = (AtomicUsize::new(0), OnceLock::new());
-        let work = || {
-            while let Some(&run) = runs.get(next.fetch_add(1, Ordering::Relaxed)) {
-                if let Err(cause) = self.write_run(run) {
-                    failure.get_or_init(|| cause);
-                }
-            }
-        };
-        helpers.in_place_scope(|scope| {
-            (1..runs.len()).take(HELPERS).for_each(|_| scope.spawn(|_| work()));
-            work();
-        });
-        failure.into_inner().map_or(Ok(()), Err)
+        match &self.aio {
+            Some(aio) => aio.lock().write(&self.file, slots, buffers),
+            None => (slots.iter().zip(buffers))
+                .try_for_each(|(&slot, from)| self.file.write_all_at(&from.0, byte_offset(slot))),
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

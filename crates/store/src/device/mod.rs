@@ -1,5 +1,6 @@
 //! The seam between the store and its medium. Every call blocks.
 
+mod aio;
 mod file;
 
 use std::io;
