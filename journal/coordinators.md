@@ -1,0 +1,91 @@
+# Coordinators: Raft for processes that may have forgotten
+
+Figures are from a shared 32-core machine with ext4 on a virtual disk, so they are noisy. They come from
+`cargo test --release -p onecopy-coordinator timings -- --ignored --nocapture --test-threads 1`.
+
+## A restarted coordinator trusts nothing
+
+Raft assumes that a disk keeps what it synced. A restored or replaced one does not, and openraft does not
+guard against that. Two coordinators hold a volume, one of them dies and the other is wiped: the wiped
+one and the third elect each other, and the volume is gone. `without_the_guard_an_acknowledged_change_is_lost`
+shows exactly this, for an old disk and an empty one.
+
+| option | verdict |
+|---|---|
+| Recover only when the directory is empty | An old disk looks like a current one. |
+| Rejoin under a new Raft id, as a learner | Two membership changes for each restart, and no answer when a majority restarts. |
+| Run Raft, but hold back votes and acknowledgements until caught up | A leader sends more only after an acknowledgement, so this means working against the library. |
+| **Don't start Raft until the state has been replaced** | Chosen. `recovery.rs` needs nothing from the library's insides. |
+
+Only the last was built. A leader never sees a follower's log go backwards, since the new image is past
+all that the old process acknowledged, so `allow_log_reversion` stays off.
+
+Two first thoughts were wrong:
+
+- **A read barrier is not enough confirmation.** Of five, R votes for candidate C and restarts. Leader L
+  confirms itself by heartbeats to X and Y, and R copies from L. X then votes for C, which has C, X and
+  R's forgotten vote, while L commits with L, Y and R. So the leader commits an entry instead. X then
+  holds an entry that C lacks, and refuses it. This was found by reasoning; no test forces that order.
+- **Comparing log positions does not detect a cluster that was set back.** A link refused coordinators
+  that were behind it, and then accepted them once their new history had grown longer.
+  `a_link_takes_nothing_from_coordinators_that_were_all_set_back` failed on that. Terms are used again
+  too, so each entry now names the process that wrote it, and a link's mark must match.
+
+The price is availability. After a stop of all, every coordinator must start, and one restart while
+another of three is dead stops map changes until both are there. An empty directory is always accepted.
+
+## The log is one file
+
+Since every start treats the disk as possibly old, a torn tail needs no repair: any prefix of whole
+records is an old disk. That leaves append, sync and replace, so the log is one file of checksummed
+records, and redb, the first plan, was dropped unmeasured. openraft's storage test suite is not run,
+because it expects an empty store and ours always starts from a snapshot.
+
+## Finding the leader
+
+The usual client talks to one coordinator and moves on after a timeout. Against a frozen leader that
+timeout adds to the election, and a short one takes frequent heartbeats to a thousand processes. Instead
+a link stays connected to all, and a new leader announces itself. A call goes to all, with 20 ms of head
+start for the last one that answered; receipts make the copies of an order harmless.
+
+| | median | worst |
+|---|---|---|
+| start of three processes to a link's first map | 16 ms | 22 ms of 20 |
+| proposal to its committed entry | 0.64 ms | 2.6 ms of 3,000 |
+| leader killed, to a committed proposal | 1.1 s | 1.2 s of 15 |
+| leader frozen, to a committed proposal | 1.1 s | 1.2 s of 15 |
+| read of the volumes / with a follower frozen | 0.50 / 0.53 ms | 1.2 / 0.9 ms of 200 |
+
+A frozen leader costs no more than a killed one. Idle, the leader uses 0.4% of a core and a follower 0.2%.
+
+## The election timeout
+
+| silence before an election | leader lost, median / worst | elections in 60 s beside 100 busy threads on 2 cores |
+|---|---|---|
+| 450 ms (near openraft's default) | 0.52 / 0.62 s | 0 |
+| **1 s** | 1.1 / 1.2 s | 0 |
+
+The guess was that the short one would flap, and in this one run it did not. The long one stays, for its
+margin on machines that stall, and because the gain is small: a takeover waits out a fence of 1.25 s
+before it commits writes, and the election runs during it. Only reads, and the fast fence, would gain,
+and only when the leader fails together with a server. It is one constant, `LEADER_SILENCE`.
+
+## A thousand watchers
+
+Watchers have no queues. The replicated state records where each shard last changed, so any leader
+computes a delta from a watcher's mark, and a slow watcher just gets fewer, larger deltas. With 750
+servers, 250 nodes and 6,000 shards, all links in one process:
+
+| | |
+|---|---|
+| 1,000 first maps | 0.40 s |
+| one change reaches all 250 nodes | 5.4 ms |
+| 5,900 proposals at once reach all 250 nodes | 0.24 s |
+| the same with one log entry for each frame of proposals | 4.8 s (on a busier machine) |
+| idle | 2.5 to 2.8% of a core on each coordinator, for keep-alives |
+
+The unbatched figure comes from ending the loop in `Proposals::commit_in_batches` after one frame.
+
+## Not done
+
+A follower does not forward. A process that reaches only followers waits, as it would with no majority.
