@@ -38,6 +38,19 @@ fn a_volume_is_made_written_grown_and_deleted() {
 }
 
 #[test]
+fn a_deleted_volume_leaves_every_cache() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 4MiB").ok();
+    let volume = cluster.client(MIB).volume("db").unwrap();
+    common::fill(&volume, 0..256, 0, Placement::Evict);
+    common::assert_holds(&volume, 0..64, 0);
+    assert_eq!(cluster.onecopy("audit").json()["copies"], 256);
+    cluster.onecopy("volume delete db").ok();
+    eventually("no copy is left", || cluster.onecopy("audit").json()["copies"] == 0);
+    assert!(volume.read(0).is_err());
+}
+
+#[test]
 fn bad_input_is_named_and_changes_nothing() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 64KiB").ok();

@@ -1,9 +1,10 @@
 //! A data directory that belongs to one process of one cluster.
 
-use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::units::cluster_id_text;
 
 const IDENTITY: &str = "identity.toml";
 const LOCK: &str = "lock";
+/// A killed process keeps its lock until the kernel has finished its I/O and freed its memory.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whose directory it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +78,7 @@ impl DataDir {
         let failed = |cause| DataDirError::Io { path: path.clone(), cause };
         fs::create_dir_all(&path).map_err(failed)?;
         let lock = File::create(path.join(LOCK)).map_err(failed)?;
-        let locked = lock.try_lock();
+        let locked = lock_soon(&lock);
         // A wrong directory is the likelier mistake, so it is named even if it is also in use.
         let claimed = match fs::read_to_string(path.join(IDENTITY)) {
             Ok(text) => check_identity(&path, &text, cluster, role).map(|()| true)?,
@@ -98,6 +101,18 @@ impl DataDir {
     /// The directory.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+}
+
+fn lock_soon(lock: &File) -> Result<(), TryLockError> {
+    let started = Instant::now();
+    loop {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) if started.elapsed() < EXIT_PATIENCE => {
+                thread::sleep(Duration::from_millis(10));
+            }
+            result => return result,
+        }
     }
 }
 

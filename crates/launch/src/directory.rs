@@ -115,15 +115,14 @@ fn reopen(
         let Some(local) = local.filter(|local| local.ip() == Ipv4Addr::LOCALHOST) else {
             return Err(LaunchError::NotLocal { role, address: address.to_string() });
         };
+        // This waits for a process that is just ending, which may still have the port.
+        DataDir::open(data_dir(dir, role), cluster, role).map_err(|error| match error {
+            DataDirError::InUse { path } => LaunchError::StillRunning { role, path },
+            other => other.into(),
+        })?;
         match Port::claim(local.port()) {
             Ok(port) => ports.push(port),
-            Err(_) => match DataDir::open(data_dir(dir, role), cluster, role) {
-                Ok(_) => taken.push(address),
-                Err(DataDirError::InUse { path }) => {
-                    return Err(LaunchError::StillRunning { role, path });
-                }
-                Err(other) => return Err(other.into()),
-            },
+            Err(_) => taken.push(address),
         }
     }
     let fresh = Port::claim_any(taken.len()).map_err(LaunchError::Ports)?;
