@@ -34,6 +34,11 @@ Two first thoughts were wrong:
 The price is availability. After a stop of all, every coordinator must start, and one restart while
 another of three is dead stops map changes until both are there. An empty directory is always accepted.
 
+`FAULT_ROUNDS=250 cargo test -p onecopy-coordinator faults` kills and freezes any number of coordinators
+at once, and wipes or sets back one disk, while servers compete for shards and operators make volumes.
+With three and with five, 500 rounds gave 136,024 revisions and 9,529 volumes: no revision had two
+values, and no order failed, was lost or applied twice. It makes no partitions and cuts no power.
+
 ## The log is one file
 
 Since every start treats the disk as possibly old, a torn tail needs no repair: any prefix of whole
