@@ -33,6 +33,8 @@ pub struct Beat {
     pub sent: Time,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
+    /// It has missed the receiver's last heartbeats.
+    pub misses_you: bool,
     /// Rises whenever the roster changes.
     pub roster_revision: u64,
     /// Every node that it could answer or that holds its grants, if this link has not had them yet.

@@ -37,6 +37,8 @@ pub(super) struct Link {
     silent_since: Option<Time>,
     /// How many requests are in flight.
     pub requests: usize,
+    /// The server has been away, so an idle connection to it may be dead.
+    pub is_in_doubt: bool,
     renewed: Time,
     complained: Time,
 }
@@ -135,7 +137,8 @@ impl<F: Frames> Node<F> {
             return;
         }
         let waited = link.silent_since.map(|since| io.now - since);
-        let mut due = link.requests > 0 && waited.is_none_or(|waited| waited > RENEW_GAP);
+        let mut due =
+            link.is_in_doubt || link.requests > 0 && waited.is_none_or(|waited| waited > RENEW_GAP);
         let mut lapsed = Vec::new();
         for &id in &link.shards {
             let shard = &self.shards[id.0 as usize];
@@ -151,7 +154,7 @@ impl<F: Frames> Node<F> {
         }
         if due {
             let link = self.link(server);
-            link.renewed = io.now;
+            (link.renewed, link.is_in_doubt) = (io.now, false);
             link.asked(io.now);
             io.net.send(server, &ToServer::Renew { asked: io.now });
         }

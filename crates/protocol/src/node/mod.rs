@@ -167,7 +167,11 @@ impl<F: Frames> Node<F> {
     /// Takes in an entry. Says whether the shard has a new primary.
     fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
         let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
-        if merge_entry(&mut shard.entry, entry).is_none_or(|old| old.term == entry.term) {
+        let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
+        if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
+            self.link(newcomer.server).is_in_doubt = true;
+        }
+        if old.term == entry.term {
             return false;
         }
         self.forget_primary(io, &[entry.shard]);

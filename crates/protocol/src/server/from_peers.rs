@@ -48,11 +48,11 @@ impl Shards {
         for (&id, partner) in &mut cx.host.partners {
             partner.expire_complaints(cx.now);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
-            let silence = cx.host.stalls.waited(partner.heard.max(partner.link_changed));
-            if partner.link.is_some() && (hang_changed || silence > REDIAL) {
+            if partner.link.is_some() && (hang_changed || partner.silence(&cx.host.stalls) > REDIAL)
+            {
                 useless.push(id);
             }
-            is_in_doubt |= partner.link.is_some() && silence > SUSPECT / 3;
+            is_in_doubt |= partner.is_missed(&cx.host.stalls) || partner.missed_since.is_some();
         }
         if is_in_doubt {
             cx.probe_nodes();
@@ -87,6 +87,7 @@ impl Shards {
             shards: shards.collect(),
             sent: cx.now,
             nodes_heard: cx.host.nodes.heard_lately,
+            misses_you: cx.host.partners[&id].is_missed(&cx.host.stalls),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
@@ -97,7 +98,7 @@ impl Shards {
     fn set_link(&mut self, cx: &mut Cx<'_>, id: ServerId, link: Option<Member>) {
         let Some(partner) = cx.host.partners.get_mut(&id) else { return };
         (partner.link, partner.link_changed) = (link, cx.now);
-        (partner.roster_sent, partner.fit_to_lead) = (None, false);
+        (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
         cx.host.beat_now(id);
         for shard in self.shared_with(id) {
             shard.on_link_changed(cx);
@@ -129,7 +130,7 @@ impl Shards {
     }
 
     fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, mut beat: Beat) {
-        cx.host.partner_mut(sender.server).note_beat(&mut beat);
+        cx.host.partner_mut(sender.server).note_beat(cx.now, &mut beat);
         cx.host.review_due = true;
         let mut shards = Vec::new();
         for part in beat.shards {

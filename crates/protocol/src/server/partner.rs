@@ -8,10 +8,12 @@ use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
 use super::host::Host;
-use crate::timing::SUSPECT;
+use crate::timing::{SUSPECT, Stalls};
 
 /// How much longer a server that hears no node waits, since it is likely the one cut off.
 const DEFERENCE: Duration = Duration::from_millis(500);
+/// After this much silence, both sides start to find out which of them is cut off.
+const DOUBT: Duration = Duration::from_millis(250);
 /// How long a node's complaint counts.
 const COMPLAINT_LIFE: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,8 @@ pub(super) struct Partner {
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     pub nodes_heard: u32,
+    /// Since when it has said that it does not hear this server.
+    pub missed_since: Option<Time>,
     pub disk_full: bool,
     pub fit_to_lead: bool,
     /// The nodes that cannot reach it, and when each last said so.
@@ -37,7 +41,8 @@ pub(super) struct Partner {
 }
 
 impl Partner {
-    pub fn note_beat(&mut self, beat: &mut Beat) {
+    pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
+        self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.fit_to_lead = beat.fit_to_lead;
         if let Some(roster) = beat.roster.take() {
@@ -51,6 +56,21 @@ impl Partner {
 
     pub fn expire_complaints(&mut self, now: Time) {
         self.complaints.retain(|_, made| now - *made < COMPLAINT_LIFE);
+    }
+
+    /// How long the present link has brought nothing.
+    pub fn silence(&self, stalls: &Stalls) -> Duration {
+        self.link.map_or(Duration::ZERO, |_| stalls.waited(self.heard.max(self.link_changed)))
+    }
+
+    pub fn is_missed(&self, stalls: &Stalls) -> bool {
+        self.silence(stalls) > DOUBT
+    }
+
+    /// Whether it hears neither this server nor any node.
+    fn is_deaf(&self, stalls: &Stalls) -> bool {
+        self.nodes_heard == 0
+            && self.missed_since.is_some_and(|since| DOUBT + stalls.waited(since) > SUSPECT)
     }
 
     /// Whether most of the nodes that want it cannot reach it.
@@ -75,6 +95,7 @@ impl Host {
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         match partner.link {
             Some(linked) if linked != member => true,
+            Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
             Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
             None => self.stalls.waited(partner.link_changed) >= grace,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_protocol::server::Fence;
 use onecopy_wire::inspect::FrameRow;
-use onecopy_wire::{BlockAddr, Time, Token, Version};
+use onecopy_wire::{BlockAddr, ShardId, Term, Time, Token, Version};
 use rustc_hash::FxHashMap;
 
 use super::history::History;
@@ -35,15 +35,21 @@ struct Holder {
     copies: BTreeMap<(BlockAddr, Token), LeaseKey>,
 }
 
+#[derive(Default)]
 pub struct Ledger {
     fence: Fence,
+    terms: FxHashMap<ShardId, Term>,
     holders: FxHashMap<Host, Holder>,
     copies: FxHashMap<BlockAddr, Vec<Copy>>,
 }
 
 impl Ledger {
     pub fn new(fence: Fence) -> Self {
-        Self { fence, holders: FxHashMap::default(), copies: FxHashMap::default() }
+        Self { fence, ..Self::default() }
+    }
+
+    pub fn note_term(&mut self, shard: ShardId, term: Term) {
+        self.terms.insert(shard, term);
     }
 
     pub fn started(&mut self, host: Host, clock: Clock) {
@@ -103,7 +109,7 @@ impl Ledger {
         // Only the callers' history can show whether that is so.
         let is_shunned = self.fence == Fence::Fast
             && matches!(first.host, Host::Server(_))
-            && first.lease.epoch < latest.term().0;
+            && first.lease.epoch < self.terms[&first.lease.shard].0;
         ensure(first.version >= latest || is_shunned, Promise::Fresh, || {
             format!("{addr:?} is readable as {first:?}, but a caller has seen {latest:?}")
         })

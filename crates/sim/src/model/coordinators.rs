@@ -118,6 +118,7 @@ impl World {
 
     pub fn broadcast(&mut self, update: MapUpdate) {
         for entry in &update.shards {
+            self.ledger.note_term(entry.shard, entry.term);
             self.trace(Host::Coordinators, format_args!("commits {:?}", Short(entry)));
         }
         self.coordinators.changes.1 += update.shards.len() as u64;

@@ -118,6 +118,8 @@ impl Sim {
     /// Ends the faults and the load. The cluster must heal, give back every block and pass an audit.
     pub fn finish(&mut self) -> Verdict {
         self.repair()?;
+        // Partners hear of freed space with the next heartbeat.
+        self.run_for(ms(500))?;
         self.await_health()?;
         self.set_load(None);
         self.await_idle()?;
