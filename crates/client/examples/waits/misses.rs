@@ -49,6 +49,8 @@ pub fn measure(scratch: &Scratch) -> Result<()> {
     let before = cpu_time();
     thread::sleep(5 * RUN);
     println!("idle: {:.2}% of a core", (cpu_time() - before).div_duration_f64(5 * RUN) * 100.0);
+    print!("| lent by that idle node | Caller | default ");
+    run(&scratch.open(Options { cache: 0, ..Options::default() })?, blocking)?;
     Ok(())
 }
 
@@ -58,12 +60,13 @@ fn run(volume: &Volume, load: Load) -> Result<()> {
     let (cpu, count) = (cpu_time() - before, waits.len());
     waits.sort_unstable();
     let micros = |time: Duration| time.as_secs_f64() * 1e6;
+    let counters = volume.client().counters();
     println!(
         "| {:.0} | {:.0} | {count} | {:.1} | {}% |",
         micros(waits[count / 2]),
         micros(waits[count * 99 / 100]),
         micros(cpu) / count as f64,
-        volume.client().counters().ram_hits * 100 / count as u64,
+        (counters.ram_hits + counters.peer_hits) * 100 / count as u64,
     );
     Ok(())
 }

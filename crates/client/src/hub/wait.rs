@@ -14,6 +14,7 @@ use onecopy_wire::Time;
 use super::Hub;
 use super::attendance::Attendant;
 use crate::Driver;
+use crate::engine::Engine;
 
 /// Wakes one thread, whether it polls or is parked.
 struct Signal {
@@ -74,30 +75,51 @@ impl<'a> Waiter<'a> {
         }
     }
 
-    /// Does the I/O that can be done at once.
+    /// Does the I/O that is due. It waits for the engine's lock, since a caller who skipped its turn
+    /// and went to sleep on ready sockets would spin, and keep the lock's holder off its core.
     pub fn take_turn(&mut self) {
-        if self.hub.driver == Driver::Caller {
-            self.attendant.get_or_insert_with(|| self.hub.attendance.attend(self.back_soon));
-            self.hub.try_turn();
+        if self.attend() {
+            self.hub.with_engine(Engine::turn);
         }
+    }
+
+    /// Tells whether callers do the I/O at all.
+    fn attend(&mut self) -> bool {
+        if self.attendant.is_none() && self.hub.driver == Driver::Caller {
+            self.attendant = Some(self.hub.attendance.attend(self.back_soon));
+        }
+        self.attendant.is_some()
     }
 
     fn await_signal(&mut self, deadline: Time) -> bool {
         let poll_until = clock::now() + self.hub.poll;
         loop {
-            self.take_turn();
+            if self.attend() {
+                self.hub.try_turn();
+            }
             if self.signal.take() {
                 return true;
             }
             let now = clock::now();
             if now >= deadline {
                 return false;
-            } else if now < poll_until && spin::pays(now) {
-                spin::give_way(now);
-            } else if !self.sleep_on_sockets(deadline) {
-                return self.park(deadline);
+            } else if now >= poll_until || !spin::pays(now) {
+                return self.sleep(deadline);
+            }
+            spin::give_way(now);
+        }
+    }
+
+    fn sleep(&mut self, deadline: Time) -> bool {
+        while self.sleep_on_sockets(deadline) {
+            self.take_turn();
+            if self.signal.take() {
+                return true;
+            } else if clock::now() >= deadline {
+                return false;
             }
         }
+        self.park(deadline)
     }
 
     /// The only attendant sleeps where its reply wakes it directly. Others would wake in vain.
