@@ -79,3 +79,20 @@ fn a_port_in_use_or_too_much_ram_is_named() {
     file.ram = 1 << 50;
     assert!(failure(&file).contains("lower `ram`"));
 }
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_failed_fsync_ends_it_with_the_cause_and_its_partner_goes_on() {
+    let mut cluster = TestCluster::start(2);
+    cluster.allow_error("fsync failed");
+    std::fs::write(cluster.data_dir(server(0)).join("fault"), "fail-sync").unwrap();
+    crate::assert_serves(&cluster, "during");
+
+    let mut ended = Vec::new();
+    eventually("it has ended", || {
+        ended = cluster.reap();
+        !ended.is_empty()
+    });
+    let last_words = ended[0].to_string();
+    assert!(last_words.contains("exit status: 1") && last_words.contains("fsync failed"));
+}

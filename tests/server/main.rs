@@ -7,6 +7,7 @@ mod lifecycle;
 mod partners;
 mod pressure;
 mod relay;
+mod thrift;
 mod wire;
 
 use onecopy_cluster::ClusterFile;

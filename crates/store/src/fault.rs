@@ -13,10 +13,10 @@ pub enum Fault {
     Full,
 }
 
-/// The fault that the file `fault`, beside the store's, names now.
+/// The fault that `file` names now.
 #[cfg(debug_assertions)]
-pub fn injected(store: &Path) -> Option<Fault> {
-    match std::fs::read_to_string(store.with_file_name("fault")).ok()?.trim() {
+pub fn injected(file: &Path) -> Option<Fault> {
+    match std::fs::read_to_string(file).ok()?.trim() {
         "hang" => Some(Fault::Hang),
         "fail-sync" => Some(Fault::FailSync),
         "full" => Some(Fault::Full),
@@ -25,6 +25,6 @@ pub fn injected(store: &Path) -> Option<Fault> {
 }
 
 #[cfg(not(debug_assertions))]
-pub fn injected(_store: &Path) -> Option<Fault> {
+pub fn injected(_file: &Path) -> Option<Fault> {
     None
 }

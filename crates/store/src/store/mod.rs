@@ -59,6 +59,7 @@ pub struct Store {
     unsealed: bool,
     last_commit: Time,
     growth: Growth,
+    fault_file: PathBuf,
     fault: Option<Fault>,
     /// Why the device is out of service, for good.
     failure: Option<String>,
@@ -90,8 +91,10 @@ impl Store {
         let places = catalog.index.stripes(Cursor::default()).flat_map(|(_, places)| places);
         let used = places.filter_map(Place::slot).chain(pages.iter().copied());
         let space = Space::new(device.slots()?, used.chain([head.end.slot]))?;
+        let fault_file = path.with_file_name("fault");
         let mut store = Self {
-            fault: fault::injected(&path),
+            fault: fault::injected(&fault_file),
+            fault_file,
             path,
             catalog,
             journal: Journal::new(head, pages, !device.is_memory()),

@@ -32,7 +32,7 @@ impl Store {
     /// Submits what was staged or asked for, and collects completions. Call it once each turn of
     /// the loop, with a fresh time. An error is fatal.
     pub fn poll(&mut self, now: Time) -> Result<(), StoreError> {
-        self.fault = fault::injected(&self.path);
+        self.fault = fault::injected(&self.fault_file);
         if self.fault == Some(Fault::Hang) {
             return self.check();
         }

@@ -1,0 +1,79 @@
+//! What a server does not spend: allocations on a RAM hit, and CPU time while it is idle.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_server::run_until;
+
+use crate::common::{TestCluster, eventually, pattern, server};
+use crate::{FIRST, assert_serves, status};
+
+thread_local!(static IS_COUNTED: Cell<bool> = const { Cell::new(false) });
+static ALLOCATIONS: AtomicU64 = AtomicU64::new(0);
+
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+// SAFETY: every call is passed on to the system's allocator.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.fetch_add(IS_COUNTED.get().into(), Relaxed);
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[test]
+fn ram_hits_and_evictions_allocate_nothing() {
+    const BLOCKS: u64 = 512;
+    let mut cluster = TestCluster::start(2);
+    cluster.kill(server(0));
+    let (file, data) = (cluster.file().clone(), cluster.data_dir(server(0)).to_owned());
+    let (stop, stopper) = UnixStream::pair().unwrap();
+    let counted = thread::spawn(move || {
+        IS_COUNTED.set(true);
+        run_until(&file, FIRST, &data, stop)
+    });
+    eventually("it answers", || status(cluster.file(), FIRST).is_ok());
+    cluster.settle();
+    cluster.onecopy("volume create cycled --size 64MiB").ok();
+    let volume = cluster.client(1 << 20).volume("cycled").unwrap();
+    for block in 0..BLOCKS {
+        volume.write(block, &pattern(block, 0)).unwrap();
+    }
+
+    // Heartbeats and leases do allocate, so look for a lap that none falls into.
+    let hits = || status(cluster.file(), FIRST).unwrap().counters.ram_hits;
+    eventually("a lap of RAM hits has allocated nothing", || {
+        let (hits_before, before) = (hits(), ALLOCATIONS.load(Relaxed));
+        volume.read_many(0..BLOCKS).unwrap();
+        ALLOCATIONS.load(Relaxed) == before && hits() > hits_before + BLOCKS / 8
+    });
+    drop((volume, stopper));
+    counted.join().unwrap().unwrap();
+}
+
+#[test]
+fn an_idle_server_with_a_node_connected_does_not_poll() {
+    let cluster = TestCluster::start(2);
+    assert_serves(&cluster, "idle");
+    let volume = cluster.client(1 << 20).volume("idle").unwrap();
+    volume.read_many(0..64).unwrap();
+
+    let used = || Duration::from_micros(status(cluster.file(), FIRST).unwrap().cpu_micros);
+    let (started, before) = (Instant::now(), used());
+    thread::sleep(Duration::from_secs(1));
+    let used = used() - before;
+    assert!(used < started.elapsed() / 10, "{used:?}");
+}
