@@ -3,13 +3,14 @@
 //! A link stays connected to every coordinator, and each says when it begins to lead. So a new
 //! leader is known the moment that it is elected, whatever became of the old one.
 
+use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ClusterId, ServerId, frame};
+use onecopy_wire::{ClusterId, ServerId, ShardId, frame};
 use parking_lot::{Condvar, Mutex};
 use rustix::net::SendFlags;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use crate::{ClusterFile, ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
 const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
+/// A proposal that has waited this long for the leader's voice may no longer be wanted.
+const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
@@ -63,6 +66,8 @@ struct State {
     lines: Vec<Option<(Arc<TcpStream>, Option<Reign>)>>,
     /// For each coordinator, why the first map has not come from it.
     failures: Vec<Failure>,
+    /// Each shard's latest proposal and when it was made, until the leader is next heard.
+    held: BTreeMap<ShardId, (Proposal, Instant)>,
     dropped: bool,
 }
 
@@ -85,6 +90,7 @@ impl MapLink {
                 mark: None,
                 lines: vec![None; count],
                 failures: (0..count).map(|_| Failure::Silent).collect(),
+                held: BTreeMap::new(),
                 dropped: false,
             }),
             changed: Condvar::new(),
@@ -117,12 +123,31 @@ impl MapLink {
 
     /// Sends proposals to the leader, and never blocks. Their shards' entries, changed or not,
     /// come back as an update. They may be lost, so repeat those that still matter.
+    ///
+    /// They leave only once the leader has been heard since. A server that can send but not hear
+    /// would otherwise take shards from healthy partners, and never learn that it must serve them.
     pub fn propose(&self, proposals: &[Proposal]) {
-        let state = self.0.state.lock();
-        let leader = state.lines.iter().flatten().max_by_key(|(_, reign)| reign);
-        if let Some((stream, Some(_))) = leader {
-            for batch in proposals.chunks(MAX_PROPOSALS) {
-                send_or_hang_up(stream, &FromLink::Propose(batch.to_vec()));
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        state.held.extend(proposals.iter().map(|&proposal| (proposal.shard, (proposal, now))));
+        if let Some(leader) = state.leader() {
+            send_or_hang_up(leader, &FromLink::Ping);
+        }
+    }
+}
+
+impl State {
+    fn leader(&self) -> Option<&Arc<TcpStream>> {
+        let (stream, reign) = self.lines.iter().flatten().max_by_key(|(_, reign)| reign)?;
+        reign.map(|_| stream)
+    }
+
+    /// Sends the held proposals, if `heard` is the leader's connection.
+    fn release_proposals(&mut self, heard: &Arc<TcpStream>) {
+        if self.leader().is_some_and(|leader| Arc::ptr_eq(leader, heard)) {
+            let held = std::mem::take(&mut self.held).into_values();
+            let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
+            for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
+                send_or_hang_up(heard, &FromLink::Propose(batch.to_vec()));
             }
         }
     }
@@ -190,6 +215,7 @@ impl Shared {
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::StillHere => {}
             }
+            self.state.lock().release_proposals(&stream);
         }
         Ok(())
     }

@@ -117,6 +117,8 @@ pub enum FromLink {
     },
     /// A server's proposals.
     Propose(Vec<Proposal>),
+    /// Asks for any message at once, to learn that the link works both ways.
+    Ping,
 }
 
 /// To a [`crate::MapLink`].

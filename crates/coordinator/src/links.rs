@@ -33,6 +33,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
                 match message? {
                     FromLink::Watch { interest, since } => link.start(interest, since).await?,
+                    FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
                         return Err(Ended::Rejected(reason));
