@@ -1,6 +1,5 @@
 //! Starts, kills and freezes coordinators, and watches the map as a server would.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -60,12 +59,10 @@ impl Cluster {
     pub fn new(coordinators: usize, servers: u16) -> Self {
         // A loopback address of its own keeps other tests off the ports of killed coordinators.
         let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-        let ports: Vec<_> =
-            (0..coordinators).map(|_| TcpListener::bind((&*host, 0)).unwrap()).collect();
-        let file = ClusterFile::new(
-            ports.iter().map(|port| Address::from(port.local_addr().unwrap())),
-            (1..=servers).map(|port| format!("{host}:{port}").parse().unwrap()),
-        );
+        // Fixed ports, as a socket that probed for one could live on in another test's fork.
+        let address = |port| format!("{host}:{port}").parse::<Address>().unwrap();
+        let file =
+            ClusterFile::new((7400..).take(coordinators).map(address), (1..=servers).map(address));
         let dir = TempDir::new().unwrap();
         file.save(dir.path().join("cluster.toml")).unwrap();
         let control = Control::new(&file).with_timeout(EVENTUALLY);
