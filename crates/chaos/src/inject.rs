@@ -16,6 +16,7 @@ use rand::rngs::StdRng;
 
 use crate::kind::Kind;
 use crate::network::{Party, Route};
+use crate::options::LocalOptions;
 use crate::stage::Stage;
 
 /// The file in a data directory through which a debug build's disk is told to fail.
@@ -27,7 +28,7 @@ const PAST_A_LEASE: Duration = Duration::from_millis(1600);
 pub struct Injection<'a> {
     stage: &'a mut Stage,
     kind: Kind,
-    hold: Duration,
+    options: &'a LocalOptions,
     server: Role,
     node: Party,
     /// Drawn at random below one, to vary the timing.
@@ -38,10 +39,15 @@ pub struct Injection<'a> {
 
 impl<'a> Injection<'a> {
     /// Draws the targets. Every kind draws alike, so a seed gives the same ones in any run.
-    pub fn plan(stage: &'a mut Stage, kind: Kind, hold: Duration, rng: &mut StdRng) -> Self {
+    pub fn plan(
+        stage: &'a mut Stage,
+        kind: Kind,
+        options: &'a LocalOptions,
+        rng: &mut StdRng,
+    ) -> Self {
         let server = Role::Server(ServerId(rng.random_range(0..stage.servers().len() as u32)));
         let (node, chance) = (Party::Node(rng.random_range(0..stage.nodes.len())), rng.random());
-        Self { stage, kind, hold, server, node, chance, start: Time::ZERO, victims: Vec::new() }
+        Self { stage, kind, options, server, node, chance, start: Time::ZERO, victims: Vec::new() }
     }
 
     /// Injects the fault and undoes it. It is recorded even if the cluster fails to cope.
@@ -99,8 +105,10 @@ impl<'a> Injection<'a> {
         };
         if !matches!(self.kind, Kind::Stall | Kind::Restart) {
             self.stage.await_service(victims)?;
+            // The victim must miss some writes, or it has nothing to catch up on.
+            sleep(self.options.calm);
         }
-        sleep(self.start + least.max(self.hold) - clock::now());
+        sleep(self.start + least.max(self.options.hold) - clock::now());
         Ok(())
     }
 
@@ -167,7 +175,8 @@ impl<'a> Injection<'a> {
         let names = |parties: &[Party]| Vec::from_iter(parties.iter().map(Party::to_string));
         let hit_node = self.victims.contains(&self.node);
         let excused = match kind {
-            Kind::Restart | Kind::KillSurvivors | Kind::DiskFull => Excused::Everybody,
+            Kind::Restart | Kind::KillSurvivors => Excused::Everybody,
+            Kind::DiskFull => Excused::Writes,
             _ if hit_node => Excused::Nodes(names(&[self.node])),
             _ => Excused::Nobody,
         };

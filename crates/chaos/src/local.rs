@@ -62,14 +62,14 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
 
 impl Run<'_> {
     fn inject_all(&mut self, kinds: &[Kind], seed: u64, stop: &Interruption) -> Result<()> {
-        let LocalOptions { faults, hold, calm, .. } = *self.options;
+        let LocalOptions { faults, calm, .. } = *self.options;
         let (count, mut rng) = (faults.unwrap_or(kinds.len()), StdRng::seed_from_u64(seed));
         let schedule = Kind::schedule(kinds, count, StdRng::from_rng(&mut rng));
         self.stage.settle()?;
         for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.has_come())) {
             thread::sleep(calm);
             let name = format!("fault {number} of {count}, {kind}");
-            let fault = Injection::plan(&mut self.stage, kind, hold, &mut rng).perform();
+            let fault = Injection::plan(&mut self.stage, kind, self.options, &mut rng).perform();
             let fault = fault.with_context(|| format!("during {name}"))?;
             let name = format!("{name} ({})", fault.target);
             self.stage.settle().with_context(|| format!("after {name}"))?;

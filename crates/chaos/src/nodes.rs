@@ -49,11 +49,14 @@ impl NodeProcess {
 
     /// Waits until each of `nodes` has read and written every shard.
     pub fn await_service(nodes: &[&Self]) -> Result<()> {
-        let failed = |node: &Self| node.trouble("has stopped, or is not served");
+        let failed =
+            |node: &Self| node.trouble(&format!("has stopped, or was not served for {PATIENCE:?}"));
         for node in nodes {
             (&node.line).write_all(b"?").with_context(|| failed(node))?;
         }
-        nodes.iter().try_for_each(|it| (&it.line).read_exact(&mut [0]).with_context(|| failed(it)))
+        nodes
+            .iter()
+            .try_for_each(|it| (&it.line).read_exact(&mut [0]).ok().with_context(|| failed(it)))
     }
 
     /// Ends the load of all `nodes`, and waits until their records are whole.

@@ -44,7 +44,7 @@ pub struct LocalOptions {
     /// The least time that a fault lasts
     #[arg(long, value_name = "T", default_value = "0", value_parser = parse_time)]
     pub hold: Duration,
-    /// How long the load runs undisturbed before each fault, and after the last
+    /// How long the load runs before each fault, once it has resumed, and after the last
     #[arg(long, value_name = "T", default_value = "200ms", value_parser = parse_time)]
     pub calm: Duration,
     /// Picks the faults and their targets [default: random]

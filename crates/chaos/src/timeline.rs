@@ -12,6 +12,8 @@ const SIZE: (u32, u32) = (1600, 800);
 const BUCKETS: usize = 700;
 /// With more faults than this, their names would overlap.
 const MOST_LABELS: usize = 60;
+/// The share of the time axis that one name covers.
+const LABEL_WIDTH: f64 = 0.011;
 const FONT: &str = "sans-serif";
 const FAULT: RGBAColor = RGBAColor(213, 94, 0, 0.13);
 /// Reads that reached storage, writes, and hits in a node's own cache.
@@ -85,13 +87,16 @@ impl Timeline<'_> {
         let mut mesh = chart.configure_mesh();
         mesh.disable_x_mesh().max_light_lines(0).y_labels(6).label_style((FONT, 16));
         mesh.y_label_formatter(&|y| format!("{}", *y as f32)).x_desc("seconds").draw()?;
+        let mut free_from = 0.0;
         for fault in &self.evidence.faults {
             let [start, end] = [fault.start, fault.end].map(|time| self.evidence.seconds(time));
             chart.draw_series([Rectangle::new([(start, 0.0), (end, top)], FAULT.filled())])?;
             if has_labels && self.evidence.faults.len() <= MOST_LABELS {
                 let font = (FONT, 15).into_font().transform(FontTransform::Rotate90);
                 let label = Text::new(fault.kind.clone(), (13, 4), font);
-                chart.draw_series([EmptyElement::at((start, top)) + label])?;
+                let at = start.max(free_from);
+                chart.draw_series([EmptyElement::at((at, top)) + label])?;
+                free_from = at + self.seconds * LABEL_WIDTH;
             }
         }
         for (values, (name, colour)) in series.iter().zip(CLASSES) {

@@ -82,6 +82,16 @@ impl Evidence {
         self.events.chunk_by(|a, b| a.block == b.block)
     }
 
+    /// Each fault, and when the next began.
+    pub(crate) fn faults_and_next(&self) -> impl Iterator<Item = (&Fault, Time)> {
+        let starts = self.faults.iter().skip(1).map(|fault| fault.start);
+        self.faults.iter().zip(starts.chain([Time::NEVER]))
+    }
+
+    pub(crate) fn excuses(&self, fault: &Fault, event: &Event) -> bool {
+        fault.excused.covers(&self.nodes[event.node as usize], &event.outcome)
+    }
+
     pub(crate) fn addr(&self, block: u32) -> BlockAddr {
         BlockAddr::new(self.subject.volume, block.into())
     }
@@ -188,7 +198,6 @@ impl Host {
             Entry::Fault(fault) => self.faults.push(fault),
             Entry::Killed { pid, at } => self.kills.push((pid, at)),
             Entry::Finished => finished = true,
-            Entry::Padding => {}
         })?;
         self.records.push(Record { header, events, finished });
         Ok(())

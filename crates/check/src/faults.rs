@@ -8,7 +8,7 @@ use onecopy_wire::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::record::Header;
+use crate::record::{Header, Outcome};
 
 /// Whose waits and errors the promises do not cover while a fault lasts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,15 +19,18 @@ pub enum Excused {
     Nobody,
     /// The fault hit the nodes of these names.
     Nodes(Vec<String>),
+    /// Writes may fail, as on a full disk, but reads must go on.
+    Writes,
     /// The fault left no server for some blocks.
     Everybody,
 }
 
 impl Excused {
-    pub(crate) fn covers(&self, node: &str) -> bool {
+    pub(crate) fn covers(&self, node: &str, outcome: &Outcome) -> bool {
         match self {
             Self::Nobody => false,
             Self::Nodes(names) => names.iter().any(|name| name == node),
+            Self::Writes => outcome.is_write(),
             Self::Everybody => true,
         }
     }

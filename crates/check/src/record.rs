@@ -18,6 +18,8 @@ use crate::{Error, Fault, Sample};
 /// How the name of a record ends.
 pub const EXTENSION: &str = "record";
 const MAGIC: &[u8] = b"onecopy record 1\n";
+/// Follows each entry, so that zeros which a power cut left in the file never pass for part of one.
+const SEAL: u8 = 0xff;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Names one write, and so the bytes that it wrote. No two writes share one.
@@ -133,8 +135,6 @@ impl fmt::Display for Outcome {
 /// One item of a record. Times are on the clock of the host that wrote it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
-    /// Never written. Zeros that a power cut left at the end of the file read as this.
-    Padding,
     /// An operation ended.
     Done {
         /// Its block.
@@ -190,7 +190,7 @@ impl Recorder {
 
     /// Adds an entry. Only reads are buffered.
     pub fn append(&mut self, entry: &Entry) -> Result<(), Error> {
-        let bytes = postcard::to_stdvec(entry).expect("fits in memory");
+        let bytes = postcard::to_stdvec(&(entry, SEAL)).expect("fits in memory");
         self.file.write_all(&bytes).map_err(Error::io(&self.path))?;
         match entry {
             Entry::Done { outcome: Outcome::Read { .. }, .. } => Ok(()),
@@ -209,18 +209,15 @@ pub(crate) fn read(path: &Path, mut visit: impl FnMut(Entry)) -> Result<Header, 
             "not a record of this version; check it with the onecopy that wrote it",
         )
     })?;
-    // A power cut can leave zeros in place of the tail. An entry that runs into them is not whole.
     rest = &rest[..rest.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)];
     loop {
         match postcard::take_from_bytes(rest) {
             Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(header),
-            Ok((Entry::Padding, _)) | Err(_) => {
-                return Err(Error::invalid(path, "the record is damaged; copy it again"));
-            }
-            Ok((entry, after)) => {
+            Ok(((entry, SEAL), after)) => {
                 visit(entry);
                 rest = after;
             }
+            _ => return Err(Error::invalid(path, "the record is damaged; copy it again")),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use onecopy_net::copy_log::Owner;
-use onecopy_wire::{Time, Version};
+use onecopy_wire::Version;
 use serde::Serialize;
 
 use crate::record::{Outcome, Via};
@@ -148,15 +148,16 @@ fn no_errors(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::on("P5, P6 no error");
     let mut excused = 0;
     for event in evidence.events.iter().filter(|event| event.outcome.is_error()) {
-        let node = &evidence.nodes[event.node as usize];
-        let overlaps = |start: Time, end: Time| start <= event.done && event.call <= end;
-        let mut excusing = evidence.faults.iter().filter(|fault| fault.excused.covers(node));
-        if excusing.any(|fault| overlaps(fault.start, fault.end + RESUME_LIMIT)) {
+        let is_excused = evidence.faults_and_next().any(|(fault, next)| {
+            let recovered = next.clamp(fault.end, fault.end + RESUME_LIMIT);
+            fault.start <= event.done && event.call <= recovered && evidence.excuses(fault, event)
+        });
+        if is_excused {
             excused += 1;
         } else {
             verdict.violated(|| evidence.describe(event));
         }
     }
-    verdict.examined = format!("every answer; {excused} errors came while no server could answer");
+    verdict.examined = format!("every answer; {excused} errors that a fault excuses");
     verdict
 }

@@ -66,8 +66,7 @@ pub(crate) fn check(evidence: &Evidence) -> (Verdict, Vec<Resumption>) {
     let mut verdict = Verdict::on("P6 failover");
     let timeline = Timeline::of(evidence);
     let mut by_kind: BTreeMap<&str, Vec<Cost>> = BTreeMap::new();
-    for (index, fault) in evidence.faults.iter().enumerate() {
-        let next = evidence.faults.get(index + 1).map_or(Time::NEVER, |next| next.start);
+    for (fault, next) in evidence.faults_and_next() {
         let (kind, target, at) = (&fault.kind, &fault.target, evidence.seconds(fault.start));
         let name = format!("{kind} {target} at {at:.3} s");
         let Some(cost) = timeline.cost(fault, next) else {
@@ -113,28 +112,29 @@ impl<'a> Timeline<'a> {
     /// How long `event` waited, leaving out the time until the end of a fault that excuses it.
     fn wait(&self, event: &Event) -> Duration {
         let excusing = self.evidence.faults.iter().filter(|fault| {
-            fault.start <= event.done && event.call <= fault.end && self.excuses(fault, event)
+            fault.start <= event.done
+                && event.call <= fault.end
+                && self.evidence.excuses(fault, event)
         });
         event.done - excusing.map(|fault| fault.end).max().unwrap_or(event.call)
     }
 
-    fn excuses(&self, fault: &Fault, event: &Event) -> bool {
-        fault.excused.covers(&self.evidence.nodes[event.node as usize])
-    }
-
     /// Service has resumed when every shard has answered a new request, and no request of the
-    /// fault's time still waits. A fault that leaves no server counts from its end.
+    /// fault's time still waits. A fault that may stop service counts from its end.
     fn cost(&self, fault: &Fault, next: Time) -> Option<Cost> {
-        let from = if fault.excused == Excused::Everybody { fault.end } else { fault.start };
+        let stops_service = matches!(fault.excused, Excused::Everybody | Excused::Writes);
+        let from = if stops_service { fault.end } else { fault.start };
         let mut cost = Cost { resumed: self.first_answers(from)?, longest_wait: Duration::ZERO };
+        // Whoever still waits when the next fault comes is counted there from then on.
+        let until = next.max(fault.end);
         let earliest = Time(from.0.saturating_sub(self.longest.as_nanos() as u64));
-        for event in self.called_from(earliest).take_while(|event| event.call < next) {
-            let wait = self.wait(event).min(event.done - from);
+        for event in self.called_from(earliest).take_while(|event| event.call < until) {
+            let wait = self.wait(event).min(event.done.min(until) - event.call.max(from));
             cost.longest_wait = wait.max(cost.longest_wait);
             // A read may queue behind its node's write of the block, and then shows only that.
             let is_write = event.outcome.is_write();
             let is_telling = is_write || !self.written.contains(&event.block);
-            if is_telling && event.call <= fault.end && !self.excuses(fault, event) {
+            if is_telling && event.call <= fault.end && !self.evidence.excuses(fault, event) {
                 let resumed = &mut cost.resumed[usize::from(is_write)];
                 *resumed = wait.max(*resumed);
             }

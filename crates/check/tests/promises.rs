@@ -137,6 +137,7 @@ fn an_error_passes_only_if_a_fault_excuses_its_node() {
         (Excused::Nobody, true),
         (Excused::Nodes(vec!["b".into()]), true),
         (Excused::Nodes(vec!["a".into()]), false),
+        (Excused::Writes, true),
         (Excused::Everybody, false),
     ] {
         let mut host = Host::good();
@@ -202,4 +203,18 @@ fn a_list_of_faults_is_read_as_editors_save_it() {
     let faults = load(format!("\u{feff}{line}\r\n{line}")).unwrap().faults;
     assert_eq!(faults[1].end - faults[1].start, Duration::from_millis(500));
     assert!(load(format!("{line}{{\"knid\": 1}}")).unwrap_err().to_string().contains("line 2"));
+}
+
+#[test]
+fn an_unfinished_record_keeps_every_whole_entry() {
+    let mut host = Host::good();
+    host.fault(1, 2, Excused::Nobody);
+    let mut files = fs::read_dir(host.dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    let path = files.find(|path| path.extension().unwrap() == "record").unwrap();
+    let bytes = fs::read(&path).unwrap();
+    for (lost, zeros, faults) in [(0, 0, 1), (0, 4096, 1), (3, 0, 0), (3, 4096, 0)] {
+        fs::write(&path, [&bytes[..bytes.len() - lost], &vec![0; zeros]].concat()).unwrap();
+        let evidence = Evidence::load(&[host.dir.path().into()], None).unwrap();
+        assert_eq!((evidence.events.len(), evidence.faults.len()), (3, faults));
+    }
 }
