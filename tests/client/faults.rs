@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::common::{scratch, server};
 use crate::sharing::Counting;
-use crate::{NAME, Setup, cache, counter, value_of};
+use crate::{BLOCKS, NAME, Setup, cache, counter, value_of};
 
 /// Set, to a cluster file, in the copy of the test binary that plays a node.
 const HOLDER: &str = "ONECOPY_TEST_HOLDER";
@@ -92,6 +92,8 @@ fn a_node_goes_on_without_coordinators() {
     volume.write(0, &counter(1)).unwrap();
     volume.evict(0);
     assert_eq!(value_of(&volume.read(0).unwrap()), 1);
+    let past_end = volume.read(BLOCKS);
+    assert!(matches!(past_end, Err(Error::Failed { cause: Failure::OutOfRange { .. }, .. })));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Starts and ends a database node.
 
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -55,22 +56,24 @@ impl Client {
             waker.wake();
         });
         let id = NodeId(rand::random());
-        let (engine, pool) = engine(file, &options, id, link.first_map(options.connect_timeout)?)?;
+        let map = link.first_map(options.connect_timeout)?;
+        let (doubt, doubts) = mpsc::sync_channel(1);
+        let (engine, pool) = engine(file, &options, id, map, doubt)?;
         let hub = Hub::new(engine, poller.waker(), &options, poll);
-        let hub = Arc::new(hub.map_err(Error::system("make a poller"))?);
-        let background = thread::Builder::new().name("onecopy-client".into()).spawn({
-            let hub = Arc::clone(&hub);
-            move || background::run(&hub, poller, updates)
-        });
-        let background = background.map_err(Error::system("start a thread"))?;
-        Ok(Self(Arc::new(Shared {
-            hub,
+        let client = Shared {
+            hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
             pool,
             hits: Striped::default(),
             id,
             control: Control::new(file).with_timeout(options.connect_timeout),
-            threads: Mutex::new(Some((background, link))),
-        })))
+            threads: Mutex::new(None),
+        };
+        let control = client.brief_control();
+        client
+            .spawn("onecopy-sizes", move |hub| background::confirm_sizes(hub, &control, doubts))?;
+        let thread = client.spawn("onecopy-io", |hub| background::run(hub, poller, updates))?;
+        *client.threads.lock() = Some((thread, link));
+        Ok(Self(Arc::new(client)))
     }
 
     /// What `where` and `audit` call this node.
@@ -87,7 +90,7 @@ impl Client {
             return Err(Error::Closed);
         }
         let answer = match known() {
-            Some(_) => control.clone().with_timeout(CONFIRM_TIMEOUT).volumes().ok(),
+            Some(_) => self.0.brief_control().volumes().ok(),
             None => Some(control.volumes()?),
         };
         hub.with_engine(|engine| engine.on_map(MapUpdate { shards: Vec::new(), volumes: answer }));
@@ -125,6 +128,7 @@ fn engine(
     options: &Options,
     node: NodeId,
     map: ClusterMap,
+    doubt: SyncSender<()>,
 ) -> Result<(Engine, Reader)> {
     let frames = usize::try_from(options.cache / BLOCK_SIZE as u64).unwrap_or(usize::MAX);
     let pool = Pool::new(frames, map.shards.len())
@@ -134,10 +138,25 @@ fn engine(
     let identity = Identity { node, label: options.label.clone(), copy_log };
     let population = options.population.unwrap_or(file.population);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, pool);
-    Ok((Engine::new(file, identity, node).map_err(Error::system("make a poller"))?, reader))
+    let engine = Engine::new(file, identity, node, doubt);
+    Ok((engine.map_err(Error::system("make a poller"))?, reader))
 }
 
 impl Shared {
+    fn spawn(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Hub) + Send + 'static,
+    ) -> Result<JoinHandle<()>> {
+        let hub = Arc::clone(&self.hub);
+        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&hub));
+        thread.map_err(Error::system("start a thread"))
+    }
+
+    fn brief_control(&self) -> Control {
+        self.control.clone().with_timeout(CONFIRM_TIMEOUT)
+    }
+
     fn close(&self) {
         self.hub.close();
         let threads = self.threads.lock().take();

@@ -1,12 +1,15 @@
 //! The node machine with its sockets. It never waits, and belongs to whichever thread locked it.
 
 mod calls;
+mod doubts;
 mod world;
 
 use std::io;
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 pub(crate) use calls::{Recipient, Released};
+use doubts::Doubts;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker, clock};
 use onecopy_pool::Pool;
@@ -23,16 +26,23 @@ use crate::Counters;
 pub(crate) struct Engine {
     node: Node<Pool>,
     world: World,
+    doubts: Doubts,
     poller: Poller,
     inbox: Inbox,
     next_tick: Time,
 }
 
 impl Engine {
-    pub fn new(file: &ClusterFile, identity: Identity, node: Node<Pool>) -> io::Result<Self> {
+    /// `doubt` is rung when the volumes should be fetched for [`Self::settle_doubts`].
+    pub fn new(
+        file: &ClusterFile,
+        identity: Identity,
+        node: Node<Pool>,
+        doubt: SyncSender<()>,
+    ) -> io::Result<Self> {
         let poller = Poller::new(Duration::ZERO)?;
-        let world = World::new(file, identity, &poller);
-        Ok(Self { node, world, poller, inbox: Inbox::default(), next_tick: Time::ZERO })
+        let (world, doubts) = (World::new(file, identity, &poller), Doubts::new(doubt));
+        Ok(Self { node, world, doubts, poller, inbox: Inbox::default(), next_tick: Time::ZERO })
     }
 
     /// A descriptor that is readable while a socket needs a turn.
@@ -59,7 +69,24 @@ impl Engine {
                 Operation::Write { page, if_version, placement }
             }
         };
-        self.node.submit(&mut self.world.io(), op, addr, operation);
+        if self.doubts.concern(self.node.volumes(), addr, &operation) {
+            self.doubts.hold((op, addr, operation));
+        } else {
+            self.node.submit(&mut self.world.io(), op, addr, operation);
+        }
+    }
+
+    /// How many operations wait for a volume's size to be confirmed.
+    pub fn doubts(&self) -> usize {
+        self.doubts.len()
+    }
+
+    /// Takes in the coordinators' answer, if any, and starts the operations held before it was asked.
+    pub fn settle_doubts(&mut self, oldest: usize, volumes: Option<Volumes>) {
+        self.on_map(MapUpdate { shards: Vec::new(), volumes });
+        for (op, addr, operation) in self.doubts.release(oldest) {
+            self.node.submit(&mut self.world.io(), op, addr, operation);
+        }
     }
 
     pub fn evict(&mut self, addr: BlockAddr) {
@@ -112,6 +139,9 @@ impl Engine {
     pub fn close(&mut self) {
         if !std::mem::replace(&mut self.world.closed, true) {
             self.node.close(&mut self.world.io());
+            for (op, ..) in self.doubts.close() {
+                self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+            }
             self.world.hang_up();
         }
     }

@@ -1,10 +1,11 @@
-//! The thread that keeps a node alive: it follows the map, renews leases and answers recalls
-//! whenever no caller happens to, and says goodbye to the servers at the end.
+//! The background thread, which keeps a node alive: it follows the map, renews leases and answers
+//! recalls whenever no caller happens to, and says goodbye to the servers at the end.
 
 use std::io;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use onecopy_cluster::Control;
 use onecopy_net::{Poller, clock};
 use onecopy_wire::map::MapUpdate;
 
@@ -39,6 +40,19 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
             if hub.unlock(engine) || summoned {
                 poller.stay_awake(clock::now());
             }
+        }
+    }
+}
+
+/// Fetches the volumes whenever the engine doubts a size, until it is closed. That blocks, so it
+/// has a thread of its own.
+pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, doubts: Receiver<()>) {
+    for () in doubts {
+        let held = hub.with_engine(|engine| engine.doubts());
+        if held > 0 {
+            let volumes = control.volumes().ok();
+            hub.with_engine(|engine| engine.settle_doubts(held, volumes));
+            hub.send();
         }
     }
 }
