@@ -15,10 +15,9 @@ pub(crate) fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<S
     is_news.then(|| std::mem::replace(known, heard))
 }
 
-/// Keeps the newer list of volumes. Says whether that is the one heard.
-pub(crate) fn merge_volumes(known: &mut Volumes, heard: Option<Volumes>) -> bool {
-    let newer = heard.filter(|heard| heard.revision > known.revision);
-    newer.map(|newer| *known = newer).is_some()
+/// Keeps the newer list of volumes. Returns the one that was replaced.
+pub(crate) fn merge_volumes(known: &mut Volumes, heard: Volumes) -> Option<Volumes> {
+    (heard.revision > known.revision).then(|| std::mem::replace(known, heard))
 }
 
 /// Whether a volume's evicted blocks land in storage RAM.

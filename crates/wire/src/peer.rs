@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::map::ShardEntry;
+use crate::map::{ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
 use crate::{BlockAddr, Content, NodeId, ShardId, Term, Time, Version};
 
@@ -147,8 +147,8 @@ pub enum ToMirror<'a> {
     },
     /// A [`Record::Copy`] of a block that differs.
     SyncCopy(Record<'a>),
-    /// Nothing differs any more.
-    SyncEnd,
+    /// Nothing differs any more, except in the volumes that these show as deleted.
+    SyncEnd(Volumes),
 }
 
 /// From a mirror to its primary.

@@ -33,6 +33,8 @@ pub(super) struct Link {
     /// The shards that the server stores.
     pub shards: Vec<ShardId>,
     state: State,
+    /// It was dialled for a purpose, not just to know it.
+    is_needed: bool,
     /// Since when it owes an answer, or a welcome.
     silent_since: Option<Time>,
     /// How many requests are in flight.
@@ -83,7 +85,9 @@ impl<F: Frames> Node<F> {
 
     /// Whether the server is connected. If it was never needed before, it is dialled.
     pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
-        let state = self.link(server).state;
+        let link = self.link(server);
+        link.is_needed = true;
+        let state = link.state;
         if state == State::Unwanted {
             self.dial(io, server);
         }
@@ -162,7 +166,7 @@ impl<F: Frames> Node<F> {
 
     fn complain(&mut self, io: &mut Io<'_, F>, server: ServerId) {
         let link = self.link(server);
-        if io.now - link.complained < COMPLAINT_GAP {
+        if !link.is_needed || io.now - link.complained < COMPLAINT_GAP {
             return;
         }
         link.complained = io.now;

@@ -133,7 +133,7 @@ impl<F: Frames> Node<F> {
 
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
-        if merge_volumes(&mut self.volumes, update.volumes) {
+        if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
             self.sweep.visit_all(self.frames.capacity());
         }
         let mut moved = false;

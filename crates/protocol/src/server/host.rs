@@ -14,7 +14,7 @@ use super::partner::Partner;
 use super::ram::Ram;
 use super::{Arena, ServerNet, ServerSettings};
 use crate::disk::Disk;
-use crate::known_map::has_victim_cache;
+use crate::known_map::{has_victim_cache, merge_volumes};
 use crate::timing::{Stalls, TICK};
 
 pub(super) struct Host {
@@ -108,6 +108,17 @@ pub(super) struct Cx<'a> {
 }
 
 impl Cx<'_> {
+    /// Takes in a list of volumes, and drops the blocks that it no longer allows.
+    pub fn adopt_volumes(&mut self, heard: Volumes) {
+        let Host { ram, volumes, device, .. } = self.host;
+        let Some(old) = merge_volumes(volumes, heard) else { return };
+        device.purge_due = true;
+        // Scanning all of RAM is slow, and most changes give no cause.
+        if old.by_id.values().any(|it| it.victim_cache && !has_victim_cache(volumes, it.id)) {
+            ram.remove_where(self.net, |addr| !has_victim_cache(volumes, addr.volume()));
+        }
+    }
+
     /// Sends to a partner, unless this server plays dead because its disk hangs.
     pub fn tell_partner(&mut self, partner: ServerId, message: &PeerMessage<'_>) {
         if !self.host.device.is_hung {

@@ -113,7 +113,10 @@ impl Mirror {
             ToMirror::SyncCopy(record) => {
                 self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
             }
-            ToMirror::SyncEnd => self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete)),
+            ToMirror::SyncEnd(volumes) => {
+                cx.adopt_volumes(volumes);
+                self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete));
+            }
         }
     }
 

@@ -33,7 +33,6 @@ use self::host::{Cx, Host};
 use self::primary::Primary;
 use self::shard::Shard;
 use crate::disk::{Loaded, Ticket};
-use crate::known_map::{has_victim_cache, merge_volumes};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
@@ -109,10 +108,8 @@ impl Server {
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
         self.handle(io, |shards, cx| {
-            if merge_volumes(&mut cx.host.volumes, update.volumes) {
-                let Host { ram, volumes, device, .. } = cx.host;
-                ram.remove_where(cx.net, |addr| !has_victim_cache(volumes, addr.volume()));
-                device.purge_due = true;
+            if let Some(volumes) = update.volumes {
+                cx.adopt_volumes(volumes);
             }
             for entry in update.shards {
                 shards.adopt(cx, entry);

@@ -106,7 +106,7 @@ impl Primary {
             if resync.differing.is_empty() && resync.regions.is_empty() {
                 if resync.in_flight == 0 {
                     resync.is_waiting = true;
-                    self.tell_follower(cx, ToMirror::SyncEnd);
+                    self.tell_follower(cx, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }
                 return;
             }
