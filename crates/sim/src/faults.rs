@@ -9,6 +9,7 @@ use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 use crate::Sim;
 use crate::check::Verdict;
 use crate::dice::ms;
+use crate::model::coordinators::volume_action;
 use crate::model::disk::Image;
 use crate::timeline::{Event, Host, Input};
 
@@ -63,6 +64,8 @@ pub enum Fault {
     AcceptDiskLoss(usize),
     /// An operator deletes the volume with this id.
     DeleteVolume(u32),
+    /// An operator turns the victim cache of the volume with this id on or off.
+    VictimCache(u32, bool),
     /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
     MapMishaps(u8),
 }
@@ -140,8 +143,9 @@ impl Sim {
                 self.order(Action::DeclareLost { server, accept_loss: false })?;
             }
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
-            Fault::DeleteVolume(id) => {
-                self.order(Action::Volume { name: format!("v{id}"), edit: VolumeEdit::Delete })?;
+            Fault::DeleteVolume(id) => self.order(volume_action(id, VolumeEdit::Delete))?,
+            Fault::VictimCache(id, on) => {
+                self.order(volume_action(id, VolumeEdit::VictimCache(on)))?
             }
             Fault::MapMishaps(percent) => world.config.map_mishaps = f64::from(percent) / 100.0,
         }

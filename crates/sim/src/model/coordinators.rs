@@ -19,6 +19,11 @@ use crate::world::World;
 
 const LATEST: Duration = ms(4000);
 
+/// Volumes are named for their ids.
+pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
+    Action::Volume { name: format!("v{id}"), edit }
+}
+
 pub struct Coordinators {
     state: MapState,
     /// Every update so far, to be sent again late.
@@ -59,7 +64,7 @@ impl Coordinators {
         for (id, &cached) in (1..).zip(&config.volumes) {
             for edit in [VolumeEdit::Create(BlockAddr::MAX_BLOCKS), VolumeEdit::VictimCache(cached)]
             {
-                coordinators.execute(Action::Volume { name: format!("v{id}"), edit });
+                coordinators.execute(volume_action(id, edit));
             }
         }
         coordinators

@@ -1,5 +1,6 @@
 //! A lone primary's disk is set back. Its shards must refuse until an operator accepts the loss.
 
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::Failure;
 
 use crate::check::Verdict;
@@ -23,6 +24,8 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
     }
     sim.repair()?;
     run_load(sim, dice, load)?;
+    // Until their leases end, nodes rightly answer with the writes that are about to be given up.
+    sim.run_for(LEASE)?;
     sim.inject(&[Fault::AcceptDiskLoss(server)])?;
     sim.set_load(Some(load.clone()));
     Ok(())

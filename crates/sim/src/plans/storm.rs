@@ -24,10 +24,11 @@ enum Kind {
     DeclaredLost,
     MapTrouble,
     VolumeDeletion,
+    CacheSwitch,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
-const KINDS: [(Kind, u32, Option<Failure>); 15] = [
+const KINDS: [(Kind, u32, Option<Failure>); 16] = [
     (Kind::Restart, 10, None),
     (Kind::Blackout, 2, None),
     (Kind::Pause, 8, None),
@@ -43,6 +44,7 @@ const KINDS: [(Kind, u32, Option<Failure>); 15] = [
     (Kind::DeclaredLost, 2, None),
     (Kind::MapTrouble, 4, None),
     (Kind::VolumeDeletion, 1, Some(Failure::UnknownVolume)),
+    (Kind::CacheSwitch, 1, None),
 ];
 
 pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
@@ -119,6 +121,7 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         Kind::DeclaredLost if sim.can_spare_disk(at) => one(DeclareLost(at), Start(server)),
         Kind::DiskSwap | Kind::DeclaredLost => (vec![BackUp(at)], vec![]),
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
+        Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),
         Kind::VolumeDeletion => (vec![DeleteVolume(2)], vec![]),
     }
 }

@@ -2,7 +2,7 @@
 
 use onecopy_protocol::server::{Population, Sharing};
 use onecopy_sim::Sim;
-use onecopy_sim::{Config, Fault, Host, Load, Verdict, ms};
+use onecopy_sim::{Config, Fault, Host, Load, Op, Verdict, ms};
 use onecopy_wire::session::{Placement, Source};
 
 use crate::script::*;
@@ -72,5 +72,17 @@ fn a_narrow_link_sheds_populations_and_throws_nobody_out() -> Verdict {
     sim.inject(&[Fault::Narrow(S0, Some(1_000_000))])?;
     sim.run_without_failover(ms(10_000))?;
     assert!(sim.counters(0).dropped_overload > 0);
+    sim.finish()
+}
+
+#[test]
+fn writers_are_pushed_back_while_the_log_is_full_and_none_fails() -> Verdict {
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config() })?;
+    sim.inject(&[Fault::StallSyncs(1)])?;
+    for number in 0..1500 {
+        sim.call(number as usize % 3, block(number), Op::Write(Placement::Keep))?;
+    }
+    sim.run_for(ms(200))?;
+    assert!(sim.counters(0).busy > 0);
     sim.finish()
 }

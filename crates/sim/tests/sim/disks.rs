@@ -1,7 +1,8 @@
 //! Disks that fill, hang, fail, rot or go back in time.
 
+use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Done, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Done, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
 
@@ -42,7 +43,8 @@ fn a_mirror_whose_sync_fails_acknowledges_nothing_and_leaves_service() -> Verdic
     sim.finish()
 }
 
-pub fn hang_a_disk() -> Verdict {
+#[test]
+fn a_hung_disk_fails_over_within_five_seconds() -> Verdict {
     for (hung, left) in [(0, S1), (1, S0)] {
         let mut sim = busy(config(), Load::default())?;
         sim.inject(&[StallReads(hung), StallSyncs(hung)])?;
@@ -55,18 +57,13 @@ pub fn hang_a_disk() -> Verdict {
 }
 
 #[test]
-fn a_hung_disk_fails_over_within_five_seconds() -> Verdict {
-    hang_a_disk()
-}
-
-#[test]
 fn a_damaged_block_is_repaired_from_the_mirror() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     let version = sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Damage(0, BLOCK)])?;
     assert_eq!(sim.read(1, BLOCK)?.0, version);
     sim.run_for(ms(100))?;
-    sim.inject(&[Crash(S1), Crash(onecopy_sim::Host::Node(1))])?;
+    sim.inject(&[Crash(S1), Crash(Host::Node(1))])?;
     assert_eq!(sim.read(2, BLOCK)?.0, version);
     sim.finish()
 }
@@ -83,7 +80,7 @@ fn a_block_damaged_on_both_disks_fails_clearly_until_it_is_written() -> Verdict 
     sim.finish()
 }
 
-/// Node 0 writes, the disks in `set_back` lose that, and `reader` must be refused.
+/// Node 0 writes, the disks in `set_back` lose that, and node 1 must be refused.
 fn refuses(sim: &mut Sim, set_back: &[usize], wait_ms: u64, forgetful: bool) -> Verdict {
     sim.excuse(&[Failure::DiskBehind]);
     sim.write(0, BLOCK, Placement::Uncached)?;
@@ -92,12 +89,13 @@ fn refuses(sim: &mut Sim, set_back: &[usize], wait_ms: u64, forgetful: bool) -> 
     sim.run_for(ms(wait_ms))?;
     set_back.iter().try_for_each(|&server| sim.inject(&[OldDisk(server)]))?;
     if forgetful {
-        sim.inject(&[Crash(onecopy_sim::Host::Node(0))])?;
+        sim.inject(&[Crash(Host::Node(0))])?;
     }
     sim.repair()?;
     assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::DiskBehind));
     assert!([sim.duty(0), sim.duty(1)].contains(&Duty::Behind));
-    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[DeclareLost(1), AcceptDiskLoss(0)])?;
     sim.finish()
 }
 
@@ -106,13 +104,9 @@ fn without_mirror() -> Verdict<Sim> {
     sim.inject(&[Crash(S1)]).map(|()| sim)
 }
 
-pub fn set_a_lone_disk_back() -> Verdict {
-    refuses(&mut without_mirror()?, &[0], 1500, true)
-}
-
 #[test]
 fn a_lone_disk_that_is_behind_the_floor_refuses_to_serve() -> Verdict {
-    set_a_lone_disk_back()
+    refuses(&mut without_mirror()?, &[0], 1500, true)
 }
 
 #[test]
@@ -122,5 +116,6 @@ fn a_lone_disk_that_is_behind_a_nodes_memory_refuses_to_serve() -> Verdict {
 
 #[test]
 fn two_disks_that_are_both_set_back_refuse_to_serve() -> Verdict {
-    refuses(&mut Sim::healthy(config())?, &[0, 1], 0, false)
+    refuses(&mut Sim::healthy(config())?, &[0, 1], 0, false)?;
+    refuses(&mut Sim::healthy(config())?, &[0, 1], 6000, true)
 }

@@ -1,11 +1,118 @@
-//! For each guard, a check that fails when it is switched off.
+//! For each guard, a check that fails when it is switched off. `races` has those of F1 to F3.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_sim::{Promise, Verdict};
+use onecopy_protocol::server::Fence;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::{self, *};
+use onecopy_sim::{Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_wire::session::Placement;
+
+use crate::script::*;
+
+/// Each guard below is missed within a hundred seeds or so. The rest is room for change.
+const SEEDS: u64 = 3000;
 
 /// `scenario` passes, and without `guard` it breaks `promise`.
 pub fn needs(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
     scenario().unwrap();
     let violation = guard.without(scenario).expect_err("no check missed the guard");
     assert_eq!(violation.promise, promise, "{violation}");
+}
+
+fn some_seed_needs(guard: Guard, promise: Promise) {
+    let breaks = |&seed: &u64| run_seed(seed, false).is_err_and(|it| it.promise == promise);
+    let seed = guard.without(|| (0..SEEDS).find(breaks)).expect("no check missed the guard");
+    run_seed(seed, false).unwrap();
+}
+
+macro_rules! found_by_seeds {
+    ($($name:ident: $guard:ident breaks $promise:ident;)*) => {$(
+        #[test]
+        fn $name() {
+            some_seed_needs(Guard::$guard, $promise);
+        }
+    )*};
+}
+
+found_by_seeds! {
+    ram_drops_its_copy_before_a_grant: BreakBeforeMake breaks OneCopy;
+    a_shed_population_keeps_its_release: ReleaseNeverShed breaks Counted;
+    a_writer_hides_its_own_frame: WriterHidesFrame breaks Fresh;
+    a_recall_hides_the_frame: RecallHidesFrame breaks OneCopy;
+    a_loan_answers_only_earlier_callers: LoanForEarlierCallers breaks Fresh;
+    a_read_joins_only_a_current_load: JoinOnlyCurrentLoad breaks Fresh;
+    a_commit_waits_for_the_holder: CommitAfterRecall breaks Fresh;
+    a_commit_waits_for_the_mirrors_disk: CommitAfterMirror breaks Saved;
+    a_commit_waits_for_the_primarys_disk: CommitAfterOwnDisk breaks Saved;
+    a_retried_write_applies_once: RetryAppliesOnce breaks Once;
+    shipped_bytes_are_checked: ShippedBytesChecked breaks Fresh;
+    a_nodes_lease_runs_out: NodeLeaseExpires breaks Fresh;
+    a_new_primary_waits_out_the_old_leases: Fence breaks OneCopy;
+    a_reclaim_needs_the_current_version: ReclaimNeedsVersion breaks Fresh;
+    a_mirror_leaves_the_map_before_it_misses_a_write: DropMirrorInMap breaks Saved;
+    a_resync_copy_yields_to_a_write: CopyYieldsToWrite breaks Saved;
+    a_resync_undoes_writes_that_only_the_newcomer_holds: ResyncUndoesExtras breaks Saved;
+    a_disk_that_is_behind_refuses: BehindDiskRefuses breaks Fresh;
+    an_older_map_is_ignored: MapNeverGoesBack breaks Saved;
+    a_server_whose_disk_hangs_leaves: HungDiskFails breaks Progress;
+}
+
+/// A cluster on the fast fence, whose mirror has been in sync for longer than a lease.
+fn fast_fenced() -> Verdict<Sim> {
+    let mut config = config();
+    config.server.fence = Fence::Fast;
+    let mut sim = Sim::healthy(config)?;
+    sim.run_for(ms(2000)).map(|()| sim)
+}
+
+#[test]
+fn the_fast_fence_waits_for_every_node() {
+    needs(Guard::FastFenceHearsAll, Fresh, || {
+        let mut sim = fast_fenced()?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Isolate(Host::Node(0)), Crash(S0)])?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_primary_answers_only_nodes_that_its_mirror_knows() {
+    needs(Guard::ServesOnlyRoster, Fresh, || {
+        let stranger = Host::Node(2);
+        let mut sim = fast_fenced()?;
+        sim.inject(&[Close(2)])?;
+        sim.run_for(ms(500))?;
+        sim.inject(&[Cut(S0, S1), Start(stranger)])?;
+        sim.call(2, BLOCK, Op::Read)?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Isolate(stranger), Isolate(S0)])?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_hand_over_ends_every_session_first() {
+    needs(Guard::HandOverEndsSessions, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[Crash(S0)])?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        // Node 0 keeps its lease fresh, but cannot learn of the next term.
+        sim.inject(&[Cut(Host::Coordinators, Host::Node(0)), Start(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn after_both_restart_the_disk_that_is_further_ahead_leads() {
+    needs(Guard::FurthestDiskLeads, Saved, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[BackUp(0)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;
+        sim.finish()
+    });
 }

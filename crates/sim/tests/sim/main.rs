@@ -9,3 +9,4 @@ mod outages;
 mod races;
 mod resync;
 mod script;
+mod seeds;

@@ -1,5 +1,6 @@
 //! Servers, nodes and coordinators that stop, pause or are cut off.
 
+use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::Duty;
@@ -71,7 +72,7 @@ fn a_dead_or_frozen_node_delays_others_by_one_lease() -> Verdict {
         sim.inject(&[fault])?;
         let began = sim.now();
         sim.write(1, BLOCK, Placement::Keep)?;
-        assert!(sim.now() - began < onecopy_protocol::timing::LEASE + ms(100), "{fault:?}");
+        assert!(sim.now() - began < LEASE + ms(100), "{fault:?}");
         sim.finish()?;
     }
     Ok(())
@@ -130,6 +131,25 @@ fn a_power_cut_at_any_step_of_a_write_leaves_the_old_or_the_new_value() -> Verdi
         sim.run_steps(steps)?;
         let everything: Vec<_> = sim.hosts().chain([Host::Coordinators]).map(PowerCut).collect();
         sim.inject(&everything)?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_deaf_or_mute_server_is_the_one_that_leaves_even_while_nodes_are_idle() -> Verdict {
+    for_each_timing(40, |config| {
+        let (bad, good) = [(S0, S1), (S1, S0)][config.seed as usize % 2];
+        let cut = |other| if config.seed / 2 % 2 == 0 { Cut(other, bad) } else { Cut(bad, other) };
+        let cuts: Vec<_> = (0..config.nodes).map(Host::Node).chain([good]).map(cut).collect();
+        let mut sim = Sim::healthy(config)?;
+        // The nodes are left with dead connections to the good server.
+        sim.inject(&[PowerCut(good)])?;
+        sim.run_for(ms(2000))?;
+        sim.finish()?;
+        sim.inject(&cuts)?;
+        sim.run_for(ms(3000))?;
+        assert_eq!(sim.in_sync(), [good]);
+        sim.write(0, BLOCK, Placement::Keep)?;
         sim.finish()
     })
 }

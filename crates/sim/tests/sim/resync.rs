@@ -1,9 +1,9 @@
 //! A server's return, and what can go wrong during it.
 
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Done, Fault, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::block::STRIPE_BLOCKS;
-use onecopy_wire::inspect::Duty;
+use onecopy_wire::inspect::{Duty, PAGE};
 use onecopy_wire::session::{Failure, Placement};
 
 use crate::script::*;
@@ -44,18 +44,14 @@ fn a_resync_moves_only_what_changed() -> Verdict {
     Ok(())
 }
 
-pub fn write_during_resync() -> Verdict {
+#[test]
+fn writes_aimed_at_a_resync_leave_the_mirrors_equal() -> Verdict {
     for_each_timing(10, |config| {
         let mut sim = returning(Config { read_delay: ms(5), ..config }, EmptyDisk(1), 1)?;
         sim.set_load(Some(writes()));
         sim.await_health()?;
         sim.finish()
     })
-}
-
-#[test]
-fn writes_aimed_at_a_resync_leave_the_mirrors_equal() -> Verdict {
-    write_during_resync()
 }
 
 #[test]
@@ -105,5 +101,41 @@ fn a_resync_over_a_narrow_link_throws_nobody_out() -> Verdict {
     sim.await_health()?;
     sim.run_without_failover(ms(5000))?;
     assert_eq!(sim.map().shards[0].revision, before + 1);
+    sim.finish()
+}
+
+#[test]
+fn a_region_of_many_pages_is_compared_to_its_end() -> Verdict {
+    let in_region = (0..).map(block).filter(|addr| addr.region() == 0);
+    let blocks: Vec<_> = in_region.take(3 * PAGE).collect();
+    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+    for (step, fault) in [(2, Crash(S1)), (3, Start(S1))] {
+        for &addr in blocks.iter().step_by(step) {
+            sim.write(0, addr, Placement::Uncached)?;
+        }
+        sim.inject(&[fault])?;
+    }
+    sim.finish()?;
+    assert_eq!(sim.counters(0).resync_copies, PAGE as u64);
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_that_missed_a_deletion_never_serves_the_volumes_old_blocks() -> Verdict {
+    let mut sim = returning(config(), Crash(S1), 1)?;
+    sim.excuse(&[Failure::UnknownVolume]);
+    let uninformed = [S1, Host::Node(1)].map(|host| Cut(Host::Coordinators, host));
+    sim.inject(&uninformed)?;
+    sim.inject(&[DeleteVolume(1), Cut(S1, S0)])?;
+    sim.run_for(ms(100))?;
+    sim.inject(&[Rejoin(S0)])?;
+    sim.await_health()?;
+    assert_eq!(sim.counters(0).resync_copies, 0);
+    // The new entry reaches both through the old primary, which tells nodes nothing of volumes.
+    sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1])?;
+    sim.run_for(ms(100))?;
+    sim.inject(&[Rejoin(S0)])?;
+    assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::UnknownVolume));
     sim.finish()
 }

@@ -1,0 +1,42 @@
+//! Random runs.
+
+use onecopy_sim::{Plan, run_seed, scale};
+use rayon::prelude::*;
+
+/// Seeds that once failed. `journal/simulator.md` says why.
+const REGRESSIONS: &[u64] = &[31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 13_808];
+
+fn run_all(seeds: impl ParallelIterator<Item = u64>) {
+    seeds.for_each(|seed| {
+        if let Err(violation) = run_seed(seed, false) {
+            let plan = Plan::of(seed);
+            panic!("{plan:?} {violation}\nsee it with `cargo run -p onecopy-sim replay {seed}`");
+        }
+    });
+}
+
+#[test]
+fn random_runs_keep_every_promise() {
+    run_all((0..3000).into_par_iter());
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    run_all(REGRESSIONS.par_iter().copied());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let elsewhere = std::thread::spawn(move || run_seed(seed, false)).join().unwrap();
+        assert_eq!(run_seed(seed, false), elsewhere);
+        assert_ne!(run_seed(seed + 20, false), elsewhere);
+    }
+}
+
+#[test]
+fn a_server_sends_no_more_in_a_larger_cluster() {
+    let under_load = |nodes, servers| scale::run(nodes, servers).unwrap().0[1].per_server;
+    let (small, large) = (under_load(4, 12), under_load(12, 36));
+    assert!(large < small * 1.5, "{small} and {large} messages a second");
+}
