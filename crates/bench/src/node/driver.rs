@@ -21,8 +21,10 @@ use crate::stamp::Stamp;
 use crate::tally::Tally;
 use crate::workload::Shape;
 
-/// The most accesses between two looks at the network.
-const BURST: usize = 64;
+/// The most accesses between two looks at the network follow the depth, within these bounds. A node
+/// that is behind then sends each server several requests at once, which is how it catches up.
+const MIN_BURST: usize = 64;
+const MAX_BURST: usize = 1024;
 /// The most answers whose check may wait for an idle moment.
 const MAX_BACKLOG: usize = 32;
 /// A sleeping thread wakes late, which would count as a wait. So it polls this close to an arrival.
@@ -151,7 +153,7 @@ impl Run<'_, '_> {
 
     fn make_due_accesses(&mut self) -> Result<Awaited> {
         let (depth, end) = (self.schedule.depth(), self.start + self.phase.duration);
-        for _ in 0..BURST {
+        for _ in 0..(4 * depth).clamp(MIN_BURST, MAX_BURST) {
             let (now, due) = (clock::now(), self.schedule.due());
             if now >= end || self.tally.accesses == self.phase.accesses {
                 return Ok(Awaited::End);
