@@ -51,7 +51,9 @@ pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     }
     while !stop.is_asked() {
         thread::sleep(WATCH);
-        cluster.reap().iter().for_each(remark);
+        for ended in cluster.reap() {
+            remark(format!("{ended}\nIt stays stopped; `onecopy status` says how to start it."));
+        }
     }
     Ok(())
 }

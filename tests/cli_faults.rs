@@ -128,6 +128,49 @@ fn an_old_disk_and_an_empty_one_are_brought_up_to_date() {
 }
 
 #[test]
+fn a_shrink_outlasts_a_server_and_its_discards_reach_that_server_later() {
+    let mut cluster = filled_pair();
+    cluster.freeze(server(0)).unwrap();
+    let resize = cluster.onecopy("volume resize db --size 1MiB").spawn();
+    eventually("it has begun", || cluster.onecopy("volume list").json()[0]["blocks"] == 128);
+    cluster.kill(server(0));
+    let resized = resize.wait_with_output().unwrap();
+    assert!(resized.status.success(), "{resized:?}");
+    cluster.onecopy("volume resize db --size 8MiB").ok();
+    rejoin(&mut cluster, server(0));
+    cluster.kill(server(1));
+    assert_holds(&cluster, 0..128, 0);
+    let regained = cluster.client(0).volume("db").unwrap().read_many(128..BLOCKS.end).unwrap();
+    assert!(regained.iter().all(|page| **page == onecopy_wire::ZERO_BLOCK));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_full_or_hung_disk_is_reported() {
+    let mut cluster = filled_pair();
+    let fault = cluster.data_dir(server(0)).join("fault");
+    fs::write(&fault, "full").unwrap();
+    let write = || cluster.onecopy("write db 0").stdin(&pattern(0, 0));
+    eventually("writes fail", || !write().output().status.success());
+    write().fails("disk is full");
+    assert!(cluster.onecopy("status").ok().contains("disk-full: server 0"));
+    assert_holds(&cluster, BLOCKS, 0);
+    fs::remove_file(&fault).unwrap();
+    eventually("writes work", || write().output().status.success());
+
+    fs::write(&fault, "hang").unwrap();
+    eventually("it is noticed", || {
+        write().ok();
+        status(&cluster)["servers"][0]["state"] == "disk-hung"
+    });
+    fill(&cluster, BLOCKS, 1);
+    assert_eq!(status(&cluster)["healthy"], false);
+    fs::remove_file(&fault).unwrap();
+    cluster.settle();
+    assert_holds(&cluster, BLOCKS, 1);
+}
+
+#[test]
 fn a_corrupt_block_is_repaired_from_the_mirror() {
     let mut cluster = filled_pair();
     let primary = cluster.onecopy("where db 500").json()["primary"].as_u64().unwrap() as u32;

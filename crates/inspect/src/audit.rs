@@ -32,6 +32,8 @@ pub struct Audit {
     pub miscounted: u64,
     /// Regions in which the two in-sync disks of a shard differ.
     pub diverged: u64,
+    /// What looked wrong in the first scan only because blocks were moving.
+    pub cleared: u64,
     /// The processes that did not answer.
     pub unreachable: Vec<Unreachable>,
     /// How many servers' RAM was read.
@@ -50,6 +52,7 @@ pub fn audit(file: &ClusterFile) -> Audit {
     let first = scanner.scan(&scanner.everything());
     let (first_ended, mut pause) = (Instant::now(), FIRST_PAUSE);
     let mut trial = Trial::new(&first);
+    let suspected = trial.open.len();
     while !trial.open.is_empty() {
         thread::sleep(pause);
         pause = (pause * 2).min(LONGEST_PAUSE);
@@ -57,6 +60,7 @@ pub fn audit(file: &ClusterFile) -> Audit {
         trial.recheck(&scanner.scan(&Plan::to_recheck(&trial.open, &first)), after);
     }
     let mut audit = Audit {
+        cleared: (suspected - trial.proved.len()) as u64,
         unreachable: scanner.unreachable(),
         shards_compared: first.digests.len() as u64,
         findings: trial.proved.iter().take(DESCRIBED).map(Suspicion::to_string).collect(),

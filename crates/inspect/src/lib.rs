@@ -12,11 +12,13 @@ mod locate;
 mod parallel;
 mod plan;
 mod scanner;
+mod server_report;
 mod status;
 mod warnings;
 
 pub use self::audit::{Audit, audit};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
-pub use self::status::{Resync, ServerReport, ServerState, Shards, Status, Verdict, status};
+pub use self::server_report::{ServerReport, ServerState};
+pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::warnings::{Warning, name_some};

@@ -1,19 +1,17 @@
 //! The cluster's health, from what its processes say of themselves.
 
 use std::collections::BTreeMap;
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
-use onecopy_cluster::{
-    Address, ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry,
-};
-use onecopy_net::NetError;
-use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
+use onecopy_cluster::{ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry};
+use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{ClusterMap, Volume};
 use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
-use crate::census::{Census, Silence};
+use crate::census::Census;
+use crate::server_report::ServerReport;
 use crate::warnings::{Warning, warnings};
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
@@ -87,58 +85,6 @@ pub struct Resync {
     pub blocks_copied: u64,
 }
 
-/// One server. Its figures are zero if it did not answer.
-#[derive(Clone, Debug, Serialize)]
-pub struct ServerReport {
-    /// Its id.
-    pub id: ServerId,
-    /// Its process, if it answered.
-    pub pid: Option<u32>,
-    /// Where it was dialled.
-    pub address: Address,
-    /// What it is doing.
-    pub state: ServerState,
-    /// Why it did not answer.
-    pub problem: Option<String>,
-    /// How many shards it serves as primary.
-    pub leads: usize,
-    /// Slots in its RAM.
-    pub ram_capacity: u64,
-    /// Slots in use.
-    pub ram_blocks: u64,
-    /// Totals since it started.
-    #[serde(flatten)]
-    pub counters: Counters,
-    /// The CPU time that its process has used.
-    pub cpu_seconds: f64,
-    /// What its data is on.
-    pub device: Option<String>,
-}
-
-/// What a server is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum ServerState {
-    /// It is in sync for all its shards.
-    Up,
-    /// It is being resynced.
-    Resyncing,
-    /// It waits for a partner or for the coordinators.
-    Waiting,
-    /// Its disk has lost acknowledged writes that no other server has.
-    Behind,
-    /// Its disk has no room.
-    DiskFull,
-    /// Its disk has stopped answering.
-    DiskHung,
-    /// Nothing listens at its address.
-    Down,
-    /// It is frozen, overloaded or cut off.
-    Silent,
-    /// Something else answers at its address.
-    Mismatch,
-}
-
 /// Asks every server and coordinator at once. Takes a second or two if some are silent.
 pub fn status(file: &ClusterFile) -> Status {
     thread::scope(|scope| {
@@ -151,7 +97,7 @@ pub fn status(file: &ClusterFile) -> Status {
 }
 
 impl Status {
-    pub(crate) fn of(
+    fn of(
         file: &ClusterFile,
         mut census: Census,
         coordinators: Vec<CoordinatorStatus>,
@@ -239,51 +185,4 @@ fn resyncs(census: &Census) -> Vec<Resync> {
         }
     }
     by_server.into_values().collect()
-}
-
-impl ServerReport {
-    fn of(entry: &ServerEntry, answer: &Result<ServerStatus, Silence>) -> Self {
-        let status = answer.as_ref().ok();
-        let shards = status.iter().flat_map(|status| &status.shards);
-        Self {
-            id: entry.id,
-            pid: status.map(|status| status.pid),
-            address: entry.address.clone(),
-            state: answer.as_ref().map_or_else(ServerState::of_silent, ServerState::of),
-            problem: answer.as_ref().err().map(Silence::to_string),
-            leads: shards.filter(|shard| shard.duty == Duty::Serving).count(),
-            ram_capacity: status.map_or(0, |status| status.ram_capacity),
-            ram_blocks: status.map_or(0, |status| status.ram_blocks),
-            counters: status.map(|status| status.counters).unwrap_or_default(),
-            cpu_seconds: status.map_or(0.0, |status| status.cpu_micros as f64 / 1e6),
-            device: status.map(|status| status.device.clone()),
-        }
-    }
-}
-
-impl ServerState {
-    fn of(status: &ServerStatus) -> Self {
-        let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
-        let states = [
-            (status.disk_hung, Self::DiskHung),
-            (has(Duty::Behind), Self::Behind),
-            (status.disk_full, Self::DiskFull),
-            (has(Duty::CatchingUp), Self::Resyncing),
-            (has(Duty::Waiting), Self::Waiting),
-        ];
-        states.into_iter().find_map(|(holds, state)| holds.then_some(state)).unwrap_or(Self::Up)
-    }
-
-    fn of_silent(silence: &Silence) -> Self {
-        match silence {
-            Silence::Declined(_) => Self::Waiting,
-            Silence::Net(error) if error.is_mismatch() => Self::Mismatch,
-            Silence::Net(NetError::Io(error))
-                if error.kind() == io::ErrorKind::ConnectionRefused =>
-            {
-                Self::Down
-            }
-            Silence::Net(_) => Self::Silent,
-        }
-    }
 }

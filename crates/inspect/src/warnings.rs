@@ -53,7 +53,7 @@ const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
     (
         ServerState::Silent,
         "server-silent",
-        "no answer",
+        "cannot be reached",
         "check its host and the network; if the process is frozen, resume or restart it",
     ),
     (
@@ -74,7 +74,7 @@ const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
     (
         CoordinatorState::Unreachable,
         "coordinator-down",
-        "no answer",
+        "cannot be reached",
         "start it with `onecopy coordinator --id K --data DIR`; an empty DIR is refilled",
     ),
     (

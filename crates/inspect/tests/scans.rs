@@ -26,7 +26,7 @@ fn blocks_that_move_after_every_question_raise_no_alarm() {
     fake.change(|world| world.restless = (0..1000).step_by(3).map(block).collect());
     for _ in 0..10 {
         let audit = audit(&fake.file);
-        assert!(audit.is_clean(), "{audit:?}");
+        assert!(audit.is_clean() && audit.cleared > 0, "{audit:?}");
         assert!(locate(&fake.file, block(3)).copies.len() <= 1);
     }
 }

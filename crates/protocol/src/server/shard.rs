@@ -89,7 +89,8 @@ impl Shard {
         if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() {
             cx.host.counters.failovers += u64::from(old.in_sync().any(|it| Some(it) == me));
         }
-        tracing::info!(shard = %entry.shard, term = %entry.term, ?entry.primary, ?entry.mirror);
+        let [primary, mirror] = [entry.primary, entry.mirror].map(|it| Some(it?.server.0));
+        tracing::info!(shard = entry.shard.0, term = entry.term.0, primary, mirror, "new members");
         match &mut self.role {
             Role::Primary(primary) if entry.term == old.term => primary.on_entry(cx, &entry),
             Role::Mirror(mirror) if entry.term == old.term && entry.mirror == me => {

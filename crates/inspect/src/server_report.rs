@@ -1,0 +1,110 @@
+//! One server's line in the status.
+
+use std::io;
+
+use onecopy_cluster::{Address, ServerEntry};
+use onecopy_net::NetError;
+use onecopy_wire::ServerId;
+use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
+use serde::Serialize;
+
+use crate::census::Silence;
+
+/// One server. Its figures are zero if it did not answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerReport {
+    /// Its id.
+    pub id: ServerId,
+    /// Its process, if it answered.
+    pub pid: Option<u32>,
+    /// Where it was dialled.
+    pub address: Address,
+    /// What it is doing.
+    pub state: ServerState,
+    /// Why it did not answer.
+    pub problem: Option<String>,
+    /// How many shards it serves as primary.
+    pub leads: usize,
+    /// Slots in its RAM.
+    pub ram_capacity: u64,
+    /// Slots in use.
+    pub ram_blocks: u64,
+    /// Totals since it started.
+    #[serde(flatten)]
+    pub counters: Counters,
+    /// The CPU time that its process has used.
+    pub cpu_seconds: f64,
+    /// What its data is on.
+    pub device: Option<String>,
+}
+
+/// What a server is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServerState {
+    /// It is in sync for all its shards.
+    Up,
+    /// It is being resynced.
+    Resyncing,
+    /// It waits for a partner or for the coordinators.
+    Waiting,
+    /// Its disk has lost acknowledged writes that no other server has.
+    Behind,
+    /// Its disk has no room.
+    DiskFull,
+    /// Its disk has stopped answering.
+    DiskHung,
+    /// Nothing listens at its address.
+    Down,
+    /// It is frozen, overloaded or cut off.
+    Silent,
+    /// Something else answers at its address.
+    Mismatch,
+}
+
+impl ServerReport {
+    pub(crate) fn of(entry: &ServerEntry, answer: &Result<ServerStatus, Silence>) -> Self {
+        let status = answer.as_ref().ok();
+        let shards = status.iter().flat_map(|status| &status.shards);
+        Self {
+            id: entry.id,
+            pid: status.map(|status| status.pid),
+            address: entry.address.clone(),
+            state: answer.as_ref().map_or_else(ServerState::of_silent, ServerState::of),
+            problem: answer.as_ref().err().map(Silence::to_string),
+            leads: shards.filter(|shard| shard.duty == Duty::Serving).count(),
+            ram_capacity: status.map_or(0, |status| status.ram_capacity),
+            ram_blocks: status.map_or(0, |status| status.ram_blocks),
+            counters: status.map(|status| status.counters).unwrap_or_default(),
+            cpu_seconds: status.map_or(0.0, |status| status.cpu_micros as f64 / 1e6),
+            device: status.map(|status| status.device.clone()),
+        }
+    }
+}
+
+impl ServerState {
+    fn of(status: &ServerStatus) -> Self {
+        let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
+        let states = [
+            (status.disk_hung, Self::DiskHung),
+            (has(Duty::Behind), Self::Behind),
+            (status.disk_full, Self::DiskFull),
+            (has(Duty::CatchingUp), Self::Resyncing),
+            (has(Duty::Waiting), Self::Waiting),
+        ];
+        states.into_iter().find_map(|(holds, state)| holds.then_some(state)).unwrap_or(Self::Up)
+    }
+
+    fn of_silent(silence: &Silence) -> Self {
+        match silence {
+            Silence::Declined(_) => Self::Waiting,
+            Silence::Net(error) if error.is_mismatch() => Self::Mismatch,
+            Silence::Net(NetError::Io(error))
+                if error.kind() == io::ErrorKind::ConnectionRefused =>
+            {
+                Self::Down
+            }
+            Silence::Net(_) => Self::Silent,
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! `audit` and `where` on real servers and nodes that are broken on purpose.
+
+mod common;
+
+use common::TestCluster;
+use common::gateway::Gateway;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+fn failed_audit(cluster: &TestCluster, cause: &str) -> Value {
+    serde_json::from_str(&cluster.onecopy("audit --json").fails(cause)).unwrap()
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn servers_that_keep_what_they_grant_are_caught() {
+    use std::{io, thread};
+
+    use onecopy_client::Placement;
+    use onecopy_protocol::guard::Guard;
+    use onecopy_wire::ServerId;
+
+    let mut cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    // A guard is off for one thread, so these servers run in this process, until `_alive` is dropped.
+    let _alive = [0, 1].map(|id| {
+        cluster.kill(common::server(id));
+        let (file, data) =
+            (cluster.file().clone(), cluster.data_dir(common::server(id)).to_owned());
+        let (stop, alive) = io::pipe().unwrap();
+        let run = move || onecopy_server::run_until(&file, ServerId(id), &data, stop).unwrap();
+        thread::spawn(|| Guard::BreakBeforeMake.without(run));
+        cluster.settle();
+        alive
+    });
+    let volume = cluster.client(1 << 20).volume("db").unwrap();
+    common::fill(&volume, 0..20, 0, Placement::Evict);
+    assert_eq!(cluster.onecopy("audit").json()["ram_copies"], 20);
+
+    common::assert_holds(&volume, 0..5, 0);
+    let audit = failed_audit(&cluster, "found damage");
+    assert_eq!((audit["copies"].as_u64(), audit["duplicates"].as_u64()), (Some(25), Some(5)));
+    let location = cluster.onecopy("where db 4").fails("several copies");
+    assert!(location.contains("in the RAM of server") && location.contains("in database node"));
+}
+
+#[test]
+fn a_frozen_database_node_is_named_and_a_dead_one_is_forgotten() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    let mut gateway = Gateway::start(&cluster, "db");
+    gateway.connect().write(0, &common::pattern(0, 0));
+    assert_eq!(cluster.onecopy("audit").json()["database_nodes"], 1);
+
+    kill_process(Pid::from_child(&gateway.process), Signal::STOP).unwrap();
+    let audit = failed_audit(&cluster, "could not reach");
+    assert!(audit["unreachable"][0]["node"].as_str().unwrap().contains("(nbd db, pid "), "{audit}");
+    assert_eq!(audit["miscounted"], 0);
+
+    gateway.end(Signal::KILL);
+    common::eventually("its lease ends", || cluster.onecopy("audit").output().status.success());
+    assert_eq!(cluster.onecopy("where db 0").json()["copies"], serde_json::json!([]));
+}
