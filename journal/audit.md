@@ -10,7 +10,7 @@ meet a moving block twice, or not at all.
 |---|---|
 | Pause the cluster for a snapshot | Not built. It stalls the databases, and hides the races that only show under load. |
 | Trust the directory | Not built. It has one row a block by construction, so it can never show a duplicate. |
-| One scan | False alarms; see below. |
+| One scan | 11,000 to 25,000 false alarms in each audit of a sound cluster; see below. |
 | Two whole scans, and report what both show | Right for duplicates and stale copies, since tokens are never reused. Wrong for miscounts: a grant or notice that waits in a queue leaves the same row without the same frame in both scans. |
 | Follow each suspicion until it clears | Chosen. |
 
@@ -23,6 +23,21 @@ pages through the whole cache otherwise.
 Two disks are compared by the XOR of their region digests. A write that has reached both leaves that difference as it
 was, so real divergence keeps one value under load, while writes on their way give a new one each time. This costs 256
 numbers a shard, so every audit does it, and there is no separate command.
+
+## Measured
+
+Release build, pinned to 8 cores of a machine that was busy with other work, so the times are upper bounds.
+
+| cluster | result |
+|---|---|
+| 6 servers with 384 MiB, 4 nodes, `bench --workload larkspur --size 2GiB --cache 16MiB`, 60,000 reads/s | 17 audits of about 200,000 copies took 0.5 to 1.4 s each. The first scan alone raised 10,988 to 24,971 suspicions (`cleared` in the JSON). None survived. |
+| 36 servers, 12 nodes, `--rate 30000`, one server frozen and thawed, another killed and emptied | 56 audits with no finding. One of 41,000 copies took 0.13 s, and 3.1 s with the frozen server, which it named. `status` took 1.0 s then. |
+| 250 idle servers | `up` was ready in 1.2 s, `status` took 54 ms and `audit` 215 ms. |
+
+I had guessed 200 bytes of memory a copy. It is about 400 (85 MB for 220,000), since each copy is held as a frame, a
+directory row and a committed version, and again in the sets that compare them. That is too much for one machine at the
+full Larkspur size of 940 million copies. The way out is to audit a few shards at a time, which needs a `Scope` that
+filters by shard.
 
 ## Decisions at the edges
 

@@ -26,7 +26,7 @@ pub use self::spawner::spawn_tied;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum LaunchError {
-    #[error("cannot use {path}: {cause}")]
+    #[error("cannot use {path}: {cause}; --dir must be a directory that you can write to")]
     Path { path: PathBuf, cause: io::Error },
     #[error(
         "{0} is already in use by another `onecopy up`; stop that one, or choose another --dir"
