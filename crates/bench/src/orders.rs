@@ -61,7 +61,7 @@ impl Phase {
     }
 }
 
-/// When one node makes its accesses.
+/// When one node makes its accesses. In a replay, a rate is that of all nodes together.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Pace {
     /// Closed loop: whenever fewer than this many requests are in flight.

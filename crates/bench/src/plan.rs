@@ -88,7 +88,7 @@ impl Plan {
             Load::Replay(_) => {
                 let depth =
                     (cache_blocks / REPLAY_FRAMES_PER_REQUEST).clamp(1, DEFAULT_DEPTH.into());
-                (Vec::new(), Phase::timed(pace(options, nodes, depth as u32), Duration::MAX))
+                (Vec::new(), Phase::timed(pace(options, 1, depth as u32), Duration::MAX))
             }
         };
         let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -155,10 +155,11 @@ fn replay_size(asked_blocks: Option<u64>, trace: &Trace) -> Result<(u64, u32)> {
     Ok((blocks, trace.blocks.len() as u32))
 }
 
-fn pace(options: &Options, nodes: u32, default_depth: u32) -> Pace {
+/// A rate is split between the schedules: one for each node, or one for a whole replay.
+fn pace(options: &Options, schedules: u32, default_depth: u32) -> Pace {
     match (options.rate, options.access_rate) {
-        (Some(rate), _) => Pace::StorageReads(rate / f64::from(nodes)),
-        (None, Some(rate)) => Pace::Accesses(rate / f64::from(nodes)),
+        (Some(rate), _) => Pace::StorageReads(rate / f64::from(schedules)),
+        (None, Some(rate)) => Pace::Accesses(rate / f64::from(schedules)),
         (None, None) => Pace::Depth(options.depth.unwrap_or(default_depth)),
     }
 }

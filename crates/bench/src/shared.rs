@@ -55,6 +55,11 @@ impl Shared {
         self.words()[..self.ledger_start].get(node * WORDS_PER_LINE + 1)
     }
 
+    /// The time at which a node's next access is due.
+    pub fn arrival(&self, node: u32) -> &AtomicU64 {
+        &self.words()[node as usize * WORDS_PER_LINE + 2]
+    }
+
     pub fn ledger(&self) -> &[[AtomicU64; WORDS_PER_ENTRY]] {
         self.words()[self.ledger_start..].as_chunks().0
     }

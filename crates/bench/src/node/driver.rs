@@ -1,5 +1,6 @@
 //! The node's one busy thread: it makes what is due, sends it, and times what comes back.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use onecopy_client::{
@@ -42,6 +43,7 @@ pub(super) struct Driver<'a> {
     /// The page and tier of the latest completion, if that was a read.
     last_read: Option<(u32, Source)>,
     schedule_seed: u64,
+    arrival: &'a AtomicU64,
     buffer: Box<Block>,
 }
 
@@ -55,7 +57,12 @@ struct Pending {
 }
 
 impl<'a> Driver<'a> {
-    pub fn new(volume: Volume, judge: Judge<'a>, shape: Shape) -> Result<Self> {
+    pub fn new(
+        volume: Volume,
+        judge: Judge<'a>,
+        shape: Shape,
+        arrival: &'a AtomicU64,
+    ) -> Result<Self> {
         Ok(Self {
             queue: volume.client().queue(MAX_DEPTH as usize)?,
             volume,
@@ -63,6 +70,7 @@ impl<'a> Driver<'a> {
             requests: Slab::with_capacity(MAX_DEPTH as usize),
             pages_in_flight: FxHashSet::default(),
             last_read: None,
+            arrival,
             schedule_seed: shape.seed ^ mix(shape.node.into()),
             buffer: Box::new(ZERO_BLOCK),
         })
@@ -76,7 +84,7 @@ impl<'a> Driver<'a> {
     ) -> Run<'r, 'a> {
         let (tally, start) = (Tally::default(), clock::now());
         self.schedule_seed = self.schedule_seed.wrapping_add(1);
-        let schedule = Schedule::new(phase.pace, self.schedule_seed, start);
+        let schedule = Schedule::new(phase.pace, self.schedule_seed, start, self.arrival);
         Run { driver: self, feed, phase, placement, schedule, start, tally }
     }
 }
@@ -87,7 +95,7 @@ pub(super) struct Run<'r, 'a> {
     feed: &'r mut Feed<'a>,
     phase: Phase,
     placement: Placement,
-    schedule: Schedule,
+    schedule: Schedule<'a>,
     start: Time,
     tally: Tally,
 }

@@ -56,7 +56,8 @@ fn obey(setup: &Setup, orders: &Receiver<Order>, out: &mut impl Write) -> Result
         }
     };
     let judge = Judge::new(volume.id(), blocks, &shared, shape.node);
-    let mut driver = Driver::new(volume, judge, shape)?;
+    let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
+    let mut driver = Driver::new(volume, judge, shape, arrival)?;
     send(out, &Reply::Done(Box::default()))?;
 
     for order in orders {

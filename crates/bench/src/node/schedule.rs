@@ -3,7 +3,8 @@
 //! An open loop is a Poisson process, fixed by its seed before any answer is known: a slow answer
 //! delays no arrival, and every wait counts from the arrival.
 
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_wire::Time;
 use rand::{Rng, SeedableRng};
@@ -16,17 +17,19 @@ use crate::orders::Pace;
 /// Ends an arrival that would never reach storage, because the cache holds all that the node uses.
 const MAX_ACCESSES_PER_ARRIVAL: u32 = 1000;
 
-pub(super) struct Schedule {
+pub(super) struct Schedule<'a> {
     pace: Pace,
     rng: Xoshiro256PlusPlus,
-    arrival: Time,
+    /// A [`Time`]. The nodes of a replay share one, as the trace decides whose turn it is.
+    arrival: &'a AtomicU64,
     accesses_in_arrival: u32,
 }
 
-impl Schedule {
-    pub fn new(pace: Pace, seed: u64, start: Time) -> Self {
+impl<'a> Schedule<'a> {
+    pub fn new(pace: Pace, seed: u64, start: Time, arrival: &'a AtomicU64) -> Self {
+        arrival.fetch_max(start.0, Relaxed);
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut schedule = Self { pace, rng, arrival: start, accesses_in_arrival: 0 };
+        let mut schedule = Self { pace, rng, arrival, accesses_in_arrival: 0 };
         schedule.advance(true);
         schedule
     }
@@ -38,7 +41,7 @@ impl Schedule {
 
     /// When the next access is due, or `None` in a closed loop.
     pub fn due(&self) -> Option<Time> {
-        (!matches!(self.pace, Pace::Depth(_))).then_some(self.arrival)
+        (!matches!(self.pace, Pace::Depth(_))).then(|| Time(self.arrival.load(Relaxed)))
     }
 
     /// Moves past an access. At a rate of storage reads, an arrival is all accesses up to and
@@ -52,18 +55,21 @@ impl Schedule {
             Pace::StorageReads(_) | Pace::Depth(_) => return,
         };
         let gap_nanos = self.rng.sample::<f64, _>(Exp1) * 1e9 / rate;
-        self.arrival = self.arrival + Duration::from_nanos(gap_nanos.round() as u64);
+        self.arrival.fetch_add(gap_nanos.round() as u64, Relaxed);
         self.accesses_in_arrival = 0;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// How many accesses are due in the first ten seconds, if one in `period` reads storage.
     fn due_in_ten_seconds(pace: Pace, period: u32) -> f64 {
-        let mut schedule = Schedule::new(pace, 1, Time::ZERO);
+        let arrival = AtomicU64::default();
+        let mut schedule = Schedule::new(pace, 1, Time::ZERO, &arrival);
         let (end, mut accesses) = (Time::ZERO + Duration::from_secs(10), 0);
         while schedule.due().unwrap() < end {
             accesses += 1;
