@@ -18,11 +18,11 @@ const LIGHT_LOAD: &str = "--threads 4 --rate 1000";
 #[test]
 fn every_promise_holds_through_one_fault_of_each_family() {
     let dir = scratch();
-    let kinds = "kill,freeze-with-leader,cut-with-node,freeze-node,old-disk,restart";
+    let kinds = "kill,freeze-with-leader,cut-with-node,cut-inbound,freeze-node,old-disk,restart";
     let line =
         format!("chaos --kinds {kinds} --seed 1 --servers 3 --size 24MiB {LIGHT_LOAD} --dir");
     let report = Onecopy::new(&line).arg(dir.path()).json();
-    assert_eq!(report["resumptions"].as_array().unwrap().len(), 6);
+    assert_eq!(report["resumptions"].as_array().unwrap().len(), 7);
     assert!(fs::read_to_string(dir.path().join("timeline.svg")).unwrap().contains("cut-with-node"));
 
     let checked_again = Onecopy::new("chaos check").arg(dir.path()).json();

@@ -21,9 +21,12 @@ mod timeline;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use onecopy_check::{Evidence, Report};
+use onecopy_net::clock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
 
@@ -63,5 +66,13 @@ impl Interruption {
 
     fn has_come(&self) -> bool {
         self.0.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps for `span`, or until it comes.
+    fn sleep(&self, span: Duration) {
+        let end = clock::now() + span;
+        while clock::now() < end && !self.has_come() {
+            thread::sleep(Duration::from_millis(50).min(end - clock::now()));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! A whole run on this machine: start, inject, read back, check.
 
-use std::{fs, mem, path, thread};
+use std::{fs, mem, path};
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_check::{Report, Verdict};
@@ -36,24 +36,27 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
     eprintln!("seed {seed}; records and logs are in {}", dir.display());
 
     let interruption = Interruption::watch()?;
-    let stage = Stage::start(&dir, options, kinds.iter().any(|kind| kind.needs_proxies()))?;
+    let is_quiet = options.faults == Some(0);
+    let proxied = !is_quiet && kinds.iter().any(|kind| kind.needs_proxies());
+    let stage = Stage::start(&dir, options, proxied)?;
     let mut run = Run { options, stage, audits: Verdict::on("P1, P4 audits"), audited: 0 };
     let mut recovery = Verdict::on("P2 recovery");
     recovery.examined = "every process ran on or came back, and every shard got in sync".into();
     let injected = run.inject_all(&kinds, seed, &interruption);
+    let steadiness = is_quiet.then(|| run.no_failover());
     let stopped = NodeProcess::finish(mem::take(&mut run.stage.nodes));
     if let Err(error) = injected.and(stopped).and_then(|()| run.read_back()) {
         recovery.violated(|| format!("{error:#}"));
     }
     if interruption.has_come() {
-        recovery.not_checked = Some("the run was interrupted before its last fault".into());
+        recovery.not_checked = Some("the run was interrupted".into());
     }
     run.stage.cluster.stop();
 
     let checked = crate::check(&CheckOptions { dirs: vec![dir], faults: None, timeline: None });
     let mut report = checked.with_context(|| recovery.to_string())?;
     run.audits.examined = format!("{} scans of every cache and of both mirrors", run.audited);
-    report.verdicts.extend([run.audits, recovery]);
+    report.verdicts.extend([run.audits, recovery].into_iter().chain(steadiness));
     if report.passed() {
         run.stage.clear()?;
     }
@@ -67,7 +70,7 @@ impl Run<'_> {
         let schedule = Kind::schedule(kinds, count, StdRng::from_rng(&mut rng));
         self.stage.settle()?;
         for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.has_come())) {
-            thread::sleep(calm);
+            stop.sleep(calm);
             let name = format!("fault {number} of {count}, {kind}");
             let fault = Injection::plan(&mut self.stage, kind, self.options, &mut rng).perform();
             let fault = fault.with_context(|| format!("during {name}"))?;
@@ -77,9 +80,21 @@ impl Run<'_> {
             eprintln!("{name}: lasted {lasted:.1?}, healed in {healed:.1?}");
             self.audit(&name);
         }
-        thread::sleep(calm);
+        stop.sleep(calm);
         self.audit("the load");
         Ok(())
+    }
+
+    /// Load alone must not make a server seem to have failed.
+    fn no_failover(&self) -> Verdict {
+        let mut verdict = Verdict::on("no false failover");
+        let servers = onecopy_inspect::status(self.stage.cluster.file()).servers;
+        verdict.examined = format!("the counters of {} servers", servers.len());
+        for server in servers.iter().filter(|it| it.pid.is_none() || it.counters.failovers > 0) {
+            let (id, shards) = (server.id, server.counters.failovers);
+            verdict.violated(|| format!("server {id} is silent, or failed over {shards} shards"));
+        }
+        verdict
     }
 
     /// After a crash of every process, only what is on disk can answer.

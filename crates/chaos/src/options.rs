@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use onecopy_cluster::{Address, parse_size, parse_time};
 use serde::{Deserialize, Serialize};
@@ -56,11 +57,21 @@ pub struct LocalOptions {
     /// How many database nodes
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(2..=16))]
     pub nodes: u16,
-    /// The size of the volume. The servers' RAM holds a quarter of it
-    #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse_size)]
-    pub size: u64,
+    /// The size of the volume. The servers' RAM holds a quarter of it [default: 16MiB a server]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    size: Option<u64>,
     #[command(flatten)]
     pub load: LoadOptions,
+}
+
+impl LocalOptions {
+    /// The volume's size in bytes.
+    pub fn size(&self) -> Result<u64> {
+        let (servers, least) = (u64::from(self.servers), u64::from(self.servers) * 8);
+        let size = self.size.unwrap_or(servers * (16 << 20));
+        ensure!(size >= least << 20, "{servers} servers need a --size of at least {least}MiB");
+        Ok(size)
+    }
 }
 
 #[derive(Debug, Args)]

@@ -1,8 +1,6 @@
 //! `chaos record`: this host's share of a run whose faults come from elsewhere.
 
 use std::path::{self, Path};
-use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_check::record::{Recorder, Subject};
@@ -16,7 +14,6 @@ use crate::options::RecordOptions;
 use crate::recording::value_in;
 use crate::{Interruption, clock_sync};
 
-const POLL: Duration = Duration::from_millis(50);
 const SCAN_BATCH: u64 = 512;
 
 pub fn run(options: &RecordOptions, cluster_file: Option<&Path>) -> Result<()> {
@@ -25,14 +22,12 @@ pub fn run(options: &RecordOptions, cluster_file: Option<&Path>) -> Result<()> {
     let recorder = Recorder::create(&options.dir, &name, None)?;
     let clock = clock_sync::start(options, recorder)?;
     let task = (options.nodes > 0).then(|| plan(options, name, cluster_file)).transpose()?;
-    let (interruption, began) = (Interruption::watch()?, Instant::now());
+    let interruption = Interruption::watch()?;
     let nodes = (0..options.nodes).filter_map(|_| task.clone()).map(NodeProcess::start);
     let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
     NodeProcess::await_service(&Vec::from_iter(&nodes))?;
     eprintln!("recording in {}", options.dir.display());
-    while began.elapsed() < options.duration && !interruption.has_come() {
-        thread::sleep(POLL);
-    }
+    interruption.sleep(options.duration);
     NodeProcess::finish(nodes)?;
     task.map(NodeProcess::read_back).transpose()?;
     clock.finish()

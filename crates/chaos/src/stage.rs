@@ -37,7 +37,7 @@ pub struct Stage {
 impl Stage {
     /// A proxy hides a refused connection and costs time, so only runs that cut use them.
     pub fn start(dir: &Path, options: &LocalOptions, proxied: bool) -> Result<Self> {
-        let ram = Some(options.size / 4 / u64::from(options.servers));
+        let ram = Some(options.size()? / 4 / u64::from(options.servers));
         let spec = Spec { servers: Some(options.servers), ram, flash_latency: Some(FLASH_LATENCY) };
         let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir.join("cluster"), &spec)?;
         cluster.set_env(copy_log::ENV_VAR, dir);
@@ -154,7 +154,7 @@ fn settle(cluster: &mut LocalCluster) -> Result<Role> {
 
 fn create_volume(cluster: &LocalCluster, dir: &Path, options: &LocalOptions) -> Result<Task> {
     let control = Control::new(cluster.file());
-    let volume = control.create_volume(VOLUME, options.size / BLOCK_SIZE as u64)?;
+    let volume = control.create_volume(VOLUME, options.size()? / BLOCK_SIZE as u64)?;
     let subject = Subject { volume: volume.id, shards: control.map()?.shards.len() as u32 };
     Load::new(subject, volume.blocks)?;
     Ok(Task {

@@ -1,0 +1,53 @@
+# Chaos: how to make faults that prove something
+
+## How long a fault lasts
+
+A fixed time is either slow or lenient: 6 s makes 100 kills take a quarter of an hour, and anything under 5 s lets the
+undoing of a fault pass for a failover. So the runner asks each node, which answers once it has read and written every
+shard, and only then undoes the fault. A kill then takes about 3 s with its healing.
+
+The first version undid it at that very moment. The timeline showed that the cluster had run degraded for only some
+50 ms, so resync had next to nothing to do. A fault now lasts `--calm` longer.
+
+## What "resumed" means
+
+The longest wait of any caller was the obvious measure, and it misleads twice. A node has one request in flight for a
+block, so a read of a hot block waits for its node's write, and reads would seem as slow to resume as writes. And
+closed-loop callers that are stuck on a read start their write late, so its wait is too short. Each node therefore has
+two probes that walk the shards, and the reading one uses blocks that nobody writes. The longest wait is still reported,
+and held to the same limit.
+
+## Partitions through proxies
+
+Packet filters need root. A proxy for each pair of processes does not, and holding bytes until the cut heals gives late
+messages for free. It has two differences from a real network. A dial to a dead process succeeds and then ends, so runs
+without cuts use no proxies. And a one-way cut leaves the other direction working for good, where real TCP would stall
+once its acknowledgements stop.
+
+That second difference found a bug in the first run of all kinds. Under `cut-inbound` a server heard nobody, suspected
+all its partners, and won the swap to carry on alone, since they still heard its heartbeats. It never learned that it had
+won, and 8 shards were down until the run gave up after 45 s. A proposal now leaves only once the coordinators' leader
+has been heard since it was made, at the cost of one round trip. Writes resume in 2.2 to 3.3 s.
+
+## Can it fail?
+
+A build with one guard switched off, 3 servers, seed 1, a few seconds each. The cells count violations.
+
+| guard off | faults | linearizable | no old copy | one copy | audits |
+|---|---|--:|--:|--:|--:|
+| `BreakBeforeMake` | none | 35 | 367 | 151 | 1 |
+| `RecallHidesFrame` | none | 108 | 106 | 219 | 1 |
+| `NoticeNamesGrant` | 1 kill | 6 | 8 | 51 | 1 |
+| `NodeLeaseExpires` | 2 `cut-node` | 2 | 114 | 401 | 0 |
+| `PrimaryNeedsLease` | 3 `cut-with-node` | 2 | 103 | 455 | 0 |
+| `Fence` | 3 `cut-with-node` | 2 | 49 | 317 | 0 |
+| `RetryAppliesOnce` | 4 kills and freezes | 1 | 0 | 0 | 0 |
+
+All seven were caught. For the leases, the copy logs found a hundred times what the history did, and audits nothing.
+
+## Mistakes in the checker
+
+- Zeros at the end of a record were stripped as the debris of a power cut, and with them any last entry that ended in a
+  zero byte. It showed as a fault that was missing from the timeline. Each entry now ends with a seal.
+- A full disk excused every error, so failing reads would have passed. It now excuses only writes.
+- A fault's excuse lasted 5 s past its end, which covered the next fault too. It now ends when the next begins.
