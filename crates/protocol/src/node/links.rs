@@ -16,7 +16,7 @@ const RENEW_GAP: Duration = Duration::from_millis(150);
 const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
 /// A server's partners are told after it has been silent for this long.
 const UNREACHABLE: Duration = Duration::from_secs(1);
-const COMPLAINT_GAP: Duration = Duration::from_millis(400);
+const COMPLAINT_GAP: Duration = Duration::from_millis(250);
 const MAX_BACK_OFF: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -14,8 +14,9 @@ use crate::timing::{SUSPECT, Stalls};
 const DEFERENCE: Duration = Duration::from_millis(500);
 /// After this much silence, both sides start to find out which of them is cut off.
 const DOUBT: Duration = Duration::from_millis(250);
-/// How long a node's complaint counts.
-const COMPLAINT_LIFE: Duration = Duration::from_secs(1);
+/// How long a node's complaint counts. It must lapse before the node ceases to count as heard
+/// lately, or one that has got through and gone quiet would still depose the server.
+const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Partner {

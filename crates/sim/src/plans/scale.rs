@@ -50,12 +50,13 @@ pub fn run(nodes: usize, servers: usize) -> Verdict<(Vec<Phase>, Totals)> {
     let sim = &mut Sim::boot(Config { ram_blocks: 256, ..config })?;
     let mut phases = vec![measure(sim, "forming", Sim::await_health)?];
     sim.set_load(Some(load));
-    phases.push(measure(sim, "under load", |sim| sim.run_without_failover(ms(3000)))?);
+    phases.push(measure(sim, "nodes connecting", |sim| sim.run_without_failover(ms(5000)))?);
+    phases.push(measure(sim, "under load", |sim| sim.run_without_failover(ms(5000)))?);
     phases.push(measure(sim, "a server killed", fail(Fault::Crash(Host::Server(0))))?);
     phases.push(measure(sim, "its return", |sim| sim.repair().and_then(|()| sim.await_health()))?);
     phases.push(measure(sim, "a server frozen", fail(Fault::Freeze(Host::Server(1))))?);
     sim.finish()?;
-    phases.push(measure(sim, "idle, caches full", |sim| sim.run_without_failover(ms(2000)))?);
+    phases.push(measure(sim, "idle", |sim| sim.run_without_failover(ms(2000)))?);
     Ok((phases, sim.totals()))
 }
 

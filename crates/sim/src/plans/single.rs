@@ -19,7 +19,7 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         sim.run_for(ms(1500))?;
         sim.await_health()?;
     }
-    Ok(())
+    sim.run_without_failover(ms(2000))
 }
 
 fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {

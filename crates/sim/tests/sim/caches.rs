@@ -86,3 +86,18 @@ fn writers_are_pushed_back_while_the_log_is_full_and_none_fails() -> Verdict {
     assert!(sim.counters(0).busy > 0);
     sim.finish()
 }
+
+#[test]
+fn a_slow_read_of_a_volume_deleted_meanwhile_caches_nothing_old() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[Fault::StallReads(0), Fault::Cut(Host::Coordinators, Host::Node(0))])?;
+    let read = sim.call(0, BLOCK, Op::Read)?;
+    sim.run_for(ms(20))?;
+    sim.write(1, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Fault::DeleteVolume(1)])?;
+    sim.run_for(ms(200))?;
+    sim.inject(&[Fault::ResumeDisk(0)])?;
+    sim.wait(read)?;
+    assert_eq!(sim.holders(BLOCK)?, []);
+    sim.finish()
+}

@@ -153,3 +153,20 @@ fn a_deaf_or_mute_server_is_the_one_that_leaves_even_while_nodes_are_idle() -> V
         sim.finish()
     })
 }
+
+#[test]
+fn a_node_that_got_through_and_went_quiet_deposes_nobody() -> Verdict {
+    for_each_timing(40, |config| {
+        let away = ms(1500 + 10 * config.seed);
+        let mut sim = Sim::healthy(Config { nodes: 1, ..config })?;
+        sim.call(0, BLOCK, Op::Scan)?;
+        sim.inject(&[PowerCut(S0)])?;
+        sim.run_for(ms(2000))?;
+        // The server is back well before the node can reach it.
+        sim.inject(&[Cut(N0, S0), Start(S0)])?;
+        sim.run_for(away)?;
+        sim.inject(&[Rejoin(N0)])?;
+        sim.await_health()?;
+        sim.run_without_failover(ms(3000))
+    })
+}

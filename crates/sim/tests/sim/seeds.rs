@@ -4,7 +4,8 @@ use onecopy_sim::{Plan, run_seed, scale};
 use rayon::prelude::*;
 
 /// Seeds that once failed. `journal/simulator.md` says why.
-const REGRESSIONS: &[u64] = &[31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 13_808];
+const REGRESSIONS: &[u64] =
+    &[31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 13_808, 1_032_382, 1_099_054, 1_186_821];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {
     seeds.for_each(|seed| {
@@ -36,7 +37,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_server_sends_no_more_in_a_larger_cluster() {
-    let under_load = |nodes, servers| scale::run(nodes, servers).unwrap().0[1].per_server;
+    let under_load = |nodes, servers| scale::run(nodes, servers).unwrap().0[2].per_server;
     let (small, large) = (under_load(4, 12), under_load(12, 36));
     assert!(large < small * 1.5, "{small} and {large} messages a second");
 }

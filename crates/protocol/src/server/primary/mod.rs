@@ -244,7 +244,9 @@ impl Primary {
             Phase::Fenced | Phase::Marking(_) => return None,
         };
         let gap = if entry.mirror.is_some() { PAIRED_FLOOR_GAP } else { LONE_FLOOR_GAP };
-        if floor <= entry.floor || self.floor_reported.is_some_and(|at| cx.now - at < gap) {
+        // A server's shards share their periods, so that one proposal carries all their floors.
+        let period = |at: Time| (at - cx.host.started).as_nanos() / gap.as_nanos();
+        if floor <= entry.floor || self.floor_reported.map(period) == Some(period(cx.now)) {
             return None;
         }
         self.floor_reported = Some(cx.now);

@@ -8,6 +8,7 @@ use super::directory::Reader;
 use super::sharing::Readership;
 use crate::disk::Loaded;
 use crate::guard::Guard;
+use crate::known_map::is_deleted;
 use crate::server::device::{Load, Purpose, ZEROS, stored_content};
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
@@ -188,6 +189,8 @@ impl Primary {
     /// Whether the block is at `version`, with no write on its way.
     pub(super) fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
         self.transits.writes(addr).is_empty() && cx.disk.version(self.shard, addr) == version
+ // The blocks of a deleted volume look unwritten again.
+ && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
     }
 
     pub(super) fn is_absent(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
