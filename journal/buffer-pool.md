@@ -40,6 +40,10 @@ a frame scans the claims and turns them into counted pins; a frame with fewer th
 is what eviction usually meets, needs no scan. With the scan switched off, two tests in
 `crates/pool/tests/races.rs` fail with "a pinned page changed".
 
+Through `Volume::read`, with the clock and the node's counter, a hit takes 73 to 95 ns on one thread
+and 81 to 115 ns on each of eight (the client's `waits` example, three runs, load 50 to 75). In a
+profile, reading the clock is 29% of that.
+
 ## A pin is on the bytes, not on the frame
 
 A classic pool cannot evict a pinned frame. Here that would let one slow reader hold up another

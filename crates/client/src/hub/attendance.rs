@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
 /// How often the background thread looks in while the node is in use, and how long a queue's
-/// owner may stay away before it takes over.
+/// owner or a task may stay away before it takes over.
 const NAP: Duration = Duration::from_millis(1);
 const SOCKETS_KEY: EventData = EventData::new_u64(0);
 
@@ -147,15 +147,6 @@ impl Drop for Attendant<'_> {
 
 /// A caller that waits without listening.
 pub(super) struct Dependant<'a>(&'a Attendance);
-
-impl Dependant<'_> {
-    /// Has the background thread poll for the reply, unless a caller is doing so.
-    pub fn expect_reply(&self) {
-        if self.0.roll.lock().attendants == 0 {
-            self.0.summon();
-        }
-    }
-}
 
 impl Drop for Dependant<'_> {
     fn drop(&mut self) {

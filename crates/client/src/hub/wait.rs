@@ -155,14 +155,24 @@ impl Hub {
         Waiter::new(self, false).until(Time::NEVER, source).expect("there is no deadline")
     }
 
-    /// Runs a call on any executor. That must not be held up, so another thread reads the replies.
+    /// Runs a call on any executor. That must not be held up, so the task polls by taking one turn
+    /// and asking to be run again, and then leaves its replies to another thread.
     pub async fn delegate<T>(&self, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
-        let mut dependant = None;
+        let (mut poll_until, mut dependant) = (None, None);
         poll_fn(|context| {
             let poll = call.as_mut().poll(context);
             if poll.is_pending() && dependant.is_none() {
-                dependant.insert(self.attendance.depend()).expect_reply();
+                let now = clock::now();
+                let in_time = now < *poll_until.get_or_insert(now + self.poll);
+                if in_time && self.driver == Driver::Caller && spin::pays(now) {
+                    let _attendant = self.attendance.attend(true);
+                    spin::give_way(now);
+                    self.try_turn();
+                    context.waker().wake_by_ref();
+                } else {
+                    dependant = Some(self.attendance.depend());
+                }
             }
             poll
         })
