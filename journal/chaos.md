@@ -27,7 +27,7 @@ once its acknowledgements stop.
 That second difference found a bug in the first run of all kinds. Under `cut-inbound` a server heard nobody, suspected
 all its partners, and won the swap to carry on alone, since they still heard its heartbeats. It never learned that it had
 won, and 8 shards were down until the run gave up after 45 s. A proposal now leaves only once the coordinators' leader
-has been heard since it was made, at the cost of one round trip. Writes resume in 2.2 to 3.3 s.
+has been heard since it was made, at the cost of one round trip. Writes resume in 2.1 to 3.3 s.
 
 ## Can it fail?
 
@@ -44,6 +44,14 @@ A build with one guard switched off, 3 servers, seed 1, a few seconds each. The 
 | `RetryAppliesOnce` | 4 kills and freezes | 1 | 0 | 0 | 0 |
 
 All seven were caught. For the leases, the copy logs found a hundred times what the history did, and audits nothing.
+
+## The fast fence
+
+With `--set fence=fast` (and `population=reload`, seed 6, one fault of each kind), writes resumed 0.8 s after a freeze
+instead of 1.3 s, and 0.1 to 1.2 s after a kill. Histories were linearizable and no copies overlapped.
+But "no old copy" failed 262 times, each for a slot in a server's RAM, and those that we read were a deposed primary's,
+with its lease still running. No node would take an answer from it, so by design it is no cached copy, but the logs
+cannot show that. The check stays as strict as it was. To pass it, nodes must log when they begin to refuse a term.
 
 ## Mistakes in the checker
 

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
-use onecopy_cluster::{Address, parse_size, parse_time};
+use onecopy_cluster::{Address, ClusterFile, parse_size, parse_time};
 use serde::{Deserialize, Serialize};
 
 use crate::kind::Kind;
@@ -60,6 +60,9 @@ pub struct LocalOptions {
     /// The size of the volume. The servers' RAM holds a quarter of it [default: 16MiB a server]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
+    /// A setting of the cluster file, such as sharing=move. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -71,6 +74,16 @@ impl LocalOptions {
         let size = self.size.unwrap_or(servers * (16 << 20));
         ensure!(size >= least << 20, "{servers} servers need a --size of at least {least}MiB");
         Ok(size)
+    }
+
+    /// `file` with the settings of `--set`.
+    pub fn apply_settings(&self, file: &ClusterFile) -> Result<ClusterFile> {
+        let mut table = toml::Table::try_from(file)?;
+        for setting in &self.set {
+            let (key, value) = setting.split_once('=').context("write --set like sharing=move")?;
+            table.insert(key.trim().into(), value.trim().into());
+        }
+        table.try_into().context("a --set is no setting of the cluster file")
     }
 }
 

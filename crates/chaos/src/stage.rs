@@ -41,7 +41,7 @@ impl Stage {
         let spec = Spec { servers: Some(options.servers), ram, flash_latency: Some(FLASH_LATENCY) };
         let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir.join("cluster"), &spec)?;
         cluster.set_env(copy_log::ENV_VAR, dir);
-        let (network, file) = (Network::new()?, cluster.file().clone());
+        let (network, file) = (Network::new()?, options.apply_settings(cluster.file())?);
         let file_of = |party: Party| -> Result<PathBuf> {
             let path = dir.join("cluster").join(party.to_string().replace(' ', "-") + ".toml");
             if proxied { network.view(&file, party)? } else { file.clone() }.save(&path)?;
