@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, LossReport, VolumeEdit};
 use onecopy_protocol::timing::TICK;
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
 use crate::Sim;
@@ -60,6 +61,8 @@ pub enum Fault {
     EmptyDisk(usize),
     /// An operator stops a server and declares it lost, accepting no loss of data.
     DeclareLost(usize),
+    /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
+    WriteOff(usize),
     /// An operator lets a server lead with whatever its disk holds.
     AcceptDiskLoss(usize),
     /// An operator deletes the volume with this id.
@@ -75,6 +78,11 @@ impl Sim {
     pub fn inject(&mut self, faults: &[Fault]) -> Verdict {
         self.faults += faults.len() as u64;
         faults.iter().try_for_each(|&fault| self.apply(fault))
+    }
+
+    /// Applies a fault later, unless [`Self::repair`] comes first.
+    pub fn inject_after(&mut self, delay: Duration, fault: Fault) {
+        self.world.timeline.after(delay, Event::Inject(fault));
     }
 
     /// Ends every fault, and starts whatever has stopped.
@@ -137,11 +145,8 @@ impl Sim {
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
-            Fault::DeclareLost(at) => {
-                self.stop(Host::Server(at), false);
-                let server = ServerId(at as u32);
-                self.order(Action::DeclareLost { server, accept_loss: false })?;
-            }
+            Fault::DeclareLost(at) => self.declare_lost(at, false)?,
+            Fault::WriteOff(at) => self.declare_lost(at, true)?,
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
             Fault::DeleteVolume(id) => self.order(volume_action(id, VolumeEdit::Delete))?,
             Fault::VictimCache(id, on) => {
@@ -158,7 +163,7 @@ impl Sim {
             return Ok(());
         }
         if host != Host::Coordinators && !self.world.reaches_map(host) {
-            self.world.timeline.after(ms(100), Event::Inject(Fault::Start(host)));
+            self.inject_after(ms(100), Fault::Start(host));
             return Ok(());
         }
         self.world.boot(host);
@@ -197,16 +202,31 @@ impl Sim {
         self.servers[server].replace_disk(image);
     }
 
-    fn accept_disk_loss(&mut self, server: usize) -> Verdict {
-        let (id, map) = (ServerId(server as u32), self.world.coordinators.map());
-        let at_risk = LossReport::of(map, id).unwrap_or_default().at_risk;
-        let disk = &self.servers[server].disk.durable;
+    fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
+        let server = ServerId(at as u32);
+        self.stop(server.into(), false);
+        if accept_loss {
+            self.give_up_writes(server, |entry| entry.partner_of(server));
+        }
+        self.order(Action::DeclareLost { server, accept_loss })
+    }
+
+    fn accept_disk_loss(&mut self, at: usize) -> Verdict {
+        let server = ServerId(at as u32);
+        self.give_up_writes(server, |_| server);
+        self.order(Action::AcceptDiskLoss(server))
+    }
+
+    /// For the shards that only `server` holds, excuses the writes that their heir's disk lacks.
+    fn give_up_writes(&mut self, server: ServerId, heir: impl Fn(&ShardEntry) -> ServerId) {
+        let map = self.world.coordinators.map();
+        let at_risk = LossReport::of(map, server).unwrap_or_default().at_risk;
         self.world.history.roll_back(|addr| {
-            let shard = map.locate(addr).shard;
-            at_risk.contains(&shard).then(|| disk.shard(shard).cell(addr).version)
+            let entry = Some(map.locate(addr)).filter(|entry| at_risk.contains(&entry.shard))?;
+            let disk = &self.servers[heir(entry).0 as usize].disk.durable;
+            Some(disk.shard(entry.shard).cell(addr).version)
         });
         self.ruined.retain(|shard| !at_risk.contains(shard));
-        self.order(Action::AcceptDiskLoss(id))
     }
 
     fn order(&mut self, action: Action) -> Verdict {

@@ -1,4 +1,4 @@
-//! A lone primary's disk is set back. Its shards must refuse until an operator accepts the loss.
+//! A lone primary loses its disk. Its shards must refuse until an operator accepts the loss.
 
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::Failure;
@@ -17,16 +17,25 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
     // A disk that is set back by under a second may go unseen.
     sim.run_for(ms(2500))?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
-    sim.inject(&[dice.pick(&[Fault::OldDisk(server), Fault::EmptyDisk(server)])])?;
     if dice.chance(0.5) {
         let nodes = (0..sim.nodes.len()).map(|node| Fault::Crash(Host::Node(node)));
         sim.inject(&nodes.collect::<Vec<_>>())?;
     }
-    sim.repair()?;
+    let acceptance = if dice.chance(0.3) {
+        // The partner may be left with part of a resync.
+        sim.inject(&[Fault::Start(Host::Server(partner))])?;
+        sim.await_tender_moment(dice, ms(200))?;
+        sim.inject(&[Fault::PowerCut(Host::Server(server))])?;
+        Fault::WriteOff(server)
+    } else {
+        sim.inject(&[dice.pick(&[Fault::OldDisk(server), Fault::EmptyDisk(server)])])?;
+        sim.repair()?;
+        Fault::AcceptDiskLoss(server)
+    };
     run_load(sim, dice, load)?;
     // Until their leases end, nodes rightly answer with the writes that are about to be given up.
     sim.run_for(LEASE)?;
-    sim.inject(&[Fault::AcceptDiskLoss(server)])?;
+    sim.inject(&[acceptance])?;
     sim.set_load(Some(load.clone()));
     Ok(())
 }

@@ -9,8 +9,8 @@ use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use onecopy_wire::Time;
 use onecopy_wire::session::Placement;
+use onecopy_wire::{BlockAddr, Time};
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::{Dice, ms};
@@ -125,8 +125,7 @@ impl Sim {
         self.await_idle()?;
         self.await_health()?;
         self.excuse(&[]);
-        let live =
-            |addr: &_| !self.map().volumes.is_deleted(onecopy_wire::BlockAddr::volume(*addr));
+        let live = |addr: &BlockAddr| !self.map().volumes.is_deleted(addr.volume());
         let blocks: Vec<_> = self.world.history.blocks().filter(live).collect();
         for (index, addr) in blocks.into_iter().enumerate() {
             let op =

@@ -1,8 +1,13 @@
 //! One server fails at a time, and callers see only a wait.
 
+use std::time::Duration;
+
 use crate::check::Verdict;
 use crate::dice::{Dice, ms};
 use crate::{Fault, Host, Load, Sim};
+
+/// The longest that the coordinators take to replace a leader that fails at the same moment.
+const ELECTION: Duration = ms(2000);
 
 pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
     sim.await_health()?;
@@ -13,6 +18,10 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         sim.await_tender_moment(dice, ms(1500))?;
         let faults = failure(sim, dice, server);
         sim.inject(&faults)?;
+        if matches!(faults[..], [Fault::Crash(_) | Fault::Freeze(_)]) && dice.chance(0.5) {
+            sim.inject(&[Fault::Crash(Host::Coordinators)])?;
+            sim.inject_after(dice.up_to(ELECTION), Fault::Start(Host::Coordinators));
+        }
         let short = dice.any_scale(ms(10)..=ms(3000));
         sim.run_for(dice.pick(&[short, ms(7000)]))?;
         sim.repair()?;

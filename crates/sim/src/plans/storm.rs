@@ -4,7 +4,6 @@ use onecopy_wire::session::Failure;
 
 use crate::check::Verdict;
 use crate::dice::{Dice, ms};
-use crate::timeline::Event;
 use crate::{Fault, Host, Load, Sim};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +66,7 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         sim.inject(&faults)?;
         for end in ends {
             let shortest = dice.pick(&[ms(1), ms(500)]);
-            sim.world.timeline.after(dice.any_scale(shortest..=ms(longest)), Event::Inject(end));
+            sim.inject_after(dice.any_scale(shortest..=ms(longest)), end);
         }
     }
     sim.run_for(dice.up_to(ms(4000)))
