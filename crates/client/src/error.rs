@@ -42,6 +42,12 @@ pub enum Error {
     /// The client was closed.
     #[error("the client is closed; connect again")]
     Closed,
+    /// Another engine has the volume, and is alive.
+    #[error("volume {0:?} is attached to a running engine; stop that one, or ask to take over")]
+    Attached(String),
+    /// A newer attachment has the volume.
+    #[error("another engine has taken the volume over; stop, and use none of the buffers")]
+    Superseded,
     /// A setting is out of bounds.
     #[error("`{name}` must be {allowed}")]
     InvalidOption {

@@ -22,6 +22,7 @@
 mod client;
 mod counters;
 mod engine;
+mod engine_mode;
 mod error;
 mod hub;
 mod mailbox;
@@ -32,6 +33,10 @@ mod volume;
 
 pub use client::Client;
 pub use counters::Counters;
+pub use engine_mode::{
+    Access, Answer, EngineCompletion, EngineOptions, EngineQueue, EngineRequest, EngineVolume,
+    Eviction, Grant, Lease, OnRecall,
+};
 pub use error::{Error, Result};
 pub use onecopy_cluster::ClusterFile;
 pub use onecopy_protocol::server::Population;

@@ -1,0 +1,100 @@
+//! What an engine chooses, asks for and gets back.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use onecopy_wire::Version;
+
+use crate::{Options, Page, Result, WriteOptions};
+
+/// Who else may use the volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Access {
+    /// Nobody, until the engine detaches. Refused while another attachment's process is alive.
+    #[default]
+    Exclusive,
+    /// As `Exclusive`, but a living attachment is superseded.
+    TakeOver,
+    /// Any node. The engine asks [`super::EngineVolume::holds`] before each use of a buffer.
+    Shared,
+}
+
+/// Told the block and the grant, when a grant ends other than by the engine's eviction, release or
+/// write. It runs on a thread of its own, and nothing waits for it. It is a hint to free the
+/// buffer: the grant is void already, and calls are skipped if 65,536 are waiting.
+pub type OnRecall = Box<dyn FnMut(u64, Grant) + Send>;
+
+/// An engine's settings.
+#[derive(Default)]
+pub struct EngineOptions {
+    /// See [`Access`].
+    pub access: Access,
+    /// See [`OnRecall`].
+    pub on_recall: Option<OnRecall>,
+    /// As for a pool. `cache` is the size of the engine's buffers, with any on their way out.
+    /// Past that many grants, the oldest is recalled.
+    pub node: Options,
+}
+
+/// Names one stay of one block in the engine's buffers. It lasts through a failover, and ends with
+/// an eviction, a release, a recall, or the engine's next request for the block. Naming a grant
+/// that has ended does nothing, so a notice may be late, repeated or never sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Grant(pub NonZeroU64);
+
+/// How much an evicted block deserves storage RAM.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Eviction {
+    /// It displaces an older block if need be.
+    #[default]
+    Normal,
+    /// It comes from a scan's ring of buffers, and takes only a free slot.
+    Ring,
+}
+
+/// Whether an attached engine may trust its buffers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lease {
+    /// Yes, before this reading of `CLOCK_BOOTTIME`, which other processes can check themselves.
+    Live(Duration),
+    /// Not now, as no server renews the lease. Keep the buffers and wait.
+    Lapsed,
+    /// Never again: it was superseded or closed. Stop without using or writing any buffer.
+    Ended,
+}
+
+/// One operation on the block with this number.
+#[derive(Clone, Copy)]
+pub enum EngineRequest<'a> {
+    /// See [`super::EngineVolume::take`].
+    Take(u64),
+    /// See [`super::EngineVolume::claim`].
+    Claim(u64),
+    /// See [`super::EngineVolume::read_uncached`].
+    ReadUncached(u64),
+    /// See [`super::EngineVolume::write`]. The bytes are copied when it is submitted.
+    Write(u64, &'a [u8], WriteOptions),
+    /// Makes the block read as zeros, and ends its grant.
+    Discard(u64),
+}
+
+/// What a request got.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The version read, claimed or written.
+    pub version: Version,
+    /// Keep it with the buffer, in place of any earlier one. Without one, an engine with shared
+    /// access uses the bytes once, and an attached engine keeps them but has nothing to evict.
+    pub grant: Option<Grant>,
+    /// The bytes of a take or an uncached read, and the tier that had them. Copy them and drop it.
+    pub page: Option<Page>,
+}
+
+/// The end of a request that was submitted to an [`super::EngineQueue`].
+#[derive(Debug)]
+pub struct EngineCompletion {
+    /// The caller's name for the request.
+    pub tag: u64,
+    /// How it ended.
+    pub result: Result<Answer>,
+}
