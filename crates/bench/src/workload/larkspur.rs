@@ -70,8 +70,8 @@ pub(super) struct Larkspur {
 
 impl Larkspur {
     pub(super) fn new(mix: Mix, shape: Shape) -> Self {
-        let index = Ranks::new(shape.pages.div_ceil(INDEX_FAN_OUT));
-        let rows = Ranks::new((shape.pages - FIRST_INDEX_SLOT - index.count) / shape.nodes);
+        let index = Ranks::new(shape.pages.div_ceil(INDEX_FAN_OUT), ZIPF_EXPONENT);
+        let rows = Ranks::new((shape.pages - FIRST_INDEX_SLOT - index.count) / shape.nodes, ZIPF_EXPONENT);
         let row_reads = mix.row_misses / row_miss_ratio(rows.count);
         let other_reads = row_reads + mix.index_reads + mix.scans;
         let steps = [
@@ -146,17 +146,17 @@ fn row_miss_ratio(rows: u32) -> f64 {
 }
 
 /// Zipf-distributed ranks, from zero.
-struct Ranks {
+pub(super) struct Ranks {
     count: u32,
     zipf: Zipf<f64>,
 }
 
 impl Ranks {
-    fn new(count: u32) -> Self {
-        Self { count, zipf: Zipf::new(count.into(), ZIPF_EXPONENT).expect("at least one rank") }
+    pub(super) fn new(count: u32, exponent: f64) -> Self {
+        Self { count, zipf: Zipf::new(count.into(), exponent).expect("at least one rank") }
     }
 
-    fn draw(&self, rng: &mut impl Rng) -> u32 {
+    pub(super) fn draw(&self, rng: &mut impl Rng) -> u32 {
         (rng.sample(self.zipf) as u32).min(self.count) - 1
     }
 }

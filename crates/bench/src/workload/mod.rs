@@ -3,7 +3,9 @@
 //! A stream is a function of the workload, the seed, the node, the number of nodes and the number
 //! of pages. It never learns what the system answered, and it does no I/O.
 
+mod blend;
 mod larkspur;
+mod recipes;
 mod scatter;
 
 use std::fmt;
@@ -14,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
+use self::blend::Blend;
 use self::larkspur::{Larkspur, Mix};
 use self::scatter::Scatter;
 use crate::access::{Access, Op};
@@ -40,6 +43,26 @@ pub enum Workload {
     Scan,
     /// Each node cycles through its own pages, so that every miss is a hit in storage RAM
     RamHits,
+    /// Two of three reads go to a large index that all nodes share
+    SharedIndex,
+    /// Three tenants on each node: one with a small hot set, one with a broad one, one with none
+    Tenants,
+    /// Skewed reads, and bursts of table scans that are not marked as scans
+    TableScans,
+    /// Skewed reads beside a loop over 35% of the pages
+    Loop,
+    /// A hot set that slides through the volume
+    Drift,
+    /// Skewed reads, and bursts of writes to pages that nobody reads
+    WriteBursts,
+    /// Hot sets that jump elsewhere without warning
+    Shifts,
+    /// Rows that are busy for a while and then forgotten, a shared catalogue and a log
+    Orders,
+    /// Three loops of different lengths beside shared lookups
+    Joins,
+    /// Slowly drifting reads and writes, interrupted by batch jobs
+    NightBatch,
 }
 
 impl fmt::Display for Workload {
@@ -69,6 +92,7 @@ pub struct Generator {
 
 enum Pattern {
     Larkspur(Box<Larkspur>),
+    Blend(Blend),
     Scan(Scanner),
     Cycle { scatter: Scatter, first: u32, length: u32, next: u32 },
 }
@@ -79,6 +103,7 @@ impl Generator {
     pub fn new(workload: Workload, shape: Shape) -> Self {
         assert!(shape.node < shape.nodes && shape.pages / shape.nodes >= MIN_PAGES_PER_NODE);
         let larkspur = |mix| Pattern::Larkspur(Box::new(Larkspur::new(mix, shape)));
+        let blend = |strands| Pattern::Blend(Blend::new(strands, shape));
         let pattern = match workload {
             Workload::Larkspur => larkspur(Mix::LARKSPUR),
             Workload::WriteHeavy => larkspur(Mix::WRITE_HEAVY),
@@ -88,6 +113,16 @@ impl Generator {
                 let (scatter, length) = (Scatter::new(shape.pages), shape.pages / shape.nodes);
                 Pattern::Cycle { scatter, first: shape.node * length, length, next: 0 }
             }
+            Workload::SharedIndex => blend(recipes::shared_index()),
+            Workload::Tenants => blend(recipes::tenants()),
+            Workload::TableScans => blend(recipes::table_scans()),
+            Workload::Loop => blend(recipes::one_loop()),
+            Workload::Drift => blend(recipes::drift()),
+            Workload::WriteBursts => blend(recipes::write_bursts()),
+            Workload::Shifts => blend(recipes::shifts()),
+            Workload::Orders => blend(recipes::orders()),
+            Workload::Joins => blend(recipes::joins()),
+            Workload::NightBatch => blend(recipes::night_batch()),
         };
         let rng = Xoshiro256PlusPlus::seed_from_u64(mix(shape.seed) ^ u64::from(shape.node));
         Self { rng, pattern }
@@ -97,6 +132,7 @@ impl Generator {
     pub fn draw(&mut self) -> Access {
         match &mut self.pattern {
             Pattern::Larkspur(larkspur) => larkspur.draw(&mut self.rng),
+            Pattern::Blend(blend) => blend.draw(&mut self.rng),
             Pattern::Scan(scanner) => scanner.draw(&mut self.rng),
             Pattern::Cycle { scatter, first, length, next } => {
                 *next = (*next + 1) % *length;
