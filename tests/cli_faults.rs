@@ -225,6 +225,20 @@ fn an_outdated_mirror_serves_only_once_the_loss_is_accepted() {
     assert_eq!(status(&cluster)["verdict"], "unavailable");
     cluster.onecopy("declare-lost 0 --yes --accept-data-loss").ok();
     assert_holds(&cluster, BLOCKS, 0);
+    // The lost writes stay lost, even if their disk turns up after all.
+    rejoin(&mut cluster, server(0));
+    assert_holds(&cluster, BLOCKS, 0);
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn a_declaration_without_accepting_the_loss_keeps_the_writes_for_the_disks_return() {
+    let mut cluster = filled_pair();
+    strand_writes_on_server_0(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    cluster.onecopy("declare-lost 0 --yes").ok();
+    rejoin(&mut cluster, server(0));
+    assert_holds(&cluster, BLOCKS, 1);
 }
 
 #[test]
@@ -240,6 +254,9 @@ fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
     cluster.onecopy("accept-loss 0").fails("AT RISK");
     cluster.onecopy("accept-loss 0 --yes").ok();
     eventually("it serves", || status(&cluster)["verdict"] == "degraded");
+    assert_eq!(cluster.onecopy("read db 0").bytes(), onecopy_wire::ZERO_BLOCK);
+    rejoin(&mut cluster, server(1));
+    cluster.kill(server(0));
     assert_eq!(cluster.onecopy("read db 0").bytes(), onecopy_wire::ZERO_BLOCK);
 }
 

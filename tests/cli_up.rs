@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Child;
 
@@ -85,6 +86,24 @@ fn data_is_whole_however_up_ends() {
     assert!(up.end(Signal::TERM));
     Onecopy::new("up --servers 3 --dir").arg(&dir).fails("has 2 servers, not 3");
     Onecopy::new("status").cluster(&dir.join("cluster.toml")).fails("no process of this cluster");
+}
+
+#[test]
+fn ports_that_were_taken_meanwhile_are_replaced() {
+    let dir = scratch();
+    let up = Up::start(dir.path(), "--servers 2 --ram 8MiB");
+    up.onecopy("volume create db --size 1MiB").ok();
+    up.onecopy("write db 0").stdin(&pattern(0, 0)).ok();
+    let before = up.onecopy("status").json();
+    assert!(up.end(Signal::TERM));
+    let take = |kind| TcpListener::bind(before[kind][0]["address"].as_str().unwrap());
+    let _taken = [take("servers"), take("coordinators")];
+    let up = Up::start(dir.path(), "");
+    assert_eq!(up.onecopy("read db 0").bytes(), pattern(0, 0));
+    assert_ne!(
+        up.onecopy("status").json()["servers"][0]["address"],
+        before["servers"][0]["address"]
+    );
 }
 
 #[test]
