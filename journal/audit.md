@@ -48,6 +48,12 @@ filters by shard.
   in sync for as long as the coordinators are down. It does not ask that the primary serves just now, or it would flicker
   at every hand-back; `settled` does.
 
+## What went wrong
+
+Right after a `volume delete`, 2 of 15 test runs on two cores reported stale copies. A server had already forgotten the
+volume, so it gave version zero for frames that a node, not yet told, still held. Servers now give no version for a
+deleted volume, and the audit concludes nothing without one.
+
 ## Not caught
 
 An overlap shorter than a scan, which the copy log is for. A wrong counter in a cache whose contents change during every

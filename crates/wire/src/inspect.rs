@@ -59,7 +59,8 @@ pub enum Answer {
         /// The next page's cursor.
         next: Option<u64>,
     },
-    /// In the order asked. `None` where the server cannot answer as primary just now.
+    /// In the order asked. `None` where the server cannot answer as primary just now, or the
+    /// volume was deleted.
     Versions(Vec<Option<Version>>),
     /// See [`Query::Digests`].
     Digests(Vec<u64>),

@@ -71,7 +71,8 @@ pub(super) struct Larkspur {
 impl Larkspur {
     pub(super) fn new(mix: Mix, shape: Shape) -> Self {
         let index = Ranks::new(shape.pages.div_ceil(INDEX_FAN_OUT), ZIPF_EXPONENT);
-        let rows = Ranks::new((shape.pages - FIRST_INDEX_SLOT - index.count) / shape.nodes, ZIPF_EXPONENT);
+        let rows =
+            Ranks::new((shape.pages - FIRST_INDEX_SLOT - index.count) / shape.nodes, ZIPF_EXPONENT);
         let row_reads = mix.row_misses / row_miss_ratio(rows.count);
         let other_reads = row_reads + mix.index_reads + mix.scans;
         let steps = [

@@ -93,7 +93,9 @@ impl Server {
     fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
         let primary = self.primary_of(addr)?;
         let version = io.disk.version(primary.shard(), addr);
-        primary.may_show(io.now, version).then_some(version)
+        // The disk forgets a deleted volume before every node has heard of it.
+        let exists = !self.host.volumes.is_deleted(addr.volume());
+        (exists && primary.may_show(io.now, version)).then_some(version)
     }
 
     fn ram_page(&self, io: &ServerIo<'_>, scope: Scope) -> FramePage {
