@@ -1,0 +1,103 @@
+//! A black-box check of the promises, written from the manual alone. It shares no code with
+//! `onecopy chaos`, and uses only the command line, NBD and the client library.
+//!
+//! ```sh
+//! cargo test --test promises                                                # a few faults
+//! PROMISES_ROUNDS=3 cargo test --release --test promises -- --show-output   # every fault, 3 times
+//! ```
+//!
+//! | promise | what checks it |
+//! |---|---|
+//! | Saved: an acknowledged write outlives any one disk | Disks are emptied or set back. At the end every process is killed, and new nodes read every block. |
+//! | Degraded: the survivor acknowledges, and its partner catches up | Writes go on in each fault. Then the partner leads, or is the only one left. |
+//! | Fresh: no stale read, and no value that flips back | Each register's history must be linearizable. |
+//! | A block changes in one step | Every word of a value names its write and its place. |
+//! | A retried write applies once, and a refused one never | No read may see a `write_if` that got `Conflict`. |
+//! | A write to part of a block undoes no other | Each sector of the first blocks is its own register. |
+//! | One copy | `where` on hot blocks throughout, and `audit` after each fault. |
+//! | Best effort: a lost eviction costs only time | Caches are far smaller than the volume, and the load has no pause. |
+//! | Failover within 5 s, even as the coordinators' leader fails | Each shard is written, and no call waits, within 5 s. |
+//! | No error for a single failure | Only callers whose own node or whole cluster was hit are excused. |
+//! | A returning server needs no command | The cluster must settle after each fault, and no process may stop. |
+//! | Without a current disk, a clear refusal | `refusals` |
+//!
+//! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
+
+mod callers;
+mod faults;
+mod judge;
+mod nbd;
+mod planted;
+mod refusals;
+mod rig;
+mod switch;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, thread};
+
+use callers::{Load, final_reads};
+use faults::Fault;
+use judge::{Outage, now};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rig::{Cli, GATEWAYS, Process, Rig, SERVERS};
+
+fn setting(name: &str) -> Option<u64> {
+    env::var(name).ok().map(|text| text.parse().unwrap_or_else(|_| panic!("{name} takes a number")))
+}
+
+#[test]
+fn promises_hold_through_faults() {
+    let seed = setting("PROMISES_SEED").unwrap_or(1);
+    let faults = match setting("PROMISES_ROUNDS") {
+        Some(rounds) => Fault::ALL.repeat(rounds as usize),
+        None => Fault::FEW.to_vec(),
+    };
+    let mut rig = Rig::start(SERVERS);
+    let shards = callers::make_volume(&rig.cli);
+    let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
+    let load = Load::start(&rig.cli, &rig.file_of(Process::Library), &sockets);
+
+    let mut dice = StdRng::seed_from_u64(seed);
+    let (mut outages, mut broken) = (Vec::new(), Vec::new());
+    for fault in faults {
+        outages.push(fault.inject(&mut rig, dice.random_range(0..SERVERS)));
+        broken.extend(rig.cli.settle().and_then(|()| rig.cli.audit()).err());
+        if !broken.is_empty() {
+            break;
+        }
+    }
+    let mut record = load.stop();
+    broken.extend(rig.cli.audit().err());
+    broken.extend(rig.stopped_by_themselves());
+    if broken.is_empty() {
+        rig.restart_cluster();
+        record.calls.extend(final_reads(&rig.cli.file));
+    }
+
+    broken.extend(judge::judge(&record, &outages, &shards));
+    assert!(broken.is_empty(), "{}\nlogs are in {}", broken.join("\n"), rig.keep().display());
+}
+
+/// Loads the cluster of `PROMISES_CLUSTER` from this host for `PROMISES_SECONDS`, while you make
+/// one machine fail at a time. `PROMISES_OUTAGES=1` excuses waits and errors, for a power cut of all.
+#[test]
+#[ignore = "needs a running cluster, and someone to inject the faults"]
+fn a_cluster_elsewhere() {
+    let file = env::var("PROMISES_CLUSTER").expect("PROMISES_CLUSTER names a cluster file");
+    let cli = Cli { file: Arc::from(Path::new(&file)) };
+    let shards = callers::make_volume(&cli);
+    let mut rig = Rig::beside(cli);
+    let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
+    let (start, load) = (now(), Load::start(&rig.cli, &rig.cli.file, &sockets));
+    thread::sleep(Duration::from_secs(setting("PROMISES_SECONDS").unwrap_or(60)));
+    let mut record = load.stop();
+    let excused = setting("PROMISES_OUTAGES").map(|_| Outage::of_everyone(start, now()));
+
+    let mut broken = Vec::from_iter(rig.cli.settle().and_then(|()| rig.cli.audit()).err());
+    record.calls.extend(final_reads(&rig.cli.file));
+    broken.extend(judge::judge(&record, excused.as_slice(), &shards));
+    assert!(broken.is_empty(), "{}\nlogs are in {}", broken.join("\n"), rig.keep().display());
+}

@@ -1,0 +1,85 @@
+//! The judge must catch each kind of violation, and pass what is merely concurrent.
+
+use std::time::Duration;
+
+use crate::callers::{BLOCK, Load, block, bytes_of, decode, final_reads, make_volume};
+use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, Wrote};
+use crate::judge::{Call, Excused, Outage, Record, judge};
+use crate::rig::Process::{self, Coordinator, Gateway, Server};
+use crate::rig::{Rig, within_a_minute};
+
+/// The first word of each complaint about calls `(start, end, outcome)`, timed in seconds.
+fn verdict(calls: &[(u64, u64, Outcome)], copies: usize, outage: Option<Excused>) -> String {
+    let time = Duration::from_secs;
+    let call = |&(start, end, outcome)| {
+        let (node, register) = (Gateway(0), block(0));
+        Call { node, register, start: time(start), end: time(end), outcome }
+    };
+    let record = Record { calls: calls.iter().map(call).collect(), copies: vec![1, copies] };
+    let outage =
+        outage.map(|excused| Outage { name: "".into(), start: time(1), end: time(9), excused });
+    let broken = judge(&record, outage.as_slice(), &[0]);
+    broken.iter().filter_map(|it| it.split([':', ' ']).next()).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn wrong_values_are_caught() {
+    let check = |calls: &[_]| verdict(calls, 1, Some(Excused::Everyone));
+    let (one, two) = ((1, 2, Wrote(1)), (3, 4, Wrote(2)));
+    assert_eq!(check(&[one, (3, 4, Read(0))]), "stale", "a lost write");
+    assert_eq!(check(&[one, two, (5, 6, Read(1))]), "stale", "an old copy");
+    let unsure = (3, 4, MayHaveWritten(2));
+    assert_eq!(check(&[one, unsure, (5, 6, Read(2)), (7, 8, Read(1))]), "stale", "a flip back");
+    assert_eq!(check(&[one, two, (5, 6, Read(2)), (7, 8, Read(1))]), "stale", "applied twice");
+    assert_eq!(check(&[(1, 2, Refused(1)), (3, 4, Read(1))]), "refused");
+    assert_eq!(check(&[(1, 2, Read(2)), two]), "refused", "read before it was sent");
+
+    assert_eq!(check(&[one, unsure, (5, 6, Read(1)), (7, 8, Read(2))]), "");
+    assert_eq!(check(&[(1, 4, Wrote(1)), (2, 3, Wrote(2)), (5, 6, Read(2))]), "");
+}
+
+#[test]
+fn torn_and_misplaced_bytes_are_caught() {
+    let check =
+        |bytes: &[u8]| verdict(&[(1, 2, Wrote(1)), (3, 4, decode(block(0), bytes))], 1, None);
+    let mut bytes = bytes_of(block(0), 1);
+    assert_eq!(check(&bytes), "");
+    bytes[BLOCK - 512..].copy_from_slice(&bytes_of(block(0), 2)[BLOCK - 512..]);
+    assert_eq!(check(&bytes), "torn");
+    assert_eq!(check(&bytes_of(block(1), 1)), "torn");
+}
+
+#[test]
+fn second_copies_errors_and_waits_are_caught() {
+    let node = |it: Process| Some(Excused::Node(it));
+    assert_eq!(verdict(&[], 2, None), "copies");
+    assert_eq!(verdict(&[(1, 2, ReadFailed)], 1, None), "error");
+    assert_eq!(verdict(&[(1, 7, Read(0))], 1, None), "slow");
+    assert_eq!(verdict(&[(2, 3, Wrote(1)), (3, 4, ReadFailed)], 1, node(Gateway(1))), "error");
+    assert_eq!(verdict(&[(20, 21, ReadFailed)], 1, Some(Excused::Everyone)), "error");
+    assert_eq!(verdict(&[(4, 7, Wrote(1))], 1, Some(Excused::Nobody)), "late");
+    assert_eq!(verdict(&[(2, 3, Read(0))], 1, Some(Excused::Nobody)), "late");
+    assert_eq!(verdict(&[(2, 5, Wrote(1))], 1, Some(Excused::Nobody)), "");
+}
+
+/// With every disk set back, coordinators' included, nothing in the cluster knows of the loss.
+#[test]
+fn writes_that_a_real_cluster_lost_are_caught() {
+    let all = [Server(0), Server(1), Coordinator(0), Coordinator(1), Coordinator(2)];
+    let mut rig = Rig::start(2);
+    let shards = make_volume(&rig.cli);
+    rig.kill(&all);
+    all.iter().for_each(|&process| rig.save_disk(process));
+    rig.restart_cluster();
+    let load = Load::start(&rig.cli, &rig.cli.file, &[]);
+    assert!(
+        within_a_minute(|| rig.cli.json("status")["servers"][0]["writes"].as_u64() > Some(100))
+    );
+    let mut record = load.stop();
+
+    rig.kill(&all);
+    all.iter().for_each(|&process| rig.set_disk_back(process));
+    rig.restart_cluster();
+    record.calls.extend(final_reads(&rig.cli.file));
+    assert!(judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale")));
+}

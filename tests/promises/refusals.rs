@@ -1,0 +1,118 @@
+//! When no current disk is left, a read must fail and say why, rather than give an old value.
+
+use std::io::Write;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::callers::{block, bytes_of, decode};
+use crate::judge::Outcome;
+use crate::rig::Process::Server;
+use crate::rig::Rig;
+
+/// Enough stripes for each server to lead some.
+const BLOCKS: [u64; 6] = [0, 16, 32, 48, 64, 80];
+
+fn write_all(rig: &Rig, value: u64) {
+    for number in BLOCKS {
+        let mut command = rig.cli.command(&format!("write v {number}"));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(&bytes_of(block(number), value)).unwrap();
+        assert!(child.wait().unwrap().success());
+    }
+}
+
+fn read_all(rig: &Rig) -> [Result<Outcome, String>; 6] {
+    let read = |number| Ok(decode(block(number), &rig.cli.run(&format!("read v {number}"))?));
+    std::thread::scope(|scope| {
+        BLOCKS.map(|number| scope.spawn(move || read(number))).map(|it| it.join().unwrap())
+    })
+}
+
+/// Two dead servers. Both disks and both saved copies hold 1, and then server 0 alone took 2.
+fn after_a_degraded_write() -> Rig {
+    let mut rig = Rig::start(2);
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.kill(&[Server(0)]);
+    rig.save_disk(Server(0));
+    rig.spawn(Server(0));
+    rig.cli.settle().unwrap();
+    rig.kill(&[Server(1)]);
+    write_all(&rig, 2);
+    // A lone server reports its position once a second.
+    sleep(Duration::from_secs(3));
+    rig.kill(&[Server(0)]);
+    rig
+}
+
+fn assert_refuses(rig: &Rig, warning: &str) {
+    for answer in read_all(rig) {
+        let message = answer.expect_err("no disk has the latest write");
+        assert!(message.contains("onecopy "), "it names no next step: {message}");
+    }
+    let warnings = rig.cli.json("status")["warnings"].to_string();
+    assert!(warnings.contains(warning), "{warnings}");
+}
+
+#[test]
+fn a_stale_mirror_waits_for_the_survivor() {
+    let mut rig = after_a_degraded_write();
+    rig.spawn(Server(1));
+    assert_refuses(&rig, "server-down");
+    rig.spawn(Server(0));
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(2))));
+}
+
+#[test]
+fn a_survivor_with_an_old_disk_refuses_until_the_loss_is_accepted() {
+    let mut rig = after_a_degraded_write();
+    rig.set_disk_back(Server(0));
+    rig.spawn(Server(0));
+    rig.spawn(Server(1));
+    assert_refuses(&rig, "disk-behind");
+    rig.cli.ok("accept-loss 0 --yes");
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+}
+
+#[test]
+fn a_survivor_with_an_empty_disk_refuses_until_it_is_declared_lost() {
+    let mut rig = after_a_degraded_write();
+    rig.empty_disk(Server(0));
+    rig.spawn(Server(0));
+    rig.spawn(Server(1));
+    assert_refuses(&rig, "disk-behind");
+    rig.kill(&[Server(0)]);
+    rig.cli.ok("declare-lost 0 --yes");
+    assert_refuses(&rig, "server-down");
+    rig.cli.ok("declare-lost 0 --accept-data-loss --yes");
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+}
+
+/// Both servers stop in sync, and return on disks that lack the last write.
+fn assert_both_refuse(change_disk: fn(&Rig, crate::rig::Process)) {
+    let (mut rig, servers) = (Rig::start(2), [Server(0), Server(1)]);
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.kill(&servers);
+    servers.iter().for_each(|&server| rig.save_disk(server));
+    rig.restart_cluster();
+    write_all(&rig, 2);
+    sleep(Duration::from_secs(3));
+    rig.kill(&servers);
+    for server in servers {
+        change_disk(&rig, server);
+        rig.spawn(server);
+    }
+    assert_refuses(&rig, "disk-behind");
+}
+
+#[test]
+fn two_empty_disks_refuse() {
+    assert_both_refuse(Rig::empty_disk);
+}
+
+#[test]
+fn two_old_disks_refuse() {
+    assert_both_refuse(Rig::set_disk_back);
+}

@@ -1,0 +1,231 @@
+//! A cluster of real processes, each with its own cluster file that leads through the switch.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::callers::VOLUME;
+use crate::nbd::Nbd;
+use crate::switch::Switch;
+use Process::{Coordinator, Gateway, Library, Server};
+
+pub const SERVERS: usize = 4;
+pub const GATEWAYS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Process {
+    Server(usize),
+    Coordinator(usize),
+    Gateway(usize),
+    /// The node inside this test.
+    Library,
+}
+
+#[derive(Clone)]
+pub struct Cli {
+    pub file: Arc<Path>,
+}
+
+impl Cli {
+    pub fn command(&self, line: &str) -> Command {
+        let binary = env::var("PROMISES_BINARY").unwrap_or(env!("CARGO_BIN_EXE_onecopy").into());
+        let mut command = Command::new(binary);
+        command.args(line.split(' ')).env("ONECOPY_CLUSTER", &*self.file);
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Result<Vec<u8>, String> {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        let said = || String::from_utf8_lossy(&[&stderr[..], &stdout].concat()).into_owned();
+        status.success().then(|| stdout.clone()).ok_or_else(|| format!("{line}: {}", said()))
+    }
+
+    pub fn ok(&self, line: &str) {
+        self.run(line).unwrap();
+    }
+
+    /// What the command printed, even if it failed, or else null.
+    pub fn json(&self, line: &str) -> Value {
+        let output = self.command(line).arg("--json").output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
+    }
+
+    pub fn settle(&self) -> Result<(), String> {
+        let settled = within_a_minute(|| self.json("status")["settled"] == true);
+        settled.then_some(()).ok_or_else(|| format!("unsettled: {}", self.json("status")))
+    }
+
+    /// An audit may miss a node that has just been killed, but may never find anything.
+    pub fn audit(&self) -> Result<(), String> {
+        let (mut audit, mut clean) = (Value::Null, false);
+        let complete = within_a_minute(|| {
+            audit = self.json("audit");
+            clean =
+                ["duplicates", "stale", "miscounted", "diverged"].iter().all(|it| audit[it] == 0);
+            !clean || audit["unreachable"].as_array().is_some_and(Vec::is_empty)
+        });
+        (clean && complete).then_some(()).ok_or_else(|| format!("audit: {audit}"))
+    }
+}
+
+pub fn within_a_minute(mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = crate::judge::now() + Duration::from_secs(60);
+    while !condition() {
+        if crate::judge::now() > deadline {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+    true
+}
+
+pub struct Rig {
+    pub cli: Cli,
+    pub switch: Switch,
+    dir: TempDir,
+    members: Vec<(Process, SocketAddr)>,
+    running: HashMap<Process, Child>,
+}
+
+impl Rig {
+    /// A rig for gateways alone.
+    pub fn beside(cli: Cli) -> Self {
+        let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
+        Self { cli, switch, dir, members: Vec::new(), running: HashMap::new() }
+    }
+
+    pub fn start(servers: usize) -> Self {
+        let mut rig = Self::beside(Cli { file: Path::new("").into() });
+        // With a loopback address of its own, no other program takes a dead process's port.
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
+        let members = (0..3).map(Coordinator).chain((0..servers).map(Server));
+        rig.members = members.zip((7300..).map(|port| (host, port).into())).collect();
+        rig.cli.file = rig.dir.path().join("cluster.toml").into();
+        fs::write(&rig.cli.file, rig.cluster_file(|_, address| address)).unwrap();
+        rig.restart_cluster();
+        rig
+    }
+
+    fn cluster_file(&self, route: impl Fn(Process, SocketAddr) -> SocketAddr) -> String {
+        let tables = self.members.iter().map(|&(member, address)| {
+            let (role, id) = role(member);
+            format!("[[{role}]]\nid = {id}\naddress = \"{}\"\n", route(member, address))
+        });
+        format!("id = \"1c\"\nram = \"2MiB\"\n{}", tables.collect::<String>())
+    }
+
+    pub fn file_of(&self, process: Process) -> PathBuf {
+        if self.members.is_empty() {
+            return self.cli.file.to_path_buf();
+        }
+        let file = self.path(process, "toml");
+        if !file.exists() {
+            let route = |to, address| {
+                if to == process { address } else { self.switch.relay(process, to, address) }
+            };
+            fs::write(&file, self.cluster_file(route)).unwrap();
+        }
+        file
+    }
+
+    fn path(&self, process: Process, extension: &str) -> PathBuf {
+        let (role, id) = role(process);
+        self.dir.path().join(format!("{role}-{id}.{extension}"))
+    }
+
+    pub fn spawn(&mut self, process: Process) {
+        let line = match role(process) {
+            ("nbd", _) => format!("nbd {VOLUME} --cache 1MiB --socket"),
+            (role, id) => format!("{role} --id {id} --data"),
+        };
+        let log =
+            File::options().create(true).append(true).open(self.path(process, "log")).unwrap();
+        let mut command = Cli { file: self.file_of(process).into() }.command(&line);
+        command.arg(self.path(process, "data")).stdout(log.try_clone().unwrap()).stderr(log);
+        assert!(self.running.insert(process, command.spawn().unwrap()).is_none());
+    }
+
+    /// Gives its socket.
+    pub fn start_gateway(&mut self, id: usize) -> PathBuf {
+        self.spawn(Gateway(id));
+        let socket = self.path(Gateway(id), "data");
+        assert!(within_a_minute(|| Nbd::connect(&socket).is_ok()), "gateway {id} did not start");
+        socket
+    }
+
+    pub fn signal(&self, process: Process, signal: Signal) {
+        kill_process(Pid::from_child(&self.running[&process]), signal).unwrap();
+    }
+
+    pub fn kill(&mut self, processes: &[Process]) {
+        let mut children: Vec<_> =
+            processes.iter().filter_map(|it| self.running.remove(it)).collect();
+        children.iter_mut().for_each(|child| child.kill().unwrap());
+        for (mut child, process) in children.into_iter().zip(processes) {
+            let status = child.wait().unwrap();
+            let killed = status.to_string().contains("SIGKILL");
+            assert!(killed || thread::panicking(), "{process:?} had stopped by itself: {status}");
+        }
+    }
+
+    /// Kills every server and coordinator at once, and starts them again.
+    pub fn restart_cluster(&mut self) {
+        let members: Vec<_> = self.members.iter().map(|member| member.0).collect();
+        self.kill(&members);
+        members.into_iter().for_each(|member| self.spawn(member));
+        self.cli.settle().unwrap_or_else(|why| panic!("{why}\nlogs are in {:?}", self.keep()));
+    }
+
+    /// Copies a dead process's disk, for `set_disk_back`.
+    pub fn save_disk(&self, process: Process) {
+        let (data, saved) = (self.path(process, "data"), self.path(process, "saved"));
+        fs::create_dir_all(&saved).unwrap();
+        for file in fs::read_dir(data).unwrap().flatten() {
+            fs::copy(file.path(), saved.join(file.file_name())).unwrap();
+        }
+    }
+
+    pub fn empty_disk(&self, process: Process) {
+        fs::remove_dir_all(self.path(process, "data")).unwrap();
+    }
+
+    pub fn set_disk_back(&self, process: Process) {
+        self.empty_disk(process);
+        fs::rename(self.path(process, "saved"), self.path(process, "data")).unwrap();
+    }
+
+    pub fn stopped_by_themselves(&mut self) -> Vec<String> {
+        let stopped = self.running.extract_if(|_, child| child.try_wait().unwrap().is_some());
+        stopped.map(|(process, _)| format!("{process:?} stopped by itself")).collect()
+    }
+
+    /// Keeps the logs and disks, and says where.
+    pub fn keep(&mut self) -> &Path {
+        self.dir.disable_cleanup(true);
+        self.dir.path()
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.kill(&self.running.keys().copied().collect::<Vec<_>>());
+    }
+}
+
+fn role(process: Process) -> (&'static str, usize) {
+    match process {
+        Server(id) => ("server", id),
+        Coordinator(id) => ("coordinator", id),
+        Gateway(id) => ("nbd", id),
+        Library => ("library", 0),
+    }
+}
