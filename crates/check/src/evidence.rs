@@ -4,8 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use onecopy_net::copy_log::{self, Owner};
+use onecopy_protocol::copies::LeaseKey;
 use onecopy_wire::{BlockAddr, Time};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clocks::Clock;
 use crate::one_copy::{self, Span};
@@ -45,6 +46,8 @@ pub struct Evidence {
     pub(crate) spans: Vec<Span>,
     /// The owner of each copy log.
     pub(crate) holders: Vec<Owner>,
+    /// Until when some node certainly took answers from each primary, named by its RAM's lease.
+    heeded: FxHashMap<LeaseKey, Time>,
 }
 
 impl Evidence {
@@ -63,6 +66,7 @@ impl Evidence {
             cut_off: FxHashSet::default(),
             spans: Vec::new(),
             holders: Vec::new(),
+            heeded: FxHashMap::default(),
         };
         for host in hosts {
             let clock = host.clock(&anchor)?;
@@ -90,6 +94,13 @@ impl Evidence {
 
     pub(crate) fn excuses(&self, fault: &Fault, event: &Event) -> bool {
         fault.excused.covers(&self.nodes[event.node as usize], &event.outcome)
+    }
+
+    /// Until when a copy could answer a read. A deposed primary's cannot once every node refuses it.
+    pub(crate) fn answers_until(&self, span: &Span) -> Time {
+        let is_ram = matches!(self.holders[span.holder as usize], Owner::Server(_));
+        let heeded = self.heeded.get(&span.lease).filter(|_| is_ram);
+        heeded.map_or(span.until, |&heeded| heeded.min(span.until))
     }
 
     pub(crate) fn addr(&self, block: u32) -> BlockAddr {
@@ -144,6 +155,11 @@ impl Evidence {
             let began = log.events.first().map_or(Time::ZERO, |&(time, _)| time);
             let kills = host.kills.iter().filter(|&&(pid, at)| pid == log.pid && at >= began);
             let killed = kills.map(|&(_, at)| at).min().unwrap_or(Time::NEVER);
+            for (primary, until) in one_copy::accepted_terms(&log.events, killed) {
+                let until = if until == Time::NEVER { until } else { clock.earliest(until) };
+                let heeded = self.heeded.entry(primary).or_default();
+                *heeded = until.max(*heeded);
+            }
             let spans = one_copy::spans(log.events, self.holders.len() as u32, killed);
             self.spans.extend(spans.into_iter().filter_map(|span| span.certain(clock)));
             self.holders.push(log.owner);

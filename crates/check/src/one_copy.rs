@@ -16,6 +16,7 @@ pub(crate) struct Span {
     pub until: Time,
     pub token: Token,
     pub version: Version,
+    pub lease: LeaseKey,
     /// Indexes [`crate::Evidence::holders`].
     pub holder: u32,
 }
@@ -74,7 +75,7 @@ pub(crate) fn spans(
     for (now, event) in log {
         let ended = match event {
             CopyEvent::Installed { addr, token, version, lease } => {
-                let span = Span { addr, from: now, until: killed, token, version, holder };
+                let span = Span { addr, from: now, until: killed, token, version, lease, holder };
                 held.insert((addr, token), (lease, span))
             }
             CopyEvent::Removed { addr, token } => held.remove(&(addr, token)),
@@ -82,6 +83,7 @@ pub(crate) fn spans(
                 leases.set(key, now, until);
                 None
             }
+            CopyEvent::Accepts(..) => None,
         };
         if let Some((lease, span)) = ended {
             spans.extend(leases.readable(lease, Span { until: now.min(killed), ..span }));
@@ -89,6 +91,20 @@ pub(crate) fn spans(
     }
     spans.extend(held.into_values().flat_map(|(lease, span)| leases.readable(lease, span)));
     spans
+}
+
+/// Each term whose primary a node took answers from, and until when.
+pub(crate) fn accepted_terms(log: &[(Time, CopyEvent)], killed: Time) -> Vec<(LeaseKey, Time)> {
+    let mut current = FxHashMap::default();
+    let mut ended = Vec::new();
+    for &(now, event) in log {
+        if let CopyEvent::Accepts(shard, term) = event {
+            let earlier = current.insert(shard, LeaseKey { shard, epoch: term.0 });
+            ended.extend(earlier.map(|key| (key, now)));
+        }
+    }
+    ended.extend(current.into_values().map(|key| (key, killed)));
+    ended
 }
 
 /// Each span that began while an earlier one of its block was readable, after that earlier one.

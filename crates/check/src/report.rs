@@ -113,7 +113,8 @@ fn fresh_copies(evidence: &Evidence) -> Verdict {
         let spans = &evidence.spans[evidence.spans.partition_point(|span| span.addr < addr)..];
         for span in spans.iter().take_while(|span| span.addr == addr) {
             let newer = writes.get(writes.partition_point(|it| it.0 <= span.version));
-            if let Some((_, write)) = newer.filter(|(_, write)| write.done < span.until) {
+            let until = evidence.answers_until(span);
+            if let Some((_, write)) = newer.filter(|(_, write)| write.done < until) {
                 let (span, write) = (evidence.describe_span(span), evidence.describe(write));
                 verdict.violated(|| format!("an old copy was readable:\n  {span}\n  {write}"));
             }

@@ -1,6 +1,6 @@
 //! The record of when each cached copy was readable, from which a checker proves that no two overlap.
 
-use onecopy_wire::{BlockAddr, ShardId, Time, Token, Version};
+use onecopy_wire::{BlockAddr, ShardId, Term, Time, Token, Version};
 use serde::{Deserialize, Serialize};
 
 /// Names, within one process, the lease under which some copies are readable.
@@ -38,6 +38,9 @@ pub enum CopyEvent {
     },
     /// From now the lease is live until this time on the process's clock. Zero ends it.
     Lease(LeaseKey, Time),
+    /// From now this node takes the shard's answers from this term's primary only. A primary's RAM
+    /// answers no read once every node has moved on, whatever its lease says.
+    Accepts(ShardId, Term),
 }
 
 /// One page of a scan over `count` slots, and the next page's cursor. It is short, since looking at

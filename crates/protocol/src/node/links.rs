@@ -6,6 +6,7 @@ use onecopy_wire::session::ToServer;
 use onecopy_wire::{ServerId, ShardId, Time};
 
 use super::{Frames, Io, Node};
+use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
 
 /// A lease is renewed once less than this is left.
@@ -66,6 +67,7 @@ impl<F: Frames> Node<F> {
         link.state = State::Up;
         link.heard();
         for shard in self.led_by(server) {
+            io.net.observe(CopyEvent::Accepts(shard, self.shard(shard).entry.term));
             io.net.send(server, &self.shard(shard).witness());
         }
         self.send_waiting(io, |entry| entry.home.contains(&server));

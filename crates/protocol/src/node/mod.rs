@@ -27,6 +27,7 @@ use self::links::Link;
 use self::queue::Queue;
 use self::reclaim::Sweep;
 use self::shard::Shard;
+use crate::copies::CopyEvent;
 use crate::known_map::{merge_entry, merge_volumes};
 use crate::server::Population;
 use crate::timing::Stalls;
@@ -175,6 +176,7 @@ impl<F: Frames> Node<F> {
             return false;
         }
         self.forget_primary(io, &[entry.shard]);
+        io.net.observe(CopyEvent::Accepts(entry.shard, entry.term));
         let in_touch = entry.home.iter().any(|server| self.links[server].is_wanted());
         if let Some(primary) = entry.primary
             && in_touch

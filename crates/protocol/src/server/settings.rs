@@ -38,9 +38,9 @@ pub enum Population {
 #[serde(rename_all = "kebab-case")]
 pub enum Fence {
     /// Once the last lease that it gave has run out.
-    #[default]
     Timed,
     /// Sooner, if every node that the old primary could answer refuses the old term.
+    #[default]
     Fast,
 }
 

@@ -82,6 +82,7 @@ impl Ledger {
                 copies.retain(|copy| (copy.host, copy.token) != (host, token));
                 ensure(known, Promise::Counted, || format!("{host:?} never had {event:?}"))
             }
+            CopyEvent::Accepts(..) => Ok(()),
             CopyEvent::Lease(lease, until) => {
                 let local = holder.clock.read(now);
                 let end = holder.leases.entry(lease).or_insert(local);
