@@ -9,7 +9,7 @@ use onecopy_net::clock;
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::{
-    BlockAddr, Incarnation, Member, NodeId, ServerId, ShardId, Time, Token, Version, VolumeId,
+    BlockAddr, Incarnation, Member, NodeId, ServerId, ShardId, Term, Time, Token, Version, VolumeId,
 };
 use tempfile::TempDir;
 
@@ -86,6 +86,11 @@ impl Host {
         self
     }
 
+    fn accept(&mut self, term: u32) -> &mut Self {
+        self.logs[NODE].record(CopyEvent::Accepts(LEASE.shard, Term(term)));
+        self
+    }
+
     /// Two writes, and a final pass that finds the second.
     fn good() -> Self {
         let mut host = Self::new();
@@ -124,6 +129,15 @@ fn a_stale_hit_is_found() {
 #[test]
 fn an_old_copy_is_found_though_nobody_read_it() {
     assert_eq!(Host::good().hold(SERVER, 1).broken(), ["P3 no old copy"]);
+}
+
+#[test]
+fn a_deposed_primarys_ram_is_excused_only_once_every_node_refuses_its_term() {
+    assert_eq!(Host::good().accept(1).hold(SERVER, 1).broken(), ["P3 no old copy"]);
+    assert!(Host::good().accept(1).hold(SERVER, 1).accept(2).broken().is_empty());
+    assert_eq!(Host::good().accept(1).hold(NODE, 1).accept(2).broken(), ["P3 no old copy"]);
+    let overlap = Host::good().accept(1).hold(SERVER, 1).accept(2).hold(NODE, 2).broken();
+    assert_eq!(overlap, ["P4 one copy"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod commit;
 mod directory;
+mod floor;
 mod follower;
 mod hand_over;
 mod log;
@@ -16,8 +17,6 @@ mod resync;
 mod sessions;
 mod sharing;
 mod writes;
-
-use std::time::Duration;
 
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{Change, ShardEntry};
@@ -40,10 +39,6 @@ use super::nodes::Caller;
 use crate::copies::LeaseKey;
 use crate::disk::Ticket;
 use crate::guard::Guard;
-
-/// How often the committed position is reported to the coordinators, alone and with a mirror.
-const LONE_FLOOR_GAP: Duration = Duration::from_secs(1);
-const PAIRED_FLOOR_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -235,22 +230,6 @@ impl Primary {
 
     fn lease_key(&self) -> LeaseKey {
         LeaseKey { shard: self.shard, epoch: self.term.0 }
-    }
-
-    fn report_floor(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
-        let floor = match self.phase {
-            Phase::Open => self.log.committed(),
-            Phase::Behind(seen) => seen,
-            Phase::Fenced | Phase::Marking(_) => return None,
-        };
-        let gap = if entry.mirror.is_some() { PAIRED_FLOOR_GAP } else { LONE_FLOOR_GAP };
-        // A server's shards share their periods, so that one proposal carries all their floors.
-        let period = |at: Time| (at - cx.host.started).as_nanos() / gap.as_nanos();
-        if floor <= entry.floor || self.floor_reported.map(period) == Some(period(cx.now)) {
-            return None;
-        }
-        self.floor_reported = Some(cx.now);
-        Some(Change::Floor(floor))
     }
 }
 
