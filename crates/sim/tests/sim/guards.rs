@@ -110,6 +110,8 @@ fn a_hand_over_ends_every_session_first() {
 fn after_both_restart_the_disk_that_is_further_ahead_leads() {
     needs(Guard::FurthestDiskLeads, Saved, || {
         let mut sim = Sim::healthy(config())?;
+        // The floor covers this write at once, and the next one only seconds later.
+        sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[BackUp(0)])?;
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;

@@ -1,7 +1,7 @@
 //! The three races that show only under load, each forced, and each fatal without its guard.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::{Population, Sharing};
+use onecopy_protocol::server::{Fence, Population, Sharing};
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Fault, Host, Op, Promise, Sim, Verdict, ms};
 use onecopy_wire::session::{Placement, Source};
@@ -79,8 +79,10 @@ fn f2_an_eviction_that_crosses_a_recall_is_counted_once() {
 }
 
 /// The primary is away for a minute with a block in its RAM, which is rewritten meanwhile.
-fn stale_primary(away: Fault) -> Verdict {
-    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+fn stale_primary(away: Fault, fence: Fence) -> Verdict {
+    let mut config = Config { inspections: 0.0, ..config() };
+    config.server.fence = fence;
+    let mut sim = Sim::healthy(config)?;
     sim.write(0, BLOCK, Placement::Evict)?;
     assert_eq!(sim.holders(BLOCK)?, [S0]);
     sim.inject(&[away])?;
@@ -97,10 +99,13 @@ fn stale_primary(away: Fault) -> Verdict {
 
 #[test]
 fn f3_a_primary_that_is_cut_off_stops_answering_from_its_ram() {
-    needs(Guard::PrimaryNeedsLease, Promise::Fresh, || stale_primary(Isolate(S0)));
+    needs(Guard::PrimaryNeedsLease, Promise::Fresh, || stale_primary(Isolate(S0), Fence::Timed));
+    needs(Guard::PrimaryNeedsLease, Promise::OneCopy, || stale_primary(Isolate(S0), Fence::Fast));
 }
 
 #[test]
 fn f3_a_primary_that_was_paused_for_a_minute_returns_with_empty_ram() {
-    needs(Guard::DeposedEmptiesRam, Promise::Fresh, || stale_primary(Freeze(S0)));
+    for fence in [Fence::Timed, Fence::Fast] {
+        needs(Guard::DeposedEmptiesRam, Promise::Fresh, || stale_primary(Freeze(S0), fence));
+    }
 }
