@@ -186,7 +186,10 @@ impl Primary {
 
     /// Ends the term. Returns what this server would have to wait out if it led again.
     pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> Legacy {
-        let legacy = Legacy::unknown(cx.now, self.committed());
+        let mut legacy = Legacy::unknown(cx.now, self.committed());
+        if self.hand_over.has_yielded() {
+            legacy.note_yield(self.log.committed());
+        }
         self.set_lease(cx, Time::ZERO);
         if Guard::DeposedEmptiesRam.holds() {
             self.empty_ram(cx);
