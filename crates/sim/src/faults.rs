@@ -41,6 +41,8 @@ pub enum Fault {
     Silence(Host),
     /// Limits each connection of a host to this many bytes a second. `None` ends that.
     Narrow(Host, Option<u32>),
+    /// A host changes a bit in this many of each hundred blocks that it sends.
+    Garble(Host, u8),
     /// A node sends its last eviction's notice again.
     RepeatNotice(usize),
     /// A server's disk finishes no reads.
@@ -95,7 +97,12 @@ impl Sim {
                 self.apply(Fault::ResumeDisk(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
             }
-            let ends = [Fault::Thaw(host), Fault::Narrow(host, None), Fault::Start(host)];
+            let ends = [
+                Fault::Thaw(host),
+                Fault::Narrow(host, None),
+                Fault::Garble(host, 0),
+                Fault::Start(host),
+            ];
             ends.into_iter().try_for_each(|end| self.apply(end))?;
         }
         self.apply(Fault::Rejoin(Host::Coordinators))
@@ -132,6 +139,9 @@ impl Sim {
             Fault::Narrow(host, rate) => {
                 let time_per_byte = rate.map(|rate| Duration::from_secs(1) / rate);
                 world.machine_mut(host).time_per_byte = time_per_byte.unwrap_or_default();
+            }
+            Fault::Garble(host, percent) => {
+                world.machine_mut(host).garbling = f64::from(percent) / 100.0
             }
             Fault::RepeatNotice(node) => self.nodes[node].repeat_notice(world),
             Fault::StallReads(at) => self.servers[at].reads_stall = true,

@@ -24,6 +24,8 @@ pub struct Machine {
     pub frozen: bool,
     /// How slow its network card is.
     pub time_per_byte: Duration,
+    /// It changes a bit in each block that it sends, with this chance.
+    pub garbling: f64,
     /// Messages sent, over all its lives.
     pub sent: u64,
     life: u32,

@@ -156,7 +156,7 @@ pub enum ToMirror<'a> {
 pub enum ToPrimary<'a> {
     /// The shard is durable up to here.
     Durable(Version),
-    /// A record did not follow the mirror's position. It needs a resync.
+    /// A record did not follow the mirror's position, or failed its checksum. It needs a resync.
     Diverged,
     /// Answers a fetch, without content if the mirror lacks that version intact.
     Fetched(BlockAddr, Version, #[serde(borrow)] Option<Content<'a>>),

@@ -10,7 +10,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
-use super::device::{Load, Purpose, stored_content};
+use super::device::{Load, Purpose, spoiled, stored_content};
 use super::fence::Legacy;
 use super::host::Cx;
 use crate::disk::{Loaded, Ticket};
@@ -109,6 +109,11 @@ impl Mirror {
                 let page = cx.disk.list(self.shard, usize::from(region) % REGIONS, from, PAGE);
                 let page = page.iter().map(|block| (block.addr, block.version)).collect();
                 self.tell_of_sync(cx, SyncReply::Listed(page));
+            }
+            ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
+                if !content.is_intact() && content != spoiled() =>
+            {
+                self.tell(cx, ToPrimary::Diverged);
             }
             ToMirror::SyncCopy(record) => {
                 self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));

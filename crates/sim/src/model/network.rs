@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_wire::block::{checksum, mix};
 use onecopy_wire::frame::{self, Caller, Hello, WIRE_VERSION};
-use onecopy_wire::{ClusterId, Time};
+use onecopy_wire::{BLOCK_SIZE, ClusterId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::dice::{ms, us};
@@ -140,7 +140,15 @@ impl World {
     pub fn send_after(&mut self, hold: Duration, from: End, message: &impl Serialize) {
         self.network.scratch.clear();
         frame::encode(message, &mut self.network.scratch);
-        let bytes = self.network.scratch.clone();
+        let mut bytes = self.network.scratch.clone();
+        let garbling = self.machine(self.network.host_of(from)).garbling;
+        // A message that has a block ends with it.
+        if let [.., last] = &mut bytes[..]
+            && self.network.scratch.len() > BLOCK_SIZE
+            && self.dice.chance(garbling)
+        {
+            *last ^= 1;
+        }
         let start = u64::from(checksum(&bytes[..bytes.len().min(64)]));
         self.network.fingerprint = mix(self.network.fingerprint ^ self.timeline.now().0 ^ start);
         self.machine_mut(self.network.host_of(from)).sent += 1;

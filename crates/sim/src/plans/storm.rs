@@ -24,10 +24,11 @@ enum Kind {
     MapTrouble,
     VolumeDeletion,
     CacheSwitch,
+    Garbling,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
-const KINDS: [(Kind, u32, Option<Failure>); 16] = [
+const KINDS: [(Kind, u32, Option<Failure>); 17] = [
     (Kind::Restart, 10, None),
     (Kind::Blackout, 2, None),
     (Kind::Pause, 8, None),
@@ -44,6 +45,7 @@ const KINDS: [(Kind, u32, Option<Failure>); 16] = [
     (Kind::MapTrouble, 4, None),
     (Kind::VolumeDeletion, 1, Some(Failure::UnknownVolume)),
     (Kind::CacheSwitch, 1, None),
+    (Kind::Garbling, 3, Some(Failure::DamagedInTransit)),
 ];
 
 pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
@@ -120,6 +122,7 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         Kind::DeclaredLost if sim.can_spare_disk(at) => one(DeclareLost(at), Start(server)),
         Kind::DiskSwap | Kind::DeclaredLost => (vec![BackUp(at)], vec![]),
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
+        Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),
         Kind::VolumeDeletion => (vec![DeleteVolume(2)], vec![]),
     }

@@ -101,3 +101,13 @@ fn a_slow_read_of_a_volume_deleted_meanwhile_caches_nothing_old() -> Verdict {
     assert_eq!(sim.holders(BLOCK)?, []);
     sim.finish()
 }
+
+#[test]
+fn readers_are_pushed_back_while_the_disk_is_swamped_and_none_fails() -> Verdict {
+    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+    sim.inject(&[Fault::StallReads(0)])?;
+    (0..9000).try_for_each(|number| sim.call(0, block(number), Op::Scan).map(drop))?;
+    sim.run_for(ms(100))?;
+    assert!(sim.counters(0).busy > 0);
+    sim.finish()
+}

@@ -2,9 +2,9 @@
 
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::Duty;
-use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::session::{Failure, Placement, Source};
 
 use crate::script::*;
 
@@ -169,4 +169,22 @@ fn a_node_that_got_through_and_went_quiet_deposes_nobody() -> Verdict {
         sim.await_health()?;
         sim.run_without_failover(ms(3000))
     })
+}
+
+#[test]
+fn a_retry_whose_receipt_was_forgotten_is_not_applied_again() -> Verdict {
+    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+    sim.excuse(&[Failure::OutcomeUnknown]);
+    sim.inject(&[Cut(S0, N0)])?;
+    let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Freeze(N0), Crash(S0)])?;
+    // Each start is a new writer, and a shard remembers about a thousand.
+    for _ in 0..1100 {
+        sim.inject(&[Close(1), Start(Host::Node(1))])?;
+        sim.write(1, block(1), Placement::Uncached)?;
+    }
+    sim.inject(&[Thaw(N0)])?;
+    assert_eq!(sim.wait(write)?, Done::Failed(Failure::OutcomeUnknown));
+    sim.finish()
 }

@@ -139,3 +139,12 @@ fn a_newcomer_that_missed_a_deletion_never_serves_the_volumes_old_blocks() -> Ve
     assert_eq!(sim.perform(1, BLOCK, Op::Read)?, Done::Failed(Failure::UnknownVolume));
     sim.finish()
 }
+
+#[test]
+fn a_copy_that_is_damaged_on_its_way_fails_the_resync() -> Verdict {
+    let mut sim = returning(config(), Crash(S1), 3)?;
+    sim.inject(&[Garble(S0, 100)])?;
+    sim.run_for(ms(2000))?;
+    assert_eq!(sim.in_sync(), [S0]);
+    sim.finish()
+}

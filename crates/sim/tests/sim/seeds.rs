@@ -4,8 +4,10 @@ use onecopy_sim::{Plan, run_seed, scale};
 use rayon::prelude::*;
 
 /// Seeds that once failed. `journal/simulator.md` says why.
-const REGRESSIONS: &[u64] =
-    &[31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 13_808, 1_032_382, 1_099_054, 1_186_821];
+const REGRESSIONS: &[u64] = &[
+    31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 10_549, 13_808, 1_032_382, 1_099_054,
+    1_186_821,
+];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {
     seeds.for_each(|seed| {

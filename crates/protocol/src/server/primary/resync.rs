@@ -15,7 +15,7 @@ use super::follower::{Follower, Standing};
 use crate::disk::{Loaded, Stored};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
-use crate::server::device::{Load, Purpose, ZEROS, stored_content};
+use crate::server::device::{Load, Purpose, spoiled, stored_content};
 use crate::server::host::Cx;
 
 /// The most copies on their way at once.
@@ -141,8 +141,7 @@ impl Primary {
         if is_current {
             resync.progress.blocks_copied += 1;
             // A damaged block must be unreadable at the newcomer too, rather than stay old there.
-            let spoiled = Content { checksum: !ZEROS.checksum, ..*ZEROS };
-            self.send_copy(cx, addr, version, stored_content(loaded).unwrap_or(Some(spoiled)));
+            self.send_copy(cx, addr, version, stored_content(loaded).unwrap_or(Some(spoiled())));
         } else {
             resync.in_flight -= 1;
         }
