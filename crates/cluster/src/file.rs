@@ -109,7 +109,7 @@ fn default_ram() -> u64 {
 }
 
 fn default_poll() -> Duration {
-    Duration::from_micros(50)
+    Duration::from_micros(500)
 }
 
 fn default_resync_rate() -> u64 {
