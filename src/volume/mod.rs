@@ -3,9 +3,9 @@
 mod shrink;
 
 use anyhow::Result;
-use onecopy_cluster::units::UnitError;
+use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{Control, parse_size};
-use onecopy_wire::map::Volume;
+use onecopy_wire::map::{Share, Volume};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
 
@@ -44,6 +44,14 @@ pub enum Command {
         #[arg(value_name = "on|off", hide_possible_values = true)]
         on: bool,
     },
+    /// Limit how much storage RAM a volume may take, so that it cannot push the others out
+    RamLimit {
+        /// The volume
+        name: String,
+        /// A share of storage RAM such as 25%, or a size over all servers. 100% lifts the limit
+        #[arg(value_parser = parse_amount)]
+        limit: Amount,
+    },
     /// Delete a volume and its data
     Delete {
         /// The volume
@@ -62,6 +70,8 @@ struct Row<'a> {
     size: u64,
     blocks: u64,
     victim_cache: bool,
+    /// A share from 0 to 1.
+    ram_limit: Option<f64>,
     shrinking: bool,
 }
 
@@ -72,6 +82,11 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::List => return list(&control, global),
         Command::Create { name, blocks } => ("created", control.create_volume(&name, blocks)?),
         Command::VictimCache { name, on } => ("changed", control.set_victim_cache(&name, on)?),
+        Command::RamLimit { name, limit } => {
+            let limit = limit.share_of(file.ram.saturating_mul(file.servers.len() as u64));
+            let limit = (limit != Share::WHOLE).then_some(limit);
+            ("changed", control.set_ram_limit(&name, limit)?)
+        }
         Command::Resize { name, blocks, yes } => {
             if !yes && is_interactive() && blocks < control.volume(&name)?.blocks {
                 confirm(&format!("Discard all of {name} past its first {}?", size(blocks)))?;
@@ -87,7 +102,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         }
     };
     let Volume { name, blocks, .. } = &volume;
-    let (size, cache) = (size(*blocks), on_or_off(volume.victim_cache));
+    let (size, cache) = (size(*blocks), victim_cache(&volume));
     let text = format!("{done} {name}: {size}, {blocks} blocks, victim cache {cache}");
     global.print(&Row::of(&volume), text)
 }
@@ -97,7 +112,7 @@ fn list(control: &Control, global: &Global) -> Result<()> {
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     let cells = volumes.iter().map(|volume| {
         let size = size(volume.blocks) + if volume.shrinking { " (shrinking)" } else { "" };
-        let cache = on_or_off(volume.victim_cache).into();
+        let cache = victim_cache(volume);
         [volume.name.clone(), volume.id.to_string(), size, volume.blocks.to_string(), cache]
     });
     let text = match volumes.len() {
@@ -111,12 +126,27 @@ fn parse_blocks(text: &str) -> Result<u64, UnitError> {
     Ok(parse_size(text)?.div_ceil(BLOCK_SIZE as u64))
 }
 
-fn on_or_off(on: bool) -> &'static str {
-    if on { "on" } else { "off" }
+fn victim_cache(volume: &Volume) -> String {
+    match (volume.victim_cache, volume.ram_limit) {
+        (false, _) => "off".into(),
+        (true, None) => "on".into(),
+        (true, Some(limit)) => format!("on, up to {limit} of RAM"),
+    }
 }
 
 impl<'a> Row<'a> {
-    fn of(&Volume { id, ref name, blocks, victim_cache, shrinking }: &'a Volume) -> Self {
-        Self { name, id, size: blocks * BLOCK_SIZE as u64, blocks, victim_cache, shrinking }
+    fn of(
+        &Volume { id, ref name, blocks, victim_cache, ram_limit, shrinking }: &'a Volume,
+    ) -> Self {
+        let ram_limit = ram_limit.map(Share::fraction);
+        Self {
+            name,
+            id,
+            size: blocks * BLOCK_SIZE as u64,
+            blocks,
+            victim_cache,
+            ram_limit,
+            shrinking,
+        }
     }
 }

@@ -8,7 +8,7 @@ use onecopy_protocol::map_rules::{
     Action, LossReport, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
 };
 use onecopy_wire::ServerId;
-use onecopy_wire::map::{ClusterMap, Volume, Volumes};
+use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
@@ -134,6 +134,11 @@ impl Control {
     /// Turns a volume's victim cache on or off.
     pub fn set_victim_cache(&self, name: &str, on: bool) -> Result<Volume, ControlError> {
         self.edit(name, VolumeEdit::VictimCache(on))
+    }
+
+    /// Limits a volume to a share of each server's RAM, or lifts its limit.
+    pub fn set_ram_limit(&self, name: &str, limit: Option<Share>) -> Result<Volume, ControlError> {
+        self.edit(name, VolumeEdit::RamLimit(limit))
     }
 
     /// Deletes a volume, and returns what it was.

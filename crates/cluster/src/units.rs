@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use onecopy_wire::map::Share;
 
 /// Text that is no size or time.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +13,38 @@ pub enum UnitError {
     Size(String),
     #[error("'{0}' is no time; write it like 250us, 1.5ms, 10s or 2m")]
     Time(String),
+    #[error("'{0}' is neither a size like 64MiB nor a share from 0% to 100%")]
+    Amount(String),
+}
+
+/// A size, or a share of some other size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Amount {
+    Bytes(u64),
+    Share(Share),
+}
+
+impl Amount {
+    /// How much it is of `whole` bytes, up to all.
+    pub fn share_of(self, whole: u64) -> Share {
+        match self {
+            Self::Bytes(bytes) => Share::nearest(bytes as f64 / whole.max(1) as f64),
+            Self::Share(share) => share,
+        }
+    }
+}
+
+/// Reads a size with its unit, or a percentage. A bare number could be meant as either.
+pub fn parse_amount(text: &str) -> Result<Amount, UnitError> {
+    let amount = match text.trim().strip_suffix('%') {
+        Some(digits) => (digits.trim().parse().ok())
+            .filter(|percent: &f64| (0.0..=100.0).contains(percent))
+            .map(|percent| Amount::Share(Share::nearest(percent / 100.0))),
+        None if text.trim().parse().is_ok_and(|number: f64| number != 0.0) => None,
+        None => parse_size(text).ok().map(Amount::Bytes),
+    };
+    amount.ok_or_else(|| UnitError::Amount(text.to_owned()))
 }
 
 /// Reads a size in bytes. `GB` and `G` are decimal and `GiB` is binary, in any letter case.

@@ -50,7 +50,10 @@ fn full_pool() -> Pool {
     for block in 0..FRAMES {
         let (addr, token) = (BlockAddr(block), Token(block));
         let page = pool.page(&ZERO_BLOCK);
-        pool.install(Frame { addr, version: Version::ZERO, checksum: 0, token, lease }, page);
+        pool.install(
+            Frame { addr, version: Version::ZERO, checksum: 0, token, lease, is_proven: false },
+            page,
+        );
     }
     pool
 }

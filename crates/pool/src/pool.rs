@@ -5,16 +5,12 @@ use std::{io, iter};
 
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
-use onecopy_protocol::rotation::Rotation;
+use onecopy_protocol::policy::FramePolicy;
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use crate::arena::{Allocator, Label, Page};
 use crate::index::Index;
 use crate::leases::Lease;
-
-/// The most frames that one eviction passes over. Without a limit, a pool in which every frame was
-/// hit would stall its owner for a whole lap.
-const SECOND_CHANCES: usize = 128;
 
 struct Shared {
     index: Index,
@@ -49,7 +45,7 @@ pub struct Pool {
     allocator: Allocator,
     frames: Vec<Option<(Frame, Page)>>,
     vacant: Vec<u32>,
-    rotation: Rotation,
+    policy: FramePolicy,
 }
 
 impl Pool {
@@ -70,7 +66,7 @@ impl Pool {
             allocator,
             frames: vec![None; capacity],
             vacant: (0..frames).rev().collect(),
-            rotation: Rotation::new(frames),
+            policy: FramePolicy::new(frames),
         })
     }
 
@@ -118,14 +114,14 @@ impl Frames for Pool {
         });
         self.index().insert(page.header());
         self.frames[index as usize] = Some((frame, page));
-        self.rotation.push_newest(index);
+        self.policy.insert(index, frame.is_proven);
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Page, u8)> {
         let index = self.index().remove(addr)?.label().frame;
         let (frame, page) = self.frames[index as usize].take().expect("it was in the index");
         let hits = page.close();
-        self.rotation.remove(index);
+        self.policy.remove(index);
         self.vacant.push(index);
         Some((frame, page, hits))
     }
@@ -143,17 +139,8 @@ impl Frames for Pool {
     }
 
     fn victim(&mut self) -> BlockAddr {
-        let mut passed = 0;
-        loop {
-            let index = self.rotation.oldest();
-            let (frame, page) = self.frames[index as usize].as_ref().expect("it is in rotation");
-            if passed == SECOND_CHANCES || !page.header().take_referenced() {
-                return frame.addr;
-            }
-            self.rotation.remove(index);
-            self.rotation.push_newest(index);
-            passed += 1;
-        }
+        let at = |index: u32| self.frames[index as usize].as_ref().expect("the policy has it");
+        at(self.policy.victim(|index| at(index).1.header().spend_credit())).0.addr
     }
 
     fn frame_at(&self, index: usize) -> Option<Frame> {

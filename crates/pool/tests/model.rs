@@ -19,7 +19,7 @@ fn leased_pool(capacity: usize) -> Pool {
 
 fn frame(block: u64, version: u64) -> Frame {
     let (addr, version) = (BlockAddr(block), Version(version));
-    Frame { addr, version, checksum: 0, token: Token(block), lease: LEASE }
+    Frame { addr, version, checksum: 0, token: Token(block), lease: LEASE, is_proven: false }
 }
 
 fn install(pool: &mut Pool, frame: Frame) {

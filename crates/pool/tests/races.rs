@@ -24,6 +24,7 @@ fn replace(pool: &mut Pool, block: u64, version: u64, epoch: u32) {
     pool.remove(addr);
     let page = pool.page(&content(block, version));
     let frame = Frame {
+        is_proven: false,
         addr,
         version: Version(version),
         checksum: 0,

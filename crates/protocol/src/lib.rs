@@ -10,6 +10,6 @@ pub mod guard;
 mod known_map;
 pub mod map_rules;
 pub mod node;
-pub mod rotation;
+pub mod policy;
 pub mod server;
 pub mod timing;

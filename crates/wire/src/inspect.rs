@@ -207,6 +207,8 @@ pub struct Counters {
     pub late_notices: u64,
     /// Blocks put in RAM.
     pub populations: u64,
+    /// Blocks that RAM had no room for, and that the policy valued below those in it.
+    pub declined: u64,
     /// Blocks read from flash in order to populate RAM.
     pub reloads: u64,
     /// Populations dropped because the bytes were shed and the reload queue was full.

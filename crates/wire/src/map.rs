@@ -1,6 +1,7 @@
 //! The cluster map: who leads and mirrors each shard, and which volumes exist.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +55,40 @@ pub struct Volume {
     pub blocks: u64,
     /// Whether its evicted blocks land in storage RAM.
     pub victim_cache: bool,
+    /// The most that it may have of each server's RAM.
+    pub ram_limit: Option<Share>,
     /// A shrink has yet to discard the blocks past the end. It cannot grow until then.
     pub shrinking: bool,
+}
+
+/// A part of a whole, in millionths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share(pub u32);
+
+impl Share {
+    /// All of it.
+    pub const WHOLE: Self = Self(1_000_000);
+
+    /// The nearest to a fraction, from none to all.
+    pub fn nearest(fraction: f64) -> Self {
+        Self((fraction.clamp(0.0, 1.0) * f64::from(Self::WHOLE.0)).round() as u32)
+    }
+
+    /// As a number from 0 to 1.
+    pub fn fraction(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::WHOLE.0)
+    }
+
+    /// This share of `whole`, rounded down.
+    pub fn of(self, whole: usize) -> usize {
+        (whole as u64 * u64::from(self.0) / u64::from(Self::WHOLE.0)) as usize
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}%", f64::from(self.0) / f64::from(Self::WHOLE.0 / 100))
+    }
 }
 
 /// Every volume.

@@ -125,8 +125,9 @@ pub enum ToMirror<'a> {
     },
     /// Asks for a block that the primary's disk has damaged.
     Fetch(BlockAddr, Version),
-    /// Blocks in the primary's RAM, which the mirror should load once it leads.
-    Warm(Vec<BlockAddr>),
+    /// Blocks in the primary's RAM, which the mirror should load once it leads. With each
+    /// goes how often it was read.
+    Warm(Vec<(BlockAddr, u8)>),
     /// Starts a resync. Every later write follows on this stream.
     SyncBegin {
         /// The entry that shows the primary alone.

@@ -129,7 +129,7 @@ pub struct Notice<'a> {
 /// Why a node gives a grant back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    /// It needed the room. The block should land in storage RAM.
+    /// It needed the room. The block is offered to storage RAM.
     Evicted,
     /// The server asked.
     Recalled,
@@ -194,6 +194,8 @@ pub struct Grant {
     pub token: Token,
     /// The session that it belongs to, renewed.
     pub lease: Lease,
+    /// The block's history says that the node will soon want it again.
+    pub is_proven: bool,
 }
 
 /// The result of a request.

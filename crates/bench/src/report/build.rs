@@ -52,6 +52,7 @@ impl Report {
             ram_hit_share: share(ram_hit.count, all_misses.count),
             wait_us_per_1000_accesses: 1000.0 * total_wait / tally.accesses.max(1) as f64,
             populations,
+            declined_populations: meter.count(|it| it.declined),
             dropped_populations,
             dropped_share: share(dropped_populations, populations + dropped_populations),
             recalls_per_s: per_second(meter.count(|it| it.recalls)),

@@ -47,6 +47,8 @@ pub struct Report {
     pub wait_us_per_1000_accesses: f64,
     /// Blocks put in storage RAM.
     pub populations: u64,
+    /// Blocks that the replacement policy chose not to keep.
+    pub declined_populations: u64,
     /// Blocks that should have been put there, and were not.
     pub dropped_populations: u64,
     /// Their share of both.

@@ -49,17 +49,17 @@ impl Report {
                 .map(whole);
         let wait = whole(self.wait_us_per_1000_accesses);
         let [index, scans] = [self.miss_shares.index, self.miss_shares.scan].map(percent);
-        let (in_ram, dropped) = (percent(self.ram_hit_share), percent(self.dropped_share));
+        let (in_ram, declined) =
+            (percent(self.ram_hit_share), HumanCount(self.declined_populations));
+        let dropped =
+            format!("{} dropped ({})", self.dropped_populations, percent(self.dropped_share));
         let (populated, flash) = (HumanCount(self.populations), self.settings.flash_latency_us);
         let (servers, nodes) = (self.server_cpu_seconds, self.node_cpu_seconds);
         let mut totals = vec![
             ("accesses", format!("{accesses}/s for {seconds:.1} s; {wait} us of wait per 1,000")),
             ("at storage", format!("{reads} reads/s, {evictions} evictions/s, {writes} writes/s")),
             ("misses", format!("{in_ram} hit storage RAM; {index} index, {scans} scans")),
-            (
-                "populations",
-                format!("{populated} made, {} dropped ({dropped})", self.dropped_populations),
-            ),
+            ("populations", format!("{populated} made, {declined} declined, {dropped}")),
             ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
             ("device", format!("{device}, with reads held to at least {flash} us")),
             ("checked", format!("{wrong_answers} wrong answers, {errors} errors")),

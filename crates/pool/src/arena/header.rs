@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use onecopy_protocol::policy::FramePolicy;
 use onecopy_wire::{Block, BlockAddr, Version};
 
 use super::{Arena, Link};
@@ -25,12 +26,13 @@ const PINS: u64 = (1 << 44) - 1;
 const OPEN: u64 = 1 << 44;
 /// The buffer was labelled since it was last filled.
 const LABELLED: u64 = 1 << 45;
-/// It was hit since the replacement policy last looked.
-const REFERENCED: u64 = 1 << 46;
+/// Hits that the replacement policy has not yet spent, in two bits.
+const ONE_CREDIT: u64 = 1 << 46;
+const CREDIT: u64 = FramePolicy::MAX_CREDIT as u64 * ONE_CREDIT;
 /// Where the two saturating 8-bit counts of hits start.
 const ALL_HITS: u32 = 48;
 const RECENT_HITS: u32 = 56;
-const HOT: u64 = OPEN | REFERENCED | 0xff << ALL_HITS | 0xff << RECENT_HITS;
+const HOT: u64 = OPEN | CREDIT | 0xff << ALL_HITS | 0xff << RECENT_HITS;
 
 fn count(state: u64, shift: u32) -> u8 {
     (state >> shift) as u8
@@ -38,7 +40,8 @@ fn count(state: u64, shift: u32) -> u8 {
 
 fn with_hit(state: u64) -> u64 {
     let step = |shift| u64::from(count(state, shift) < u8::MAX) << shift;
-    (state | REFERENCED) + step(ALL_HITS) + step(RECENT_HITS)
+    let credit = if state & CREDIT == CREDIT { 0 } else { ONE_CREDIT };
+    state + credit + step(ALL_HITS) + step(RECENT_HITS)
 }
 
 /// A buffer's state and label.
@@ -115,9 +118,9 @@ impl Header {
         count(self.state.fetch_and(!(0xff << RECENT_HITS), Relaxed), RECENT_HITS)
     }
 
-    pub(crate) fn take_referenced(&self) -> bool {
-        self.state.load(Relaxed) & REFERENCED != 0
-            && self.state.fetch_and(!REFERENCED, Relaxed) & REFERENCED != 0
+    pub(crate) fn spend_credit(&self) -> bool {
+        let spent = |state| (state & CREDIT != 0).then(|| state - ONE_CREDIT);
+        self.state.fetch_update(Relaxed, Relaxed, spent).is_ok()
     }
 
     /// Whether it is open, and another hit would leave nothing to record.

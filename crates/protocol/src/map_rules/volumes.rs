@@ -1,6 +1,6 @@
 //! Creating, resizing and deleting volumes.
 
-use onecopy_wire::map::{Volume, Volumes};
+use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::{BlockAddr, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub enum VolumeEdit {
     VictimCache(bool),
     /// Removes it. Its id is never used again.
     Delete,
+    /// Sets or lifts its limit on storage RAM.
+    RamLimit(Option<Share>),
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -47,6 +49,7 @@ pub(super) fn apply(
         VolumeEdit::Resize(blocks) => resized(existing()?, blocks)?,
         VolumeEdit::FinishShrink => Volume { shrinking: false, ..existing()? },
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..existing()? },
+        VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..existing()? },
         VolumeEdit::Delete => existing()?,
     };
     if edit == VolumeEdit::Delete {
@@ -72,7 +75,14 @@ fn created(volumes: &Volumes, name: &str, blocks: u64) -> Result<Volume, Refusal
         return Err(Refusal::OutOfVolumeIds);
     }
     let id = VolumeId(volumes.last_id.0 + 1);
-    Ok(Volume { id, name: name.to_owned(), blocks, victim_cache: true, shrinking: false })
+    Ok(Volume {
+        id,
+        name: name.to_owned(),
+        blocks,
+        victim_cache: true,
+        ram_limit: None,
+        shrinking: false,
+    })
 }
 
 fn resized(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {

@@ -19,6 +19,8 @@ pub struct Frame {
     pub token: Token,
     /// The frame is readable only while this is its shard's lease, and live.
     pub lease: LeaseKey,
+    /// What its grant said of the block's history.
+    pub is_proven: bool,
 }
 
 /// A cache of immutable frames, one at most for a block. Other threads may hit it at any time, so

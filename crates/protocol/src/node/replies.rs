@@ -1,7 +1,7 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
 use onecopy_wire::session::{Failure, Grant, Reason, Reply, Source};
-use onecopy_wire::{BlockAddr, Content, ServerId, Token, Version};
+use onecopy_wire::{BlockAddr, Content, ServerId, Version};
 
 use super::cache::release;
 use super::queue::{InFlight, Queue};
@@ -14,7 +14,7 @@ struct Answered<P> {
     request: InFlight,
     queue: Queue<P>,
     /// A grant that the node may use, until it does.
-    token: Option<Token>,
+    grant: Option<Grant>,
 }
 
 impl<F: Frames> Node<F> {
@@ -38,11 +38,11 @@ impl<F: Frames> Node<F> {
         self.retire(request);
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
-        let mut answered = Answered { addr, request, queue, token: grant.map(|it| it.token) };
+        let mut answered = Answered { addr, request, queue, grant };
 
         let settled = self.apply(io, &mut answered, reply);
-        let Answered { queue, token, .. } = answered;
-        if let Some(token) = token {
+        let Answered { queue, grant, .. } = answered;
+        if let Some(Grant { token, .. }) = grant {
             release(io, server, addr, token, Reason::Unwanted);
         }
         if settled || request.is_reclaim {
@@ -141,9 +141,10 @@ impl<F: Frames> Node<F> {
         (version, checksum): (Version, u32),
         page: F::Page,
     ) {
-        if let Some(token) = it.token.take() {
+        if let Some(Grant { token, is_proven, .. }) = it.grant.take() {
             let lease = self.shard(self.shard_of(it.addr)).lease_key();
-            self.install(io, Frame { addr: it.addr, version, checksum, token, lease }, page);
+            let frame = Frame { addr: it.addr, version, checksum, token, lease, is_proven };
+            self.install(io, frame, page);
         }
     }
 

@@ -52,7 +52,7 @@ impl Host {
             started: now,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
-            ram: Ram::new(arena),
+            ram: Ram::new(arena, &map.volumes),
             device: Device::new(),
             nodes: Nodes::default(),
             partners: partners.map(|id| (id, Partner::default())).collect(),
@@ -117,6 +117,7 @@ impl Cx<'_> {
         if old.by_id.values().any(|it| it.victim_cache && !has_victim_cache(volumes, it.id)) {
             ram.remove_where(self.net, |addr| !has_victim_cache(volumes, addr.volume()));
         }
+        ram.set_limits(self.net, volumes);
     }
 
     /// Sends to a partner, unless this server plays dead because its disk hangs.

@@ -32,7 +32,7 @@ pub(super) struct Mirror {
     /// The resync that it takes part in, or last did.
     attempt: u64,
     /// Blocks to put in RAM if it comes to lead.
-    warm: Vec<BlockAddr>,
+    warm: Vec<(BlockAddr, u8)>,
 }
 
 impl Mirror {
@@ -54,7 +54,7 @@ impl Mirror {
         self.legacy = Legacy::unknown(now, self.legacy.committed);
     }
 
-    pub fn into_legacy(self) -> (Legacy, Vec<BlockAddr>) {
+    pub fn into_legacy(self) -> (Legacy, Vec<(BlockAddr, u8)>) {
         (self.legacy, self.warm)
     }
 

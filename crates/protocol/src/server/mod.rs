@@ -26,6 +26,7 @@ use std::ops::DerefMut;
 pub use io::{ConnId, ServerIo, ServerNet};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
 use onecopy_wire::{BlockAddr, Member, NodeId, ServerId, ShardId};
+pub use primary::{Readership, Rivalry};
 use rustc_hash::FxHashMap;
 pub use settings::{Fence, Population, ServerSettings, Sharing};
 

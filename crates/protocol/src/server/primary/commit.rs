@@ -65,6 +65,9 @@ impl Primary {
             && self.transits.writes(addr).is_empty()
         {
             let readership = old_copy.and_then(|(_, resident)| resident.readership);
+            if write.placement == Placement::Evict {
+                cx.host.ram.policy.note_eviction(addr, 0);
+            }
             match write.placement {
                 Placement::Keep if readership.is_none() => {
                     grant = self.grant(cx, caller, (version, content.checksum));

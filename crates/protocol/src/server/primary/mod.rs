@@ -32,7 +32,7 @@ use self::hand_over::HandOver;
 use self::log::Log;
 use self::repair::Damage;
 use self::sessions::Session;
-pub(super) use self::sharing::Readership;
+pub use self::sharing::{Readership, Rivalry};
 use super::fence::{Legacy, Witnesses};
 use super::host::Cx;
 use super::nodes::Caller;
@@ -70,13 +70,18 @@ pub(super) struct Primary {
     log: Log,
     hand_over: HandOver,
     damage: Damage,
-    /// Blocks that the previous primary had in RAM.
-    warm: Vec<BlockAddr>,
+    /// Blocks that the previous primary had in RAM, and how often each was read.
+    warm: Vec<(BlockAddr, u8)>,
     floor_reported: Option<Time>,
 }
 
 impl Primary {
-    pub fn new(cx: &mut Cx<'_>, entry: &ShardEntry, legacy: Legacy, warm: Vec<BlockAddr>) -> Self {
+    pub fn new(
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        legacy: Legacy,
+        warm: Vec<(BlockAddr, u8)>,
+    ) -> Self {
         let mut primary = Self {
             shard: entry.shard,
             term: entry.term,

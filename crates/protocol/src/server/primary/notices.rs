@@ -25,7 +25,7 @@ impl Holding {
 
 impl Primary {
     pub fn on_notice(&mut self, cx: &mut Cx<'_>, node: NodeId, notice: Notice<'_>) {
-        let Notice { addr, token, reason, bytes, .. } = notice;
+        let Notice { addr, token, reason, hits, bytes } = notice;
         let names_grant = |it: &&Holding| {
             (it.node, it.token) == (node, token) || !Guard::NoticeNamesGrant.holds()
         };
@@ -35,7 +35,10 @@ impl Primary {
         };
         let is_overtaken = !self.transits.writes(addr).is_empty();
         let populates = reason == Reason::Evicted && cx.host.caches(addr);
-        cx.host.counters.evictions += u64::from(reason == Reason::Evicted);
+        if reason == Reason::Evicted {
+            cx.host.counters.evictions += 1;
+            cx.host.ram.policy.note_eviction(addr, hits);
+        }
         self.release(cx, addr);
         match bytes.map(|bytes| holding.verify(addr, bytes)) {
             Some(Some(found)) => {
@@ -48,6 +51,7 @@ impl Primary {
                 cx.host.counters.dropped_overtaken += u64::from(populates && !landed);
             }
             Some(None) => cx.host.counters.dropped_checksum += u64::from(populates),
+            None if populates && !cx.host.ram.wants(addr) => cx.host.counters.declined += 1,
             None if populates => {
                 let may_reload = cx.host.settings.population != Population::Ship;
                 let is_queued = may_reload && cx.host.device.queue_reload(addr);
@@ -100,8 +104,9 @@ impl Primary {
     /// Reloads some of what the previous primary had in RAM.
     pub(super) fn warm_up(&mut self, cx: &mut Cx<'_>) {
         let step = WARM_STEP.min(cx.host.device.reload_room() / 2).min(self.warm.len());
-        for addr in self.warm.drain(self.warm.len() - step..) {
+        for (addr, reads) in self.warm.drain(self.warm.len() - step..) {
             if addr.shard(cx.host.shard_count) == self.shard && cx.host.caches(addr) {
+                cx.host.ram.policy.inherit(addr, reads);
                 cx.host.device.queue_reload(addr);
             }
         }

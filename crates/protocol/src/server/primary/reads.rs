@@ -36,6 +36,9 @@ pub(super) enum Landing {
 impl Primary {
     pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wants_grant: bool) {
         let addr = caller.addr;
+        if wants_grant {
+            cx.host.ram.policy.note_read(addr);
+        }
         if let Some((slot, resident)) = cx.host.ram.find(addr) {
             return self.read_ram(cx, caller, wants_grant, slot, resident);
         }
@@ -172,7 +175,7 @@ impl Primary {
         landed
     }
 
-    /// Puts the block's one copy in RAM.
+    /// Puts the block's one copy in RAM, unless the policy declines it.
     pub(super) fn populate(
         &self,
         cx: &mut Cx<'_>,
@@ -182,8 +185,10 @@ impl Primary {
         let Found { addr, version, content: Content { checksum, bytes } } = found;
         let resident =
             Resident { addr, version, token: cx.host.next_token(), checksum, readership };
-        cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0);
-        cx.host.counters.populations += 1;
+        match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {
+            true => cx.host.counters.populations += 1,
+            false => cx.host.counters.declined += 1,
+        }
     }
 
     /// Whether the block is at `version`, with no write on its way.

@@ -107,7 +107,7 @@ impl Primary {
         let (token, rivalry) = (cx.host.next_token(), Rivalry::default());
         self.holdings
             .insert(addr, Holding { node: sender.node, token, version, checksum, rivalry });
-        Some(Grant { token, lease })
+        Some(Grant { token, lease, is_proven: cx.host.ram.policy.note_grant(addr) })
     }
 
     /// Asks the block's holder, if it has one and has not been asked for as much already.

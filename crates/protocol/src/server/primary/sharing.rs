@@ -22,7 +22,7 @@ fn mark(node: NodeId) -> u16 {
 
 /// How a held block's holder compares with the other nodes that read it.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Rivalry {
+pub struct Rivalry {
     /// The holder's hits less the others' reads.
     credit: i8,
     last_rival: u16,
@@ -42,6 +42,7 @@ impl Rivalry {
         }
     }
 
+    /// Notes how often the holder hit the block since it last lent it.
     pub fn note_holder_hits(&mut self, hits: u8) {
         self.credit = self.credit.saturating_add_unsigned(hits).min(MAX_CREDIT);
     }
@@ -68,17 +69,19 @@ impl Sharing {
 
 /// A running majority vote among the readers of a shared block in RAM.
 #[derive(Clone, Copy, Default)]
-pub(in crate::server) struct Readership {
-    leader: u16,
+pub struct Readership {
+    /// As bytes, which need no padding in a slot of RAM.
+    leader: [u8; 2],
     lead: u8,
 }
 
 impl Readership {
     /// Counts a read. Returns `None` if the block should move to the reader.
-    pub(super) fn vote(self, sharing: Sharing, reader: NodeId) -> Option<Self> {
+    pub fn vote(self, sharing: Sharing, reader: NodeId) -> Option<Self> {
+        let leader = mark(reader).to_le_bytes();
         let next = match self.lead {
-            0 => Self { leader: mark(reader), lead: 1 },
-            lead if self.leader == mark(reader) => Self { lead: lead.saturating_add(1), ..self },
+            0 => Self { leader, lead: 1 },
+            lead if self.leader == leader => Self { lead: lead.saturating_add(1), ..self },
             lead => Self { lead: lead - 1, ..self },
         };
         (sharing == Sharing::Ram || next.lead < DECISIVE_LEAD).then_some(next)

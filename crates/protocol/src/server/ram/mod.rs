@@ -2,14 +2,17 @@
 //! leads. Its index is the part of the directory that says "in RAM".
 
 mod index;
+mod quotas;
 
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Content, Token, Version};
 
 use self::index::Index;
+use self::quotas::Quotas;
 use super::primary::Readership;
 use super::{Arena, ServerNet};
 use crate::copies::{CopyEvent, LeaseKey};
-use crate::rotation::Rotation;
+use crate::policy::{RamPolicy, Standing};
 
 /// What a slot holds.
 #[derive(Clone, Copy)]
@@ -22,24 +25,35 @@ pub(super) struct Resident {
     pub readership: Option<Readership>,
 }
 
+const _: () = assert!(size_of::<Option<Resident>>() == 32);
+
+/// Where a newcomer goes.
+enum Room {
+    Vacant,
+    InPlaceOf(u32),
+}
+
 pub(super) struct Ram {
     arena: Arena,
     /// The slots that were ever used.
     slots: Vec<Option<Resident>>,
     vacant: Vec<u32>,
     index: Index,
-    rotation: Rotation,
+    quotas: Quotas,
+    pub policy: RamPolicy,
 }
 
 impl Ram {
-    pub fn new(arena: Arena) -> Self {
+    pub fn new(arena: Arena, volumes: &Volumes) -> Self {
         let capacity = arena.len() / size_of::<Block>();
+        assert!(u32::try_from(capacity).is_ok(), "RAM is under 32 TiB");
         Self {
             arena,
             slots: Vec::with_capacity(capacity),
             vacant: Vec::with_capacity(capacity),
             index: Index::new(capacity),
-            rotation: Rotation::new(u32::try_from(capacity).expect("RAM is under 32 TiB")),
+            quotas: Quotas::new(volumes, capacity),
+            policy: RamPolicy::new(capacity),
         }
     }
 
@@ -75,21 +89,30 @@ impl Ram {
     pub fn touch(&mut self, slot: u32, readership: Option<Readership>) {
         if let Some(resident) = &mut self.slots[slot as usize] {
             resident.readership = readership;
-            self.rotation.remove(slot);
-            self.rotation.push_newest(slot);
+            let standing = self.policy.offer(resident.addr);
+            self.policy.place(slot, standing);
         }
     }
 
-    /// Adds a copy, in place of the oldest if there is no room. The capacity is not zero.
+    /// Whether the block would get a slot just now.
+    pub fn wants(&mut self, addr: BlockAddr) -> bool {
+        let standing = self.policy.offer(addr);
+        self.room_for(addr, standing).is_some()
+    }
+
+    /// Adds a copy, unless there is no room and the policy prefers what is here. Says which.
     pub fn insert(
         &mut self,
         net: &mut dyn ServerNet,
         lease: LeaseKey,
         it: Resident,
         bytes: &Block,
-    ) {
-        if self.occupied() == self.capacity() {
-            self.remove(net, self.rotation.oldest());
+    ) -> bool {
+        let standing = self.policy.offer(it.addr);
+        match self.room_for(it.addr, standing) {
+            Some(Room::InPlaceOf(victim)) => self.remove(net, victim),
+            Some(Room::Vacant) => {}
+            None => return false,
         }
         let slot = self.vacant.pop().unwrap_or_else(|| {
             self.slots.push(None);
@@ -100,22 +123,57 @@ impl Ram {
         self.arena.as_chunks_mut().0[slot as usize] = *bytes;
         self.slots[slot as usize] = Some(it);
         self.index.insert(addr, slot);
-        self.rotation.push_newest(slot);
+        self.quotas.count(addr, 1);
+        self.policy.place(slot, standing);
+        true
     }
 
     pub fn remove(&mut self, net: &mut dyn ServerNet, slot: u32) {
         let Resident { addr, token, .. } = self.slots[slot as usize].take().expect("it is in use");
         self.index.remove(addr, slot);
-        self.rotation.remove(slot);
+        self.quotas.count(addr, -1);
         self.vacant.push(slot);
         net.observe(CopyEvent::Removed { addr, token });
     }
 
-    pub fn remove_where(&mut self, net: &mut dyn ServerNet, goes: impl Fn(BlockAddr) -> bool) {
+    pub fn remove_where(
+        &mut self,
+        net: &mut dyn ServerNet,
+        mut goes: impl FnMut(BlockAddr) -> bool,
+    ) {
         for slot in 0..self.slots.len() as u32 {
             if self.resident(slot).is_some_and(|resident| goes(resident.addr)) {
                 self.remove(net, slot);
             }
         }
+    }
+
+    /// Takes in the volumes' limits, and drops what is over them.
+    pub fn set_limits(&mut self, net: &mut dyn ServerNet, volumes: &Volumes) {
+        let mut quotas = Quotas::new(volumes, self.capacity());
+        if quotas.has_same_limits(&self.quotas) {
+            return;
+        }
+        self.remove_where(net, |addr| {
+            let is_over = quotas.is_spent(addr);
+            quotas.count(addr, (!is_over).into());
+            is_over
+        });
+        self.quotas = quotas;
+    }
+
+    /// A volume at its limit can only replace its own blocks.
+    fn room_for(&mut self, addr: BlockAddr, standing: Standing) -> Option<Room> {
+        let victim = if self.quotas.is_spent(addr) {
+            let is_own = |it: Resident| it.addr.volume() == addr.volume();
+            let may_go =
+                |slot| self.slots.get(slot as usize).is_some_and(|it| it.is_some_and(is_own));
+            self.policy.victim(standing, may_go)
+        } else if self.occupied() == self.capacity() {
+            self.policy.victim(standing, |_| true)
+        } else {
+            return Some(Room::Vacant);
+        };
+        victim.map(Room::InPlaceOf)
     }
 }

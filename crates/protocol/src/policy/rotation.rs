@@ -10,17 +10,22 @@ struct Neighbours {
 }
 
 /// A queue of frame indexes, from which any can be removed.
-pub struct Rotation {
+pub(super) struct Rotation {
     /// One for each frame, and a last one that closes the circle.
     links: Vec<Neighbours>,
     end: u32,
+    len: usize,
 }
 
 impl Rotation {
     /// An empty queue for indexes below `frames`.
     pub fn new(frames: u32) -> Self {
         let links = vec![Neighbours { older: frames, newer: frames }; frames as usize + 1];
-        Self { links, end: frames }
+        Self { links, end: frames, len: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     /// The head of the queue, which must not be empty.
@@ -33,12 +38,14 @@ impl Rotation {
         let older = self.links[self.end as usize].older;
         self.join(older, frame);
         self.join(frame, self.end);
+        self.len += 1;
     }
 
     /// Removes an index that is in the queue.
     pub fn remove(&mut self, frame: u32) {
         let Neighbours { older, newer } = self.links[frame as usize];
         self.join(older, newer);
+        self.len -= 1;
     }
 
     fn join(&mut self, older: u32, newer: u32) {

@@ -1,0 +1,72 @@
+//! Which frame a node evicts.
+//!
+//! A new frame waits on probation, a short queue, and leaves from there unless it is hit. So a scan
+//! or a long loop passes through a small part of the cache. The rest is a CLOCK.
+
+use super::rotation::Rotation;
+
+/// Probation has one frame in so many, once the rest are taken.
+const PROBATION_PART: usize = 16;
+/// One eviction in so many looks at the main queue first, so that frames which nobody wants any
+/// more leave even while no frame passes probation.
+const MAIN_TURN: u32 = 16;
+/// The most frames that one eviction passes over. Without a limit, a cache in which every frame was
+/// hit would stall its node for a whole lap.
+const SECOND_CHANCES: usize = 128;
+
+/// The order in which a node's frames are evicted.
+pub struct FramePolicy {
+    probation: Rotation,
+    main: Rotation,
+    is_in_main: Vec<bool>,
+    evictions: u32,
+}
+
+impl FramePolicy {
+    /// The most hits that a frame saves up against eviction.
+    pub const MAX_CREDIT: u8 = 3;
+
+    /// A policy for frames that are numbered below `frames`.
+    pub fn new(frames: u32) -> Self {
+        Self {
+            probation: Rotation::new(frames),
+            main: Rotation::new(frames),
+            is_in_main: vec![false; frames as usize],
+            evictions: 0,
+        }
+    }
+
+    /// Adds a frame. One whose grant calls it proven skips probation.
+    pub fn insert(&mut self, frame: u32, is_proven: bool) {
+        self.is_in_main[frame as usize] = is_proven;
+        self.queue_of(frame).push_newest(frame);
+    }
+
+    /// Removes a frame that was added.
+    pub fn remove(&mut self, frame: u32) {
+        self.queue_of(frame).remove(frame);
+    }
+
+    /// The frame to evict, of at least one. `spend` takes one hit from a frame's credit, and says
+    /// whether it had any.
+    pub fn victim(&mut self, mut spend: impl FnMut(u32) -> bool) -> u32 {
+        self.evictions = self.evictions.wrapping_add(1);
+        let is_mains_turn = self.evictions.is_multiple_of(MAIN_TURN);
+        let mut passed = 0;
+        loop {
+            let is_short = self.probation.len() <= self.is_in_main.len() / PROBATION_PART;
+            let from_main = self.main.len() > 0 && (is_short || is_mains_turn && passed == 0);
+            let frame = if from_main { self.main.oldest() } else { self.probation.oldest() };
+            if passed == SECOND_CHANCES || !spend(frame) {
+                return frame;
+            }
+            self.remove(frame);
+            self.insert(frame, true);
+            passed += 1;
+        }
+    }
+
+    fn queue_of(&mut self, frame: u32) -> &mut Rotation {
+        if self.is_in_main[frame as usize] { &mut self.main } else { &mut self.probation }
+    }
+}
