@@ -13,6 +13,7 @@ mod init;
 mod loss;
 mod nbd;
 mod output;
+mod plan;
 mod status;
 mod stop;
 mod up;
@@ -70,6 +71,8 @@ enum Command {
     Bench(onecopy_bench::Options),
     #[command(name = onecopy_bench::NODE_COMMAND, hide = true)]
     BenchNode,
+    /// Work out from a trace or a workload how much storage RAM pays. Needs no cluster
+    Plan(onecopy_plan::Options),
     /// Inject faults into a throwaway cluster under load, and check every promise
     Chaos(onecopy_chaos::Options),
     /// Stop waiting for a server that will never return
@@ -112,6 +115,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Audit => copies::audit(global),
         Command::Bench(options) => bench::run(&options, global),
         Command::BenchNode => onecopy_bench::serve_node(),
+        Command::Plan(options) => plan::run(&options, global),
         Command::Chaos(options) => chaos::run(options, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),

@@ -1,7 +1,5 @@
 //! A whole run, from making the volume to deleting it.
 
-use std::fs::File;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -68,11 +66,7 @@ fn load(options: &Options) -> Result<Load> {
     if options.warmup.or(options.duration).is_some() {
         note("a replay counts the whole file once, so --warmup and --duration do not apply");
     }
-    let trace = match path.to_str() {
-        Some("-") => Trace::read(io::stdin()),
-        _ => File::open(path).map_err(Into::into).and_then(Trace::read),
-    };
-    Ok(Load::Replay(trace.with_context(|| format!("cannot replay {}", path.display()))?))
+    Ok(Load::Replay(Trace::open(path)?))
 }
 
 fn capacity(cluster: &ClusterFile) -> Result<Capacity> {

@@ -4,8 +4,11 @@
 //! xz) makes no difference. Anything else is an error that names its line: no line is guessed at
 //! or skipped.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
 
+use anyhow::Context;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use lzma_rust2::XzReader;
 use onecopy_wire::BlockAddr;
@@ -52,6 +55,15 @@ pub enum TraceError {
 }
 
 impl Trace {
+    /// Reads a file, or standard input for `-`.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let trace = match path.to_str() {
+            Some("-") => Self::read(io::stdin()),
+            _ => File::open(path).map_err(Into::into).and_then(Self::read),
+        };
+        trace.with_context(|| format!("cannot replay {}", path.display()))
+    }
+
     /// Reads plain or xz-compressed text to its end.
     pub fn read(input: impl Read) -> Result<Self, TraceError> {
         let mut input = BufReader::new(input);

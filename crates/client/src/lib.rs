@@ -28,6 +28,7 @@ mod hub;
 mod mailbox;
 mod options;
 mod queue;
+mod recording;
 mod request;
 mod volume;
 
@@ -44,5 +45,6 @@ pub use onecopy_wire::session::{Failure, Placement, Source};
 pub use onecopy_wire::{BLOCK_SIZE, Block, NodeId, Version, VolumeId};
 pub use options::{Driver, Options};
 pub use queue::Queue;
+pub use recording::Recording;
 pub use request::{Completion, Page, Request, Response, WriteOptions};
 pub use volume::Volume;

@@ -12,6 +12,7 @@ mod listener;
 mod message;
 mod outbound;
 
+use std::fs::File;
 use std::io;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Client, Volume};
+use onecopy_client::{Client, Recording, Volume};
 use onecopy_cluster::{ClusterFile, parse_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -40,6 +41,9 @@ pub struct Options {
     /// The size of this node's buffer cache
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     pub cache: u64,
+    /// Write every block access to this new file, as a trace for `onecopy plan`
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
 }
 
 /// Why a gateway cannot start.
@@ -54,6 +58,8 @@ pub enum Error {
     Listen { path: PathBuf, cause: io::Error },
     #[error("cannot watch for signals: {0}")]
     Signals(io::Error),
+    #[error("cannot write the trace: {0}; give --record a new file on a disk with room")]
+    Record(io::Error),
     #[error(transparent)]
     Client(#[from] onecopy_client::Error),
 }
@@ -66,13 +72,16 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let volume = client.volume(&options.volume)?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(Error::Signals)?;
     let (listener, socket_file) = listener::listen(&options.socket)?;
+    let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
+    let recording = options.record.as_ref().map(start).transpose()?;
+    let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
     let poll = file.poll;
     thread::spawn(move || accept(&listener, volume, poll));
     on_ready();
     signals.forever().next();
     drop(socket_file);
     client.close();
-    Ok(())
+    recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)
 }
 
 fn accept(listener: &UnixListener, volume: Volume, poll: Duration) {

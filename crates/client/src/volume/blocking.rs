@@ -18,7 +18,8 @@ impl Volume {
     /// Reads a block and leaves its cached copy where it is, so a scan displaces nothing.
     #[inline]
     pub fn scan(&self, block: u64) -> Result<Page> {
-        self.cached(block).map_or_else(|| self.miss(Request::Scan(block)), Ok)
+        let request = Request::Scan(block);
+        self.hit(block).inspect(|_| self.record(request)).map_or_else(|| self.miss(request), Ok)
     }
 
     fn miss(&self, request: Request<'_>) -> Result<Page> {

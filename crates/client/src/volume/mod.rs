@@ -14,7 +14,7 @@ use onecopy_wire::{Block, BlockAddr, VolumeId};
 
 use crate::engine::Recipient;
 use crate::hub::Hub;
-use crate::{Client, Error, Page, Request, Response, Result, WriteOptions};
+use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOptions};
 
 /// An array of blocks, read and written through its client's cache. Clones are cheap.
 ///
@@ -24,6 +24,7 @@ pub struct Volume {
     client: Client,
     id: VolumeId,
     name: Arc<str>,
+    recording: Option<Recording>,
 }
 
 /// A request after the steps that need no lock.
@@ -35,7 +36,12 @@ pub(crate) enum Prepared<'a> {
 
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
-        Self { client, id, name: name.into() }
+        Self { client, id, name: name.into(), recording: None }
+    }
+
+    /// The same volume, with every read, scan and write through it added to a trace, hits too.
+    pub fn recorded(&self, recording: &Recording) -> Self {
+        Self { recording: Some(recording.clone()), ..self.clone() }
     }
 
     /// Its id. A later volume of the same name has another.
@@ -62,6 +68,11 @@ impl Volume {
     /// Reads a block if the node's own cache can answer at once.
     #[inline]
     pub fn cached(&self, block: u64) -> Option<Page> {
+        self.hit(block).inspect(|_| self.record(Request::Read(block)))
+    }
+
+    #[inline]
+    fn hit(&self, block: u64) -> Option<Page> {
         let (version, bytes) = self.client.0.pool.hit(self.addr(block)?, clock::now())?;
         self.client.0.hits.mine().fetch_add(1, Relaxed);
         Some(Page { bytes, version, source: Source::Local })
@@ -92,14 +103,29 @@ impl Volume {
     }
 
     pub(crate) fn prepare<'a>(&self, request: Request<'a>) -> Prepared<'a> {
+        self.record(request);
         if let Request::Read(block) | Request::Scan(block) = request
-            && let Some(page) = self.cached(block)
+            && let Some(page) = self.hit(block)
         {
             return Prepared::Done(Ok(Response::Read(page)));
         }
         match self.validate(request) {
             Ok((addr, operation)) => Prepared::ForEngine(addr, operation),
             Err(error) => Prepared::Done(Err(error)),
+        }
+    }
+
+    #[inline]
+    fn record(&self, request: Request<'_>) {
+        let Some(recording) = &self.recording else { return };
+        let (op, block) = match request {
+            Request::Read(block) => ('R', block),
+            Request::Scan(block) => ('S', block),
+            Request::Write(block, ..) => ('W', block),
+            Request::Discard(_) => return,
+        };
+        if self.addr(block).is_some() {
+            recording.note(op, block);
         }
     }
 

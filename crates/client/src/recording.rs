@@ -1,0 +1,35 @@
+//! Writes a volume's page accesses to a trace, for `onecopy plan` and `onecopy bench`.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+/// A trace that is being written. See [`crate::Volume::recorded`].
+#[derive(Clone, Debug)]
+pub struct Recording(Arc<Mutex<Option<io::Result<BufWriter<File>>>>>);
+
+impl Recording {
+    /// Starts a trace in `file`. Accesses wait for its writes, so it should be on a local disk.
+    pub fn new(mut file: File) -> io::Result<Self> {
+        file.write_all(b"node,op,block\n")?;
+        Ok(Self(Arc::new(Mutex::new(Some(Ok(BufWriter::with_capacity(1 << 16, file)))))))
+    }
+
+    /// Ends the trace. After a failed write nothing more was recorded, and this returns the error.
+    pub fn finish(self) -> io::Result<()> {
+        self.0.lock().take().map_or(Ok(()), |out| out?.flush())
+    }
+
+    #[cold]
+    pub(crate) fn note(&self, op: char, block: u64) {
+        let mut state = self.0.lock();
+        // Whole lines go to the buffer, so that the file of a killed process ends with one.
+        if let Some(Ok(out)) = &mut *state
+            && let Err(error) = out.write_all(format!("0,{op},{block}\n").as_bytes())
+        {
+            *state = Some(Err(error));
+        }
+    }
+}
