@@ -3,6 +3,7 @@
 mod shrink;
 
 use anyhow::Result;
+use onecopy_client::{Access, EngineOptions, EngineVolume};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{Control, parse_size};
 use onecopy_wire::map::{Share, Volume};
@@ -52,6 +53,14 @@ pub enum Command {
         #[arg(value_parser = parse_amount)]
         limit: Amount,
     },
+    /// Open an exclusively attached volume to every node, after its engine has crashed for good
+    Detach {
+        /// The volume
+        name: String,
+        /// Do it even if the engine runs. It stops, and loses what it has not written
+        #[arg(long)]
+        take_over: bool,
+    },
     /// Delete a volume and its data
     Delete {
         /// The volume
@@ -73,6 +82,7 @@ struct Row<'a> {
     /// A share from 0 to 1.
     ram_limit: Option<f64>,
     shrinking: bool,
+    attached_to: Option<String>,
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
@@ -94,6 +104,15 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             let resized = control.resize_volume(&name, blocks)?;
             ("resized", shrink::finish(&file, &control, resized)?)
         }
+        Command::Detach { name, take_over } => {
+            // Only an attachment that has started knows that no older one trusts its buffers.
+            if control.volume(&name)?.attachment.is_some() {
+                let access = if take_over { Access::TakeOver } else { Access::Exclusive };
+                let options = EngineOptions { access, ..EngineOptions::default() };
+                EngineVolume::open(&file, &name, options)?.detach()?;
+            }
+            ("detached", control.volume(&name)?)
+        }
         Command::Delete { name, yes } => {
             if !yes && is_interactive() {
                 confirm(&format!("Delete {} and all its data?", control.volume(&name)?.name))?;
@@ -113,7 +132,9 @@ fn list(control: &Control, global: &Global) -> Result<()> {
     let cells = volumes.iter().map(|volume| {
         let size = size(volume.blocks) + if volume.shrinking { " (shrinking)" } else { "" };
         let cache = victim_cache(volume);
-        [volume.name.clone(), volume.id.to_string(), size, volume.blocks.to_string(), cache]
+        let name =
+            volume.name.clone() + if volume.attachment.is_some() { " (attached)" } else { "" };
+        [name, volume.id.to_string(), size, volume.blocks.to_string(), cache]
     });
     let text = match volumes.len() {
         0 => "no volumes; make one with `onecopy volume create NAME --size SIZE`".into(),
@@ -135,9 +156,9 @@ fn victim_cache(volume: &Volume) -> String {
 }
 
 impl<'a> Row<'a> {
-    fn of(
-        &Volume { id, ref name, blocks, victim_cache, ram_limit, shrinking }: &'a Volume,
-    ) -> Self {
+    fn of(volume: &'a Volume) -> Self {
+        let &Volume { id, ref name, blocks, victim_cache, ram_limit, shrinking, .. } = volume;
+        let attached_to = volume.attachment.map(|it| it.node.to_string());
         let ram_limit = ram_limit.map(Share::fraction);
         Self {
             name,
@@ -147,6 +168,8 @@ impl<'a> Row<'a> {
             victim_cache,
             ram_limit,
             shrinking,
+            shrinking,
+            attached_to,
         }
     }
 }

@@ -92,7 +92,14 @@ fn well_formed_nonsense_is_answered_or_ignored() {
     wire.send(&ToServer::CannotReach(ServerId(u32::MAX)));
     wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
     let (term, action) = (Term(u32::MAX), Action::Reclaim { version, checksum: 0 });
-    wire.send(&ToServer::Request(Request { id: 1, addr, term, volumes_revision: 0, action }));
+    wire.send(&ToServer::Request(Request {
+        id: 1,
+        addr,
+        term,
+        volumes_revision: 0,
+        generation: None,
+        action,
+    }));
     wire.next_body().unwrap();
     assert_serves(&cluster, "after");
 }

@@ -29,8 +29,14 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
     let map = Control::new(cluster.file()).map().unwrap();
     let addr = BlockAddr::new(map.volumes.named("flooded").unwrap().id, 0);
     let (term, volumes_revision) = (map.locate(addr).term, map.volumes.revision);
-    let scan =
-        ToServer::Request(Request { id: 1, addr, term, volumes_revision, action: Action::Scan });
+    let scan = ToServer::Request(Request {
+        id: 1,
+        addr,
+        term,
+        volumes_revision,
+        generation: None,
+        action: Action::Scan,
+    });
     let primary = map.locate(addr).primary.unwrap().server;
     let pid = cluster.pid(crate::common::server(primary.0)).unwrap();
     let before = peak_memory_kib(pid);

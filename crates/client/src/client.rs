@@ -1,23 +1,23 @@
 //! Starts and ends a database node.
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use std::{fmt, io};
 
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_protocol::node::{Node, NodeSettings};
+use onecopy_wire::NodeId;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{BLOCK_SIZE, NodeId};
 use parking_lot::Mutex;
 
-use crate::engine::{Engine, Identity};
+use crate::engine::{AnyFrames, Engine, Identity};
 use crate::hub::{Hub, background};
 use crate::{Counters, Error, Options, Queue, Result, Volume};
 
@@ -38,13 +38,22 @@ pub(crate) struct Shared {
     /// The hits that never reached the engine.
     pub hits: Striped<AtomicU64>,
     id: NodeId,
-    control: Control,
+    pub control: Control,
     threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
 }
 
 impl Client {
     /// Fetches the map from the coordinators. Servers are dialled when they are first needed.
     pub fn connect(file: &ClusterFile, options: Options) -> Result<Self> {
+        Self::start(file, &options, |pool, _| Ok(Box::new(pool)))
+    }
+
+    /// `frames` is given the pool and the number of shards, and tells what the node governs.
+    pub(crate) fn start(
+        file: &ClusterFile,
+        options: &Options,
+        frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
+    ) -> Result<Self> {
         options.validate()?;
         let poll = options.poll.unwrap_or(file.poll);
         let poller = Poller::new(poll).map_err(Error::system("make a poller"))?;
@@ -58,8 +67,8 @@ impl Client {
         let id = NodeId(rand::random());
         let map = link.first_map(options.connect_timeout)?;
         let (doubt, doubts) = mpsc::sync_channel(1);
-        let (engine, pool) = engine(file, &options, id, map, doubt)?;
-        let hub = Hub::new(engine, poller.waker(), &options, poll);
+        let (engine, pool) = engine(file, options, id, map, doubt, frames)?;
+        let hub = Hub::new(engine, poller.waker(), options, poll);
         let client = Shared {
             hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
             pool,
@@ -129,15 +138,16 @@ fn engine(
     node: NodeId,
     map: ClusterMap,
     doubt: SyncSender<()>,
+    frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
 ) -> Result<(Engine, Reader)> {
-    let frames = usize::try_from(options.cache / BLOCK_SIZE as u64).unwrap_or(usize::MAX);
-    let pool = Pool::new(frames, map.shards.len())
-        .map_err(Error::system("reserve memory for a cache of this size"))?;
+    let reserving = || Error::system("reserve memory for a cache of this size");
+    let pool = Pool::new(options.frames(), map.shards.len()).map_err(reserving())?;
     let reader = pool.reader();
+    let frames = frames(pool, map.shards.len()).map_err(reserving())?;
     let copy_log = CopyLog::from_env(Owner::Node(node)).map_err(Error::system("log copies"))?;
     let identity = Identity { node, label: options.label.clone(), copy_log };
     let population = options.population.unwrap_or(file.population);
-    let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, pool);
+    let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
     let engine = Engine::new(file, identity, node, doubt);
     Ok((engine.map_err(Error::system("make a poller"))?, reader))
 }

@@ -48,6 +48,9 @@ pub enum Error {
     /// A newer attachment has the volume.
     #[error("another engine has taken the volume over; stop, and use none of the buffers")]
     Superseded,
+    /// Some shard did not answer an engine that was attaching.
+    #[error("cannot attach, as some shard has no server that answers; see `onecopy status`")]
+    ShardUnavailable,
     /// A setting is out of bounds.
     #[error("`{name}` must be {allowed}")]
     InvalidOption {

@@ -10,16 +10,28 @@ use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 
-use crate::Completion;
+use crate::{Completion, Grant};
 
 /// The most idle mailboxes that a thread keeps.
 const MAX_SPARES: usize = 256;
 
 thread_local!(static SPARES: RefCell<Vec<Mailbox>> = const { RefCell::new(Vec::new()) });
 
+/// A completion, with the grant that came with it if the caller is an engine.
+pub(crate) struct Delivery {
+    pub completion: Completion,
+    pub grant: Option<Grant>,
+}
+
+impl From<Completion> for Delivery {
+    fn from(completion: Completion) -> Self {
+        Self { completion, grant: None }
+    }
+}
+
 #[derive(Default)]
 struct Contents {
-    completions: VecDeque<Completion>,
+    completions: VecDeque<Delivery>,
     waker: Option<Waker>,
 }
 
@@ -45,21 +57,21 @@ impl Mailbox {
 
     /// Adds a completion, and gives the waker that must be told.
     #[must_use]
-    pub fn deliver(&self, completion: Completion) -> Option<Waker> {
+    pub fn deliver(&self, delivery: Delivery) -> Option<Waker> {
         let mut contents = self.0.lock();
-        contents.completions.push_back(completion);
+        contents.completions.push_back(delivery);
         contents.waker.take()
     }
 
     /// The next completion, if there is one. Nobody is woken for later ones.
-    pub fn take(&self) -> Option<Completion> {
+    pub fn take(&self) -> Option<Delivery> {
         let mut contents = self.0.lock();
         contents.waker = None;
         contents.completions.pop_front()
     }
 
     /// The next completion, or else `waker` is woken when there is one.
-    pub fn poll(&self, waker: &Waker) -> Poll<Completion> {
+    pub fn poll(&self, waker: &Waker) -> Poll<Delivery> {
         let mut contents = self.0.lock();
         let completion = contents.completions.pop_front();
         if completion.is_none() {

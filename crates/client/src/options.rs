@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_protocol::node::NodeSettings;
 use onecopy_protocol::server::Population;
+use onecopy_wire::BLOCK_SIZE;
 
 use crate::{Error, Result};
 
@@ -59,6 +60,10 @@ impl Default for Options {
 }
 
 impl Options {
+    pub(crate) fn frames(&self) -> usize {
+        usize::try_from(self.cache / BLOCK_SIZE as u64).unwrap_or(usize::MAX)
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         require(self.label.len() <= MAX_LABEL_BYTES, "label", "at most 256 bytes")?;
         require(!self.timeout.is_zero(), "timeout", "more than zero")?;

@@ -12,7 +12,7 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use crate::engine::Recipient;
 use crate::hub::{Hub, Waiter, watch_sockets};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::options::validate_depth;
 use crate::volume::Prepared;
 use crate::{Client, Completion, Error, Request, Result, Volume};
@@ -44,13 +44,22 @@ impl Queue {
     pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
         if !Arc::ptr_eq(&volume.client().0, &self.client.0) {
             return Err(Error::ForeignVolume);
-        } else if self.is_full() {
+        }
+        self.start(tag, || volume.prepare(request))
+    }
+
+    pub(crate) fn start<'a>(
+        &mut self,
+        tag: u64,
+        prepare: impl FnOnce() -> Prepared<'a>,
+    ) -> Result<()> {
+        if self.is_full() {
             return Err(Error::QueueFull);
         }
         self.in_flight += 1;
-        match volume.prepare(request) {
+        match prepare() {
             Prepared::Done(result) => {
-                if let Some(waker) = self.mailbox.deliver(Completion { tag, result }) {
+                if let Some(waker) = self.mailbox.deliver(Completion { tag, result }.into()) {
                     waker.wake();
                 }
             }
@@ -73,6 +82,10 @@ impl Queue {
 
     /// The next completion, if there is one or it has arrived on a socket. Never waits.
     pub fn poll(&mut self) -> Option<Completion> {
+        self.next_now().map(|it| it.completion)
+    }
+
+    pub(crate) fn next_now(&mut self) -> Option<Delivery> {
         self.collect(|queue| {
             Waiter::new(queue.hub(), true).take_turn();
             match &queue.doorbell {
@@ -84,6 +97,10 @@ impl Queue {
 
     /// The next completion, or `None` after `timeout`, even with nothing in flight.
     pub fn wait(&mut self, timeout: Duration) -> Option<Completion> {
+        self.next_within(timeout).map(|it| it.completion)
+    }
+
+    pub(crate) fn next_within(&mut self, timeout: Duration) -> Option<Delivery> {
         self.collect(|queue| {
             let deadline = clock::now() + timeout;
             Waiter::new(queue.hub(), true).until(deadline, |waker| queue.mailbox.poll(waker))
@@ -110,7 +127,7 @@ impl Queue {
         Ok(self.doorbell.insert(doorbell).epoll.as_fd())
     }
 
-    fn collect(&mut self, fetch: impl FnOnce(&Self) -> Option<Completion>) -> Option<Completion> {
+    fn collect(&mut self, fetch: impl FnOnce(&Self) -> Option<Delivery>) -> Option<Delivery> {
         self.flush();
         let completion = self.mailbox.take().or_else(|| fetch(self))?;
         self.in_flight -= 1;
@@ -151,7 +168,7 @@ impl Doorbell {
         Ok(Self { epoll, bell })
     }
 
-    fn take_or_ring_later(self: &Arc<Self>, mailbox: &Mailbox) -> Option<Completion> {
+    fn take_or_ring_later(self: &Arc<Self>, mailbox: &Mailbox) -> Option<Delivery> {
         mailbox.take().or_else(|| {
             // Fails if it has not rung.
             let _ = rustix::io::read(&self.bell, &mut [0; 8]);

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use onecopy_protocol::map_rules::{
     Action, LossReport, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
 };
-use onecopy_wire::ServerId;
+use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
+use onecopy_wire::{NodeId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
@@ -144,6 +145,21 @@ impl Control {
     /// Deletes a volume, and returns what it was.
     pub fn delete_volume(&self, name: &str) -> Result<Volume, ControlError> {
         self.edit(name, VolumeEdit::Delete)
+    }
+
+    /// Names `node` as a volume's attachment, if that is still `replacing`.
+    pub fn attach(
+        &self,
+        name: &str,
+        node: NodeId,
+        replacing: Option<Attachment>,
+    ) -> Result<Volume, ControlError> {
+        self.edit(name, VolumeEdit::Attach { node, replacing })
+    }
+
+    /// See [`VolumeEdit::Detach`].
+    pub fn detach(&self, name: &str, attachment: Attachment) -> Result<Volume, ControlError> {
+        self.edit(name, VolumeEdit::Detach(attachment))
     }
 
     /// What declaring `server` lost would mean. Changes nothing.

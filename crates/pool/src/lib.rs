@@ -1,5 +1,7 @@
 //! A database node's buffer pool: one owner changes it, and any thread hits it without a lock.
 //!
+//! A [`Register`] stands in its place for an engine that has buffers of its own.
+//!
 //! It keeps these true:
 //! - A [`Page`]'s bytes never change, and stay valid for as long as it is held.
 //! - Once the owner has removed a frame or ended its lease, no hit that starts later returns it.
@@ -12,8 +14,10 @@ mod arena;
 mod index;
 mod leases;
 mod pool;
+mod register;
 mod striped;
 
 pub use arena::Page;
 pub use pool::{Pool, Reader};
+pub use register::{Checker, Register};
 pub use striped::Striped;

@@ -117,17 +117,18 @@ impl Frames for Pool {
         self.policy.insert(index, frame.is_proven);
     }
 
-    fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Page, u8)> {
+    fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
         let index = self.index().remove(addr)?.label().frame;
         let (frame, page) = self.frames[index as usize].take().expect("it was in the index");
         let hits = page.close();
         self.policy.remove(index);
         self.vacant.push(index);
-        Some((frame, page, hits))
+        Some((frame, Some(page), hits))
     }
 
-    fn get(&self, addr: BlockAddr) -> Option<(Frame, Page)> {
-        self.frames[self.index().find(addr)?.label().frame as usize].clone()
+    fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Page>)> {
+        let (frame, page) = self.frames[self.index().find(addr)?.label().frame as usize].clone()?;
+        Some((frame, Some(page)))
     }
 
     fn hit(&self, addr: BlockAddr, now: Time) -> Option<(Version, Page)> {

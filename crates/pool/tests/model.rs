@@ -116,7 +116,7 @@ fn one_page_can_fill_several_frames_and_another_pool() {
     pool.install(frame(1, 9), page.clone());
     pool.install(frame(2, 9), page);
     let (_, page, _) = pool.remove(BlockAddr(1)).unwrap();
-    pool.install(frame(4, 9), page);
+    pool.install(frame(4, 9), page.unwrap());
     assert!(hit(&pool, 1).is_none());
     assert_eq!([hit(&pool, 2).unwrap()[0], hit(&pool, 4).unwrap()[0]], [9, 9]);
     drop(pool);

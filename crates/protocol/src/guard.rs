@@ -66,6 +66,22 @@ pub enum Guard {
     MapNeverGoesBack,
     /// 20: a server whose disk hangs leaves service.
     HungDiskFails,
+    /// 21: a primary refuses every node but the attached one.
+    AttachedRefusesOthers,
+    /// 21: a new primary answers nothing until it knows the newest attachment.
+    PrimaryKnowsAttachments,
+    /// 22: an attachment starts only when no shard has anything left of other nodes.
+    AttachmentClearsShards,
+    /// 22: it then waits out the lease of the attachment before it.
+    AttachmentWaitsALease,
+    /// 23: an attachment's lease runs out.
+    AttachmentLeaseExpires,
+    /// 23: only a primary under its own lease renews it.
+    RenewerIsLeased,
+    /// 24: an attached node waits until the block can be granted.
+    AttachedNeverBorrows,
+    /// 24: flash never fills RAM for an attached volume.
+    AttachedNeverReloaded,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

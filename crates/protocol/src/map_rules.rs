@@ -89,6 +89,11 @@ pub enum Refusal {
     OutOfVolumeIds,
     #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
     NoSuchServer(ServerId),
+    #[error(
+        "volume '{0}' is attached exclusively to a database engine; stop that engine, \
+         or if it has crashed for good, run `onecopy volume detach {0}`"
+    )]
+    Attached(String),
 }
 
 /// The map, and what the coordinators must remember to change it safely.
@@ -166,6 +171,11 @@ impl MapState {
         let outcome = match order.action {
             Action::Volume { ref name, edit } => {
                 let volume = volumes::apply(&mut self.map.volumes, name, edit)?;
+                if let VolumeEdit::Attach { .. } = edit {
+                    // Only later primaries need this, so watchers hear of it with the next change.
+                    let generation = self.map.volumes.revision;
+                    self.map.shards.iter_mut().for_each(|entry| entry.generation = generation);
+                }
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }

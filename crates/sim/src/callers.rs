@@ -202,7 +202,7 @@ impl Sim {
         let call = call.ok_or_else(|| Promise::Contract.broken(format!("{id:?} ends twice")))?;
         let done = match outcome {
             Outcome::Read { version, source, .. } => Done::Read(version, source),
-            Outcome::Written(version) => Done::Written(version),
+            Outcome::Claimed(version) | Outcome::Written(version) => Done::Written(version),
             Outcome::Conflict(version) => Done::Conflict(version),
             Outcome::Failed(failure) => Done::Failed(failure),
         };

@@ -19,6 +19,9 @@ pub type Block = [u8; BLOCK_SIZE];
 /// What an unwritten or discarded block reads as.
 pub static ZERO_BLOCK: Block = [0; BLOCK_SIZE];
 
+/// Stands for the checksum of a block that was claimed without its bytes. Those are never shipped.
+pub const UNREAD: u32 = 0;
+
 /// The CRC-32C that goes with a block from its writer to its readers.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

@@ -4,6 +4,7 @@
 //! borrowed slice, so the read path allocates nothing. Any change to a message's encoding raises
 //! [`frame::WIRE_VERSION`].
 
+pub mod attachment;
 pub mod block;
 pub mod frame;
 pub mod ids;
@@ -14,7 +15,7 @@ pub mod receipts;
 pub mod session;
 pub mod time;
 
-pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK, checksum};
+pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, UNREAD, ZERO_BLOCK, checksum};
 pub use ids::{
     ClusterId, Incarnation, Member, NodeId, ServerId, SessionId, ShardId, Term, Token, Version,
     VolumeId,

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attachment::Attachment;
 use crate::{BlockAddr, Member, ServerId, ShardId, Term, Version, VolumeId};
 
 /// One shard's line in the map. Only committed entries ever leave a coordinator, so anyone may pass
@@ -28,6 +29,9 @@ pub struct ShardEntry {
     /// An operator accepted the loss of writes from terms below this. While it equals `term`, the
     /// primary's server may lead with whatever its disk holds.
     pub loss_accepted_below: Term,
+    /// The cluster's newest attachment when the entry was made. A new primary answers nothing until
+    /// it knows that revision of the volumes.
+    pub generation: u64,
     /// Since when it has had no in-sync mirror, in Unix seconds. For display only.
     pub unprotected_since: Option<u64>,
 }
@@ -59,6 +63,8 @@ pub struct Volume {
     pub ram_limit: Option<Share>,
     /// A shrink has yet to discard the blocks past the end. It cannot grow until then.
     pub shrinking: bool,
+    /// While it has one, no other node may read or write it.
+    pub attachment: Option<Attachment>,
 }
 
 /// A part of a whole, in millionths.
@@ -106,6 +112,11 @@ impl Volumes {
     /// Finds a volume by name.
     pub fn named(&self, name: &str) -> Option<&Volume> {
         self.by_id.values().find(|volume| volume.name == name)
+    }
+
+    /// A volume's exclusive attachment, if it has one.
+    pub fn attachment(&self, id: VolumeId) -> Option<Attachment> {
+        self.by_id.get(&id)?.attachment
     }
 
     /// Whether `id` once existed and no longer does. A later map cannot undo that.

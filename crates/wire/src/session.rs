@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::attachment::{Attend, Attended};
 use crate::inspect::{FramePage, Scope};
 use crate::map::ShardEntry;
 use crate::{BlockAddr, Bytes, Content, ServerId, SessionId, ShardId, Term, Time, Token, Version};
@@ -21,8 +22,9 @@ pub enum ToServer<'a> {
         token: Token,
         /// How often the frame was hit since it was last lent, saturating.
         hits: u8,
-        /// The frame's bytes.
-        bytes: Bytes<'a>,
+        /// The frame's bytes, unless an engine keeps them.
+        #[serde(borrow)]
+        bytes: Option<Bytes<'a>>,
     },
     /// Asks to extend the lease of each of the node's sessions.
     Renew {
@@ -44,6 +46,8 @@ pub enum ToServer<'a> {
     CannotReach(ServerId),
     /// Answers [`ToNode::Inspect`].
     Inspected(u64, FramePage),
+    /// Answered by [`ToNode::Attended`].
+    Attend(Attend),
 }
 
 /// A read, write or reclaim. A node has at most one in flight for a block.
@@ -57,6 +61,8 @@ pub struct Request<'a> {
     pub term: Term,
     /// The revision of the volumes that the node knows.
     pub volumes_revision: u64,
+    /// That of the node's attachment, if it has had one.
+    pub generation: Option<u64>,
     /// What to do.
     #[serde(borrow)]
     pub action: Action<'a>,
@@ -78,6 +84,8 @@ pub enum Action<'a> {
     },
     /// A new version.
     Write(#[serde(borrow)] Write<'a>),
+    /// A grant without the bytes.
+    Claim,
 }
 
 /// A write, or a retry of one.
@@ -135,6 +143,8 @@ pub enum Reason {
     Recalled,
     /// It has no use for the grant, and nothing to populate.
     Unwanted,
+    /// A scan is done with it. It should land in storage RAM only if a slot is free.
+    Scanned,
 }
 
 /// From a server to a node.
@@ -176,6 +186,8 @@ pub enum ToNode<'a> {
     Inspect(u64, Scope),
     /// The server wonders whether it is cut off. Answered by [`ToServer::Renew`].
     Probe,
+    /// Answers [`ToServer::Attend`].
+    Attended(Attended),
 }
 
 /// The time for which a session's frames are readable.
@@ -223,6 +235,8 @@ pub enum Reply<'a> {
     Busy,
     /// The request failed for good.
     Failed(Failure),
+    /// The claim is decided, and the block is at this version.
+    Claimed(Version),
 }
 
 /// The tier that answered a read.
@@ -283,4 +297,10 @@ pub enum Failure {
     /// The write may have been applied, or may be later, once at most.
     #[error("the write's outcome is unknown; read the block to learn it, and see `onecopy status`")]
     OutcomeUnknown,
+    /// Another node has attached the volume.
+    #[error(
+        "the volume is attached exclusively to a database engine; stop that engine, \
+         or if it has crashed for good, run `onecopy volume detach`"
+    )]
+    Attached,
 }

@@ -3,12 +3,12 @@
 use std::mem;
 use std::task::Waker;
 
-use onecopy_protocol::node::{OpId, Outcome};
+use onecopy_protocol::node::{Grant, OpId, Outcome};
 use onecopy_wire::session::{Failure, Source};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Counters, Error, Page, Response, Result};
 
 /// Who gets an operation's result.
@@ -30,21 +30,26 @@ pub(crate) struct Released {
 #[derive(Default)]
 pub(super) struct Calls {
     /// With the block's number, for errors.
-    open: Slab<(u64, Recipient)>,
+    open: Slab<(u64, Recipient, Option<Grant>)>,
     released: Released,
 }
 
 impl Calls {
     pub fn begin(&mut self, block: u64, recipient: Recipient) -> OpId {
-        OpId(self.open.insert((block, recipient)) as u64)
+        OpId(self.open.insert((block, recipient, None)) as u64)
+    }
+
+    pub fn note_grant(&mut self, op: OpId, grant: Grant) {
+        self.open[op.0 as usize].2 = Some(grant);
     }
 
     pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {
-        let (block, recipient) = self.open.remove(op.0 as usize);
+        let (block, recipient, grant) = self.open.remove(op.0 as usize);
         self.released.permits += usize::from(recipient.has_permit);
         if let Some(mailbox) = recipient.mailbox {
             let result = result_of(outcome, block, closed);
-            self.released.wakers.extend(mailbox.deliver(Completion { tag: recipient.tag, result }));
+            let completion = Completion { tag: recipient.tag, result };
+            self.released.wakers.extend(mailbox.deliver(Delivery { completion, grant }));
         }
     }
 
@@ -58,7 +63,7 @@ fn result_of(outcome: Outcome<onecopy_pool::Page>, block: u64, closed: bool) -> 
         Outcome::Read { page, version, source } => {
             Ok(Response::Read(Page { bytes: page, version, source }))
         }
-        Outcome::Written(version) => Ok(Response::Written(version)),
+        Outcome::Written(version) | Outcome::Claimed(version) => Ok(Response::Written(version)),
         Outcome::Conflict(current) => Err(Error::Conflict { current }),
         Outcome::Failed(Failure::Unavailable) if closed => Err(Error::Closed),
         Outcome::Failed(cause) => Err(Error::Failed { block, cause }),
@@ -71,6 +76,7 @@ pub(super) fn count<P>(counters: &mut Counters, outcome: &Outcome<P>) {
         Outcome::Read { source: Source::Ram, .. } => &mut counters.ram_hits,
         Outcome::Read { source: Source::Peer, .. } => &mut counters.peer_hits,
         Outcome::Read { source: Source::Flash, .. } => &mut counters.flash_reads,
+        Outcome::Claimed(_) => return,
         Outcome::Written(_) => &mut counters.writes,
         Outcome::Conflict(_) => &mut counters.conflicts,
         Outcome::Failed(_) => &mut counters.failures,

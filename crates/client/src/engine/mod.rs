@@ -12,8 +12,8 @@ pub(crate) use calls::{Recipient, Released};
 use doubts::Doubts;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker, clock};
-use onecopy_pool::Pool;
-use onecopy_protocol::node::{Frames, Node, NodeNet, Operation, Outcome};
+use onecopy_pool::Page;
+use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Operation, Outcome, Standing};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::session::{Failure, ToNode};
@@ -23,8 +23,11 @@ use world::World;
 
 use crate::Counters;
 
+/// The library's pool, or the register of a database engine's own buffers.
+pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
+
 pub(crate) struct Engine {
-    node: Node<Pool>,
+    node: Node<AnyFrames>,
     world: World,
     doubts: Doubts,
     poller: Poller,
@@ -37,7 +40,7 @@ impl Engine {
     pub fn new(
         file: &ClusterFile,
         identity: Identity,
-        node: Node<Pool>,
+        node: Node<AnyFrames>,
         doubt: SyncSender<()>,
     ) -> io::Result<Self> {
         let poller = Poller::new(Duration::ZERO)?;
@@ -64,6 +67,7 @@ impl Engine {
         let operation = match operation {
             Operation::Read => Operation::Read,
             Operation::Scan => Operation::Scan,
+            Operation::Claim => Operation::Claim,
             Operation::Write { page, if_version, placement } => {
                 let page = page.map(|bytes| self.node.page(bytes));
                 Operation::Write { page, if_version, placement }
@@ -89,16 +93,16 @@ impl Engine {
         }
     }
 
-    pub fn evict(&mut self, addr: BlockAddr) {
-        if !self.world.closed {
-            self.node.evict(&mut self.world.io(), addr);
-        }
+    /// Gives the node an event, unless it is closed.
+    pub fn drive<R>(
+        &mut self,
+        event: impl FnOnce(&mut Node<AnyFrames>, &mut NodeIo<'_, Page>) -> R,
+    ) -> Option<R> {
+        (!self.world.closed).then(|| event(&mut self.node, &mut self.world.io()))
     }
 
     pub fn on_map(&mut self, update: MapUpdate) {
-        if !self.world.closed {
-            self.node.on_map(&mut self.world.io(), update);
-        }
+        self.drive(|node, io| node.on_map(io, update));
     }
 
     pub fn flush(&mut self) {
@@ -133,6 +137,9 @@ impl Engine {
             }
             self.node.tick(&mut self.world.io());
         }
+        if self.standing() == Some(Standing::Superseded) {
+            self.close();
+        }
     }
 
     /// Hides every frame, fails what is in flight, and tells the servers.
@@ -156,6 +163,20 @@ impl Engine {
         self.world.closed
     }
 
+    pub fn standing(&self) -> Option<Standing> {
+        self.node.standing()
+    }
+
+    /// Until when an attached engine may trust its buffers, or `None` if it never may again.
+    pub fn trusted_until(&self) -> Option<Time> {
+        match self.standing() {
+            _ if self.world.closed => None,
+            Some(Standing::Superseded) => None,
+            Some(Standing::Started(until)) => Some(until),
+            _ => Some(Time::ZERO),
+        }
+    }
+
     pub fn has_links(&self) -> bool {
         self.world.has_links()
     }
@@ -177,7 +198,7 @@ impl Engine {
     }
 }
 
-fn on_event(node: &mut Node<Pool>, world: &mut World, server: ServerId, event: LinkEvent<'_>) {
+fn on_event(node: &mut Node<AnyFrames>, world: &mut World, server: ServerId, event: LinkEvent<'_>) {
     let error = match event {
         LinkEvent::Frame(body) => match frame::decode(body) {
             Ok(message) => {

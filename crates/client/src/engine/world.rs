@@ -5,7 +5,7 @@ use onecopy_net::copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError, Poller, clock};
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{NodeIo, NodeNet, OpId, Outcome};
+use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::session::{Notice, Reason, ToServer};
 use onecopy_wire::{ClusterId, NodeId, ServerId};
@@ -89,7 +89,10 @@ impl World {
 
     /// Counts a message that is about to be sent, and finds its link.
     fn route(&mut self, server: ServerId, message: &ToServer<'_>) -> Option<LinkId> {
-        if let ToServer::Notice(Notice { reason: Reason::Evicted, bytes, .. }) = message {
+        if let ToServer::Notice(Notice {
+            reason: Reason::Evicted | Reason::Scanned, bytes, ..
+        }) = message
+        {
             self.counters.evictions += 1;
             self.counters.shipped_evictions += u64::from(bytes.is_some());
         }
@@ -139,6 +142,10 @@ impl NodeNet<Page> for World {
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
         calls::count(&mut self.counters, &outcome);
         self.calls.end(op, outcome, self.closed);
+    }
+
+    fn granted(&mut self, op: OpId, grant: Grant) {
+        self.calls.note_grant(op, grant);
     }
 
     fn observe(&mut self, event: CopyEvent) {

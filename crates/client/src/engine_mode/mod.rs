@@ -1,44 +1,54 @@
 //! The library's second mode, for an engine that owns its buffers.
-#![allow(unused_variables, clippy::missing_panics_doc)]
+//!
+//! It is the pool mode's node and driver over a register of grants in place of the pool.
 
+mod attach;
+mod queue;
 mod types;
 
+use std::fmt;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
+use onecopy_net::clock;
+use onecopy_pool::Checker;
+pub use onecopy_protocol::node::Grant;
+use onecopy_protocol::node::Operation;
+use onecopy_wire::Time;
+use onecopy_wire::attachment::Attachment;
+use onecopy_wire::session::Reason;
+pub use queue::EngineQueue;
 pub use types::{
-    Access, Answer, EngineCompletion, EngineOptions, EngineRequest, Eviction, Grant, Lease,
-    OnRecall,
+    Access, Answer, EngineCompletion, EngineOptions, EngineRequest, Eviction, Lease, OnRecall,
 };
 
-use crate::{Block, Client, ClusterFile, Result, WriteOptions};
+use crate::mailbox::Delivery;
+use crate::volume::Prepared;
+use crate::{Block, Counters, NodeId, Request, Result, Volume, WriteOptions};
 
 /// One volume, on a node of its own whose cache is the engine's buffers. Clones are cheap, and any
 /// thread may call it. Requests for one block take effect in the order submitted.
-#[derive(Clone, Debug)]
-pub struct EngineVolume {}
+#[derive(Clone)]
+pub struct EngineVolume {
+    volume: Volume,
+    checker: Checker,
+    attachment: Option<Attachment>,
+}
 
 impl EngineVolume {
-    /// Connects, and attaches unless access is shared. Attaching needs every shard to have a
-    /// primary, and takes one lease (1.25 s). Fails with `Error::Attached` if it is refused.
-    pub fn open(file: &ClusterFile, name: &str, options: EngineOptions) -> Result<Self> {
-        todo!()
-    }
-
     /// Reads a block into a buffer that the engine will keep, and takes it out of storage RAM.
     pub fn take(&self, block: u64, buffer: &mut Block) -> Result<Answer> {
-        todo!()
+        self.fetch(EngineRequest::Take(block), buffer)
     }
 
     /// As `take` without the bytes, for a buffer that the engine fills itself.
     pub fn claim(&self, block: u64) -> Result<Answer> {
-        todo!()
+        self.call(EngineRequest::Claim(block))
     }
 
-    /// Reads a block for one use, and leaves its copy in storage RAM where it is.
+    /// Reads a block for one use, and leaves its copy in storage RAM where it is. If the
+    /// engine holds the block, that grant ends.
     pub fn read_uncached(&self, block: u64, buffer: &mut Block) -> Result<Answer> {
-        todo!()
+        self.fetch(EngineRequest::ReadUncached(block), buffer)
     }
 
     /// Writes a block durably, and ends its grant. `Placement::Keep` (the block is in a buffer)
@@ -49,95 +59,114 @@ impl EngineVolume {
         bytes: &[u8],
         options: impl Into<WriteOptions>,
     ) -> Result<Answer> {
-        todo!()
+        self.call(EngineRequest::Write(block, bytes, options.into()))
     }
 
     /// Gives a clean buffer up, once the engine can no longer find it, so that it lands in storage
     /// RAM. Never waits. Bytes that are not the stored version are refused there, which is routine.
     /// Tells whether the grant was still current.
     pub fn evict(&self, grant: Grant, bytes: &Block, eviction: Eviction) -> bool {
-        todo!()
+        let reason = match eviction {
+            Eviction::Normal => Reason::Evicted,
+            Eviction::Ring => Reason::Scanned,
+        };
+        self.give_up(grant, reason, Some(bytes))
     }
 
     /// As `evict`, but nothing lands in storage RAM.
     pub fn release(&self, grant: Grant) -> bool {
-        todo!()
+        self.give_up(grant, Reason::Unwanted, None)
     }
 
     /// Makes the blocks read as zeros, and ends their grants. One request for each block.
     pub fn discard_range(&self, blocks: Range<u64>) -> Result<()> {
-        todo!()
+        self.volume.discard_range(blocks).map_err(|error| self.explain(error))
     }
 
     /// With shared access: whether the grant's buffer may answer a read that began before this
     /// call. If not, take the block again. No lock and no system call.
     pub fn holds(&self, grant: Grant) -> bool {
-        todo!()
+        self.checker.holds(grant, clock::now())
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After
     /// `Lease::Ended`, requests fail with `Error::Superseded` or `Error::Closed`.
     pub fn lease(&self) -> Lease {
-        todo!()
+        match self.volume.hub().trusted_until() {
+            Some(until) if clock::now() < until => Lease::Live(until - Time::ZERO),
+            Some(_) => Lease::Lapsed,
+            None => Lease::Ended,
+        }
     }
 
     /// Makes a queue for up to `depth` requests (1 to 16,384).
     pub fn queue(&self, depth: usize) -> Result<EngineQueue> {
-        todo!()
+        Ok(EngineQueue { engine: self.clone(), queue: self.volume.client().queue(depth)? })
     }
 
     /// The volume's size in blocks.
     pub fn blocks(&self) -> u64 {
-        todo!()
+        self.volume.blocks()
     }
 
-    /// The node, for its id and counters.
-    pub fn client(&self) -> &Client {
-        todo!()
+    /// What `where` and `audit` call this engine.
+    pub fn id(&self) -> NodeId {
+        self.volume.client().id()
     }
 
-    /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
-    /// Without it the volume stays attached, as after a crash, until another engine attaches.
-    pub fn detach(&self) -> Result<()> {
-        todo!()
+    /// What it has done so far.
+    pub fn counters(&self) -> Counters {
+        self.volume.client().counters()
+    }
+
+    /// Ends every grant and the lease, on every clone, and leaves the volume attached.
+    pub fn close(&self) {
+        self.volume.client().close();
+    }
+
+    fn fetch(&self, request: EngineRequest<'_>, buffer: &mut Block) -> Result<Answer> {
+        self.call(request).inspect(|answer| answer.page.iter().for_each(|page| *buffer = **page))
+    }
+
+    fn call(&self, request: EngineRequest<'_>) -> Result<Answer> {
+        let delivery = self.volume.hub().block_on(self.volume.deliver(self.prepare(request)));
+        self.completion(delivery).result
+    }
+
+    fn prepare<'a>(&self, request: EngineRequest<'a>) -> Prepared<'a> {
+        let prepared = self.volume.prepare(match request {
+            EngineRequest::Take(block) | EngineRequest::Claim(block) => Request::Read(block),
+            EngineRequest::ReadUncached(block) => Request::Scan(block),
+            EngineRequest::Write(block, bytes, options) => Request::Write(block, bytes, options),
+            EngineRequest::Discard(block) => Request::Discard(block),
+        });
+        match (request, prepared) {
+            (EngineRequest::Claim(_), Prepared::ForEngine(addr, _)) => {
+                Prepared::ForEngine(addr, Operation::Claim)
+            }
+            (_, prepared) => prepared,
+        }
+    }
+
+    fn completion(&self, Delivery { completion, grant }: Delivery) -> EngineCompletion {
+        let result = match completion.result {
+            Ok(it) => Ok(Answer { version: it.version(), grant, page: it.into_page() }),
+            Err(error) => Err(self.explain(error)),
+        };
+        EngineCompletion { tag: completion.tag, result }
+    }
+
+    fn give_up(&self, grant: Grant, reason: Reason, bytes: Option<&Block>) -> bool {
+        let hub = self.volume.hub();
+        let was_current =
+            hub.with_engine(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
+        hub.send_soon();
+        was_current == Some(true)
     }
 }
 
-/// Many requests in flight from one thread. It works as [`crate::Queue`] does.
-#[derive(Debug)]
-pub struct EngineQueue {}
-
-impl EngineQueue {
-    /// Starts a request. Fails only with `Error::QueueFull`.
-    pub fn submit(&mut self, tag: u64, request: EngineRequest<'_>) -> Result<()> {
-        todo!()
-    }
-
-    /// Sends what was submitted.
-    pub fn flush(&mut self) {}
-
-    /// The next completion, if there is one. It does the I/O, and never waits.
-    pub fn poll(&mut self) -> Option<EngineCompletion> {
-        todo!()
-    }
-
-    /// The next completion, or `None` after `timeout`.
-    pub fn wait(&mut self, timeout: Duration) -> Option<EngineCompletion> {
-        todo!()
-    }
-
-    /// How many requests were submitted and not yet collected.
-    pub fn in_flight(&self) -> usize {
-        todo!()
-    }
-
-    /// Whether `submit` would be refused.
-    pub fn is_full(&self) -> bool {
-        todo!()
-    }
-
-    /// See [`crate::Queue::descriptor`].
-    pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
-        todo!()
+impl fmt::Debug for EngineVolume {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "EngineVolume({})", self.volume.name())
     }
 }

@@ -1,8 +1,8 @@
 //! What an engine chooses, asks for and gets back.
 
-use std::num::NonZeroU64;
 use std::time::Duration;
 
+use onecopy_protocol::node::Grant;
 use onecopy_wire::Version;
 
 use crate::{Options, Page, Result, WriteOptions};
@@ -19,8 +19,8 @@ pub enum Access {
     Shared,
 }
 
-/// Told the block and the grant, when a grant ends other than by the engine's eviction, release or
-/// write. It runs on a thread of its own, and nothing waits for it. It is a hint to free the
+/// Told the block and the grant, when a grant ends other than by the engine's eviction, release,
+/// claim or write. It runs on a thread of its own, and nothing waits for it. It is a hint to free the
 /// buffer: the grant is void already, and calls are skipped if 65,536 are waiting.
 pub type OnRecall = Box<dyn FnMut(u64, Grant) + Send>;
 
@@ -32,15 +32,9 @@ pub struct EngineOptions {
     /// See [`OnRecall`].
     pub on_recall: Option<OnRecall>,
     /// As for a pool. `cache` is the size of the engine's buffers, with any on their way out.
-    /// Past that many grants, the oldest is recalled.
+    /// Past that many grants, an old one is recalled.
     pub node: Options,
 }
-
-/// Names one stay of one block in the engine's buffers. It lasts through a failover, and ends with
-/// an eviction, a release, a recall, or the engine's next request for the block. Naming a grant
-/// that has ended does nothing, so a notice may be late, repeated or never sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Grant(pub NonZeroU64);
 
 /// How much an evicted block deserves storage RAM.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

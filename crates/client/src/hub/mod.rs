@@ -8,7 +8,7 @@ pub(crate) mod background;
 mod wait;
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub(crate) struct Hub {
     contenders: AtomicUsize,
     /// [`Engine::deadline`], as of its last unlock.
     deadline: AtomicU64,
+    /// [`Engine::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
+    trusted_until: AtomicU64,
     /// Room for operations, handed out in order of arrival.
     pub permits: Semaphore,
     /// Readable while a socket needs a turn.
@@ -56,6 +58,7 @@ impl Hub {
             engine: Mutex::new(engine),
             contenders: 0.into(),
             deadline: 0.into(),
+            trusted_until: 0.into(),
             permits: Semaphore::new(options.max_in_flight),
             attendance: Attendance::new(background, sockets.clone())?,
             sockets,
@@ -94,6 +97,11 @@ impl Hub {
     pub fn close(&self) {
         self.with_engine(Engine::close);
         self.attendance.summon();
+    }
+
+    /// See [`Engine::trusted_until`].
+    pub fn trusted_until(&self) -> Option<Time> {
+        Some(Time(self.trusted_until.load(Acquire))).filter(|&until| until != Time::NEVER)
     }
 
     fn deadline(&self) -> Time {
@@ -135,6 +143,7 @@ impl Hub {
     fn unlock(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
         let released = engine.take_released();
         self.deadline.store(engine.deadline().0, Relaxed);
+        self.trusted_until.store(engine.trusted_until().unwrap_or(Time::NEVER).0, Release);
         drop(engine);
         if released.permits == 0 && released.wakers.is_empty() {
             return false;

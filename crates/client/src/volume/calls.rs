@@ -1,6 +1,7 @@
 //! Every call that waits, written once as a future. The blocking and async forms differ only in
 //! who does the I/O meanwhile.
 
+use std::convert::identity;
 use std::future::poll_fn;
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use tokio::task::coop::unconstrained;
 
 use super::{Prepared, Volume};
 use crate::engine::Recipient;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Page, Request, Response, Result};
 
 /// How many blocks of a range are discarded together.
@@ -19,17 +20,18 @@ const DISCARD_BATCH: u64 = 1024;
 impl Volume {
     /// Starts the requests as fast as there is room, and hands `finish` each result, tagged with
     /// its request's position.
-    async fn run<'a>(
+    async fn run<'a, R>(
         &self,
-        requests: impl IntoIterator<Item = Request<'a>>,
-        mut finish: impl FnMut(Completion),
+        requests: impl IntoIterator<Item = R>,
+        prepare: impl Fn(R) -> Prepared<'a>,
+        mut finish: impl FnMut(Delivery),
     ) {
         let hub = self.hub();
         let mailbox = Mailbox::spare();
         let mut started = 0;
         for (tag, request) in (0..).zip(requests) {
-            match self.prepare(request) {
-                Prepared::Done(result) => finish(Completion { tag, result }),
+            match prepare(request) {
+                Prepared::Done(result) => finish(Completion { tag, result }.into()),
                 Prepared::ForEngine(addr, operation) => {
                     self.take_permit().await;
                     let mailbox = Some(mailbox.clone());
@@ -62,10 +64,14 @@ impl Volume {
         permit.forget();
     }
 
+    pub(crate) async fn deliver(&self, request: Prepared<'_>) -> Delivery {
+        let mut delivery = None;
+        self.run([request], identity, |it| delivery = Some(it)).await;
+        delivery.expect("every request completes")
+    }
+
     async fn one(&self, request: Request<'_>) -> Result<Response> {
-        let mut result = None;
-        self.run([request], |completion| result = Some(completion.result)).await;
-        result.expect("every request completes")
+        self.deliver(self.prepare(request)).await.completion.result
     }
 
     pub(super) async fn fetch(&self, request: Request<'_>) -> Result<Page> {
@@ -81,7 +87,8 @@ impl Volume {
         requests: impl IntoIterator<Item = Request<'a>>,
     ) -> Vec<Result<Response>> {
         let mut completions = Vec::new();
-        self.run(requests, |completion| completions.push(completion)).await;
+        self.run(requests, |request| self.prepare(request), |it| completions.push(it.completion))
+            .await;
         completions.sort_unstable_by_key(|completion| completion.tag);
         completions.into_iter().map(|completion| completion.result).collect()
     }

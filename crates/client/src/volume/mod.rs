@@ -97,7 +97,7 @@ impl Volume {
     /// Evicts a block now, if it is cached, so that it lands in storage RAM.
     pub fn evict(&self, block: u64) {
         if let Some(addr) = self.addr(block) {
-            self.hub().with_engine(|engine| engine.evict(addr));
+            self.hub().with_engine(|engine| engine.drive(|node, io| node.evict(io, addr)));
             self.hub().send_soon();
         }
     }
@@ -155,7 +155,7 @@ impl Volume {
         (block < BlockAddr::MAX_BLOCKS).then(|| BlockAddr::new(self.id, block))
     }
 
-    fn hub(&self) -> &Hub {
+    pub(crate) fn hub(&self) -> &Hub {
         &self.client.0.hub
     }
 }

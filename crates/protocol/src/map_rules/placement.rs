@@ -108,6 +108,7 @@ fn unformed(shard: ShardId, home: [ServerId; 2]) -> ShardEntry {
         mirror: None,
         floor: Version::ZERO,
         loss_accepted_below: Term(0),
+        generation: 0,
         unprotected_since: None,
     }
 }

@@ -1,7 +1,8 @@
 //! Creating, resizing and deleting volumes.
 
+use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};
-use onecopy_wire::{BlockAddr, VolumeId};
+use onecopy_wire::{BlockAddr, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
@@ -25,6 +26,15 @@ pub enum VolumeEdit {
     Delete,
     /// Sets or lifts its limit on storage RAM.
     RamLimit(Option<Share>),
+    /// Attaches it exclusively.
+    Attach {
+        /// To this node.
+        node: NodeId,
+        /// Only if this is still its attachment.
+        replacing: Option<Attachment>,
+    },
+    /// Ends this attachment. It must have started, so that no older one is left, and have stopped.
+    Detach(Attachment),
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -50,7 +60,14 @@ pub(super) fn apply(
         VolumeEdit::FinishShrink => Volume { shrinking: false, ..existing()? },
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..existing()? },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..existing()? },
-        VolumeEdit::Delete => existing()?,
+        VolumeEdit::Delete => attached_to(existing()?, None)?,
+        VolumeEdit::Attach { node, replacing } => {
+            let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
+            Volume { attachment, ..attached_to(existing()?, replacing)? }
+        }
+        VolumeEdit::Detach(it) => {
+            Volume { attachment: None, ..attached_to(existing()?, Some(it))? }
+        }
     };
     if edit == VolumeEdit::Delete {
         volumes.by_id.remove(&volume.id);
@@ -82,6 +99,7 @@ fn created(volumes: &Volumes, name: &str, blocks: u64) -> Result<Volume, Refusal
         victim_cache: true,
         ram_limit: None,
         shrinking: false,
+        attachment: None,
     })
 }
 
@@ -90,7 +108,12 @@ fn resized(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
     if volume.shrinking && blocks > volume.blocks {
         return Err(Refusal::StillShrinking(volume.name));
     }
+    let volume = if blocks < volume.blocks { attached_to(volume, None)? } else { volume };
     Ok(Volume { blocks, shrinking: volume.shrinking || blocks < volume.blocks, ..volume })
+}
+
+fn attached_to(volume: Volume, expected: Option<Attachment>) -> Result<Volume, Refusal> {
+    if volume.attachment == expected { Ok(volume) } else { Err(Refusal::Attached(volume.name)) }
 }
 
 fn check_size(blocks: u64) -> Result<(), Refusal> {

@@ -2,13 +2,15 @@
 
 use onecopy_wire::inspect::{FramePage, FrameRow, Scope};
 use onecopy_wire::session::{Demand, Notice, Reason, ToServer};
-use onecopy_wire::{BlockAddr, Bytes, ServerId, Time, Token, checksum};
+use onecopy_wire::{Block, BlockAddr, Bytes, ServerId, Time, Token, UNREAD, checksum};
 
-use super::{Frame, Frames, Io, Node, NodeIo};
+use super::{Frame, Frames, Grant, Io, Node, NodeIo};
 use crate::copies::{CopyEvent, scan_slots};
 use crate::guard::Guard;
 use crate::known_map::has_victim_cache;
 use crate::server::Population;
+
+type Removed<F> = Option<(Frame, Option<<F as Frames>::Page>, u8)>;
 
 /// Gives back a grant that has no frame.
 pub(super) fn release<P>(
@@ -21,20 +23,47 @@ pub(super) fn release<P>(
     io.net.send(server, &ToServer::Notice(Notice { addr, token, reason, hits: 0, bytes: None }));
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     /// Evicts a block now, if it is cached.
     pub fn evict(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
-        let Some((frame, page, hits)) = self.remove_frame(io, addr) else { return };
+        let Some((frame, page, hits)) = self.revoke_frame(io, addr) else { return };
+        // An engine may still be using its buffer, so nothing may take its place.
+        let reason = if page.is_some() { Reason::Evicted } else { Reason::Unwanted };
+        self.send_notice(io, frame, (reason, hits), page.as_deref());
+    }
+
+    /// An engine has given a buffer up. Says whether its grant was still current.
+    pub fn give_up(
+        &mut self,
+        io: &mut Io<'_, F>,
+        grant: Grant,
+        reason: Reason,
+        bytes: Option<&Block>,
+    ) -> bool {
+        let removed = self.frames.block_of(grant).and_then(|addr| self.remove_frame(io, addr));
+        let Some((frame, ..)) = removed else { return false };
+        self.send_notice(io, frame, (reason, 0), bytes.filter(|_| frame.checksum != UNREAD));
+        true
+    }
+
+    fn send_notice(
+        &mut self,
+        io: &mut Io<'_, F>,
+        frame: Frame,
+        (reason, hits): (Reason, u8),
+        bytes: Option<&Block>,
+    ) {
+        let Frame { addr, token, .. } = frame;
         let session = self.shard(frame.lease.shard).session;
         let Some(session) = session.filter(|_| !self.is_hidden(frame)) else { return };
-        let wanted = self.settings.population != Population::Reload
+        let wanted = (self.settings.population != Population::Reload || self.is_attached())
             && has_victim_cache(&self.volumes, addr.volume());
         let shed = wanted && io.net.is_backed_up(session.server);
         if shed && !Guard::ReleaseNeverShed.holds() {
             return;
         }
-        let bytes = (wanted && !shed).then_some(Bytes(&page));
-        let notice = Notice { addr, token: frame.token, reason: Reason::Evicted, hits, bytes };
+        let bytes = bytes.filter(|_| wanted && !shed).map(Bytes);
+        let notice = Notice { addr, token, reason, hits, bytes };
         io.net.send_lazily(session.server, &ToServer::Notice(notice));
     }
 
@@ -48,7 +77,7 @@ impl<F: Frames> Node<F> {
                 token: frame.token,
                 version: frame.version,
                 readable: !self.is_hidden(frame) && session.is_some_and(|it| now < it.until),
-                intact: checksum(&*page) == frame.checksum,
+                intact: page.is_none_or(|page| checksum(&*page) == frame.checksum),
             })
         };
         let (rows, next) = match scope {
@@ -77,20 +106,34 @@ impl<F: Frames> Node<F> {
         self.shard(lease.shard).held += 1;
     }
 
-    pub(super) fn remove_frame(
-        &mut self,
-        io: &mut Io<'_, F>,
-        addr: BlockAddr,
-    ) -> Option<(Frame, F::Page, u8)> {
-        let (frame, page, hits) = self.frames.remove(addr)?;
-        io.net.observe(CopyEvent::Removed { addr, token: frame.token });
+    /// Makes a hidden frame readable again, under a new grant.
+    pub(super) fn revive(&mut self, io: &mut Io<'_, F>, hidden: Frame, token: Token) {
+        let Frame { addr, version, .. } = hidden;
+        self.note_removed(io, hidden);
+        let shard = self.shard(hidden.lease.shard);
+        let lease = shard.lease_key();
+        shard.held += 1;
+        io.net.observe(CopyEvent::Installed { addr, token, version, lease });
+        self.frames.regrant(Frame { token, lease, ..hidden });
+    }
+
+    pub(super) fn remove_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) -> Removed<F> {
+        self.frames.remove(addr).inspect(|&(frame, ..)| self.note_removed(io, frame))
+    }
+
+    /// Removes a frame that its owner would have kept.
+    pub(super) fn revoke_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) -> Removed<F> {
+        self.frames.revoke(addr).inspect(|&(frame, ..)| self.note_removed(io, frame))
+    }
+
+    fn note_removed(&mut self, io: &mut Io<'_, F>, frame: Frame) {
+        io.net.observe(CopyEvent::Removed { addr: frame.addr, token: frame.token });
         let was_hidden = self.is_hidden(frame);
         let shard = &mut self.shards[frame.lease.shard.0 as usize];
         match was_hidden {
             true => self.sweep.unhide(&mut shard.hidden),
             false => shard.held -= 1,
         }
-        Some((frame, page, hits))
     }
 
     pub(super) fn on_recall(
@@ -106,14 +149,14 @@ impl<F: Frames> Node<F> {
         else {
             return release(io, server, addr, token, Reason::Recalled);
         };
-        let bytes = Bytes(&page);
+        let bytes = page.as_deref().map(Bytes);
         if demand == Demand::Lend {
             let hits = self.frames.take_recent_hits(addr);
             return io.net.send(server, &ToServer::Lend { addr, token, hits, bytes });
         }
-        let removed = Guard::RecallHidesFrame.holds().then(|| self.remove_frame(io, addr));
+        let removed = Guard::RecallHidesFrame.holds().then(|| self.revoke_frame(io, addr));
         let hits = removed.flatten().map_or(0, |(_, _, hits)| hits);
-        let bytes = (demand == Demand::Surrender).then_some(bytes);
+        let bytes = bytes.filter(|_| demand == Demand::Surrender);
         let notice = Notice { addr, token, reason: Reason::Recalled, hits, bytes };
         io.net.send(server, &ToServer::Notice(notice));
     }

@@ -1,5 +1,6 @@
 //! What the node machine needs from the buffer cache that it governs.
 
+use std::num::NonZeroU64;
 use std::ops::Deref;
 
 use onecopy_wire::{Block, BlockAddr, Time, Token, Version};
@@ -23,8 +24,16 @@ pub struct Frame {
     pub is_proven: bool,
 }
 
+/// Names one stay of one block in an engine's buffers. It lasts through a failover, and ends with
+/// an eviction, a release, a recall, or the engine's next request for the block. Naming a grant
+/// that has ended does nothing, so a notice may be late, repeated or never sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Grant(pub NonZeroU64);
+
 /// A cache of immutable frames, one at most for a block. Other threads may hit it at any time, so
 /// whatever hides a frame has taken effect, for all of them, when it returns.
+///
+/// The bytes may be an engine's own. Such frames have no page, and a [`Grant`] instead.
 pub trait Frames {
     /// A counted reference to immutable bytes. It outlives its frame, and is then no cached copy.
     type Page: Clone + Deref<Target = Block>;
@@ -42,10 +51,32 @@ pub trait Frames {
     fn install(&mut self, frame: Frame, page: Self::Page);
 
     /// Removes a block's frame, and tells how often it was hit since it was installed.
-    fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Self::Page, u8)>;
+    fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Self::Page>, u8)>;
+
+    /// As `remove`, when the owner of the bytes did not ask for it.
+    fn revoke(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Self::Page>, u8)> {
+        self.remove(addr)
+    }
+
+    /// Gives a hidden frame a new token and lease.
+    fn regrant(&mut self, frame: Frame) {
+        if let Some((_, Some(page), _)) = self.remove(frame.addr) {
+            self.install(frame, page);
+        }
+    }
+
+    /// What an engine calls a block's frame.
+    fn grant_of(&self, _: BlockAddr) -> Option<Grant> {
+        None
+    }
+
+    /// The block whose frame an engine calls so.
+    fn block_of(&self, _: Grant) -> Option<BlockAddr> {
+        None
+    }
 
     /// A block's frame, readable or hidden. This is no hit.
-    fn get(&self, addr: BlockAddr) -> Option<(Frame, Self::Page)>;
+    fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Self::Page>)>;
 
     /// Reads a block, if its frame is readable at `now`.
     fn hit(&self, addr: BlockAddr, now: Time) -> Option<(Version, Self::Page)>;

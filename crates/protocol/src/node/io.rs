@@ -3,6 +3,7 @@
 use onecopy_wire::session::{Failure, Placement, Source, ToServer};
 use onecopy_wire::{ServerId, Time, Version};
 
+use super::Grant;
 use crate::copies::CopyEvent;
 
 /// The caller's name for an operation. Unique among those not yet completed.
@@ -16,6 +17,8 @@ pub enum Operation<P> {
     Read,
     /// Reads it and leaves its cached copy where it is.
     Scan,
+    /// Takes its grant without its bytes. Only for frames that have no pages.
+    Claim,
     /// Writes it.
     Write {
         /// The bytes. `None` discards the block, and is allowed past the volume's end.
@@ -39,6 +42,8 @@ pub enum Outcome<P> {
         /// The tier that answered.
         source: Source,
     },
+    /// The claimed block is at this version.
+    Claimed(Version),
     /// The write committed at this version.
     Written(Version),
     /// The conditional write did nothing, as the block was at this version.
@@ -63,6 +68,8 @@ pub trait NodeNet<P> {
     fn is_backed_up(&self, server: ServerId) -> bool;
     /// Ends an operation. Called once for each, possibly while it is being submitted.
     fn complete(&mut self, op: OpId, outcome: Outcome<P>);
+    /// Tells the grant of an engine's operation, just before it ends.
+    fn granted(&mut self, op: OpId, grant: Grant);
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);
 }

@@ -60,7 +60,7 @@ impl Link {
     }
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     /// A server welcomed the dial.
     pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerId) {
         let link = self.link(server);

@@ -4,6 +4,7 @@
 //! hidden before any message that lets another copy exist. At most one request is in flight for a
 //! block, and it is given up only together with its session.
 
+mod attachment;
 mod cache;
 mod frames;
 mod io;
@@ -16,13 +17,15 @@ mod shard;
 
 use std::time::Duration;
 
-pub use frames::{Frame, Frames};
+pub use attachment::Standing;
+pub use frames::{Frame, Frames, Grant};
 pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
 use onecopy_wire::{Block, BlockAddr, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
+use self::attachment::Attaching;
 use self::links::Link;
 use self::queue::Queue;
 use self::reclaim::Sweep;
@@ -50,23 +53,24 @@ impl Default for NodeSettings {
 type Io<'a, F> = NodeIo<'a, <F as Frames>::Page>;
 
 /// One database node. It dials a server when it first needs it, and the rest little by little.
-pub struct Node<F: Frames> {
+pub struct Node<F: Frames + ?Sized> {
     settings: NodeSettings,
-    frames: F,
+    frames: Box<F>,
     volumes: Volumes,
     shards: Vec<Shard>,
     links: FxHashMap<ServerId, Link>,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     sweep: Sweep,
+    attaching: Option<Attaching>,
     stalls: Stalls,
     /// Numbers requests, writes and dials.
     last_number: u64,
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     /// Starts with empty `frames`.
-    pub fn new(map: ClusterMap, settings: NodeSettings, frames: F) -> Self {
+    pub fn new(map: ClusterMap, settings: NodeSettings, frames: Box<F>) -> Self {
         let mut links = FxHashMap::<ServerId, Link>::default();
         for entry in &map.shards {
             for server in entry.home {
@@ -81,6 +85,7 @@ impl<F: Frames> Node<F> {
             links,
             queues: FxHashMap::default(),
             sweep: Sweep::default(),
+            attaching: None,
             stalls: Stalls::default(),
             last_number: 0,
         }
@@ -125,6 +130,7 @@ impl<F: Frames> Node<F> {
                 io.net.send(server, &ToServer::Left(shard, session));
             }
             ToNode::Resume(shard) => self.send_waiting(io, |entry| entry.shard == shard),
+            ToNode::Attended(answer) => self.on_attended(io, server, answer),
             ToNode::Probe => io.net.send(server, &ToServer::Renew { asked: io.now }),
             ToNode::Inspect(id, scope) => {
                 io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
@@ -150,6 +156,7 @@ impl<F: Frames> Node<F> {
     pub fn tick(&mut self, io: &mut Io<'_, F>) {
         self.stalls.tick(io.now);
         self.tend_links(io);
+        self.tend_attachment(io);
         self.fail_waiters(io, io.now);
         self.send_waiting(io, |_| true);
         self.sweep.refill(self.frames.capacity());

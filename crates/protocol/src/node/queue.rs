@@ -26,8 +26,8 @@ pub(super) struct SentWrite {
 }
 
 impl<P> Waiter<P> {
-    pub fn is_write(&self) -> bool {
-        matches!(self.operation, Operation::Write { .. })
+    pub fn is_reader(&self) -> bool {
+        matches!(self.operation, Operation::Read | Operation::Scan)
     }
 
     /// What to tell the caller when giving up because of `cause`.
@@ -63,7 +63,7 @@ impl<P> Default for Queue<P> {
 impl<P> Queue<P> {
     /// How many waiters at the front only read.
     pub fn readers(&self) -> usize {
-        self.waiters.iter().take_while(|waiter| !waiter.is_write()).count()
+        self.waiters.iter().take_while(|waiter| waiter.is_reader()).count()
     }
 
     /// Removes the first waiter if its time is up. Its request stays in flight.

@@ -88,7 +88,7 @@ impl Sweep {
     }
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn sweep_frames(&mut self, io: &mut Io<'_, F>) {
         while self.sweep.reclaims < WINDOW
             && let Some(index) = self.sweep.next(self.frames.capacity())
@@ -103,8 +103,8 @@ impl<F: Frames> Node<F> {
 
     fn reclaim(&mut self, io: &mut Io<'_, F>, frame: Frame) {
         let Frame { addr, version, checksum, lease, .. } = frame;
-        if io.now - self.shard(lease.shard).hidden.since > KEEP_HIDDEN {
-            self.remove_frame(io, addr);
+        if io.now - self.shard(lease.shard).hidden.since > KEEP_HIDDEN && !self.is_attached() {
+            self.revoke_frame(io, addr);
         } else if !self.queues.contains_key(&addr)
             && let Some(server) = self.reach_primary(io, lease.shard)
             && self.shard(lease.shard).hidden.may_reclaim(io.now)

@@ -1,7 +1,7 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
 use onecopy_wire::session::{Failure, Grant, Reason, Reply, Source};
-use onecopy_wire::{BlockAddr, Content, ServerId, Version};
+use onecopy_wire::{BlockAddr, Content, ServerId, UNREAD, Version, ZERO_BLOCK};
 
 use super::cache::release;
 use super::queue::{InFlight, Queue};
@@ -15,9 +15,11 @@ struct Answered<P> {
     queue: Queue<P>,
     /// A grant that the node may use, until it does.
     grant: Option<Grant>,
+    /// Whether it made a frame.
+    is_installed: bool,
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn on_reply(
         &mut self,
         io: &mut Io<'_, F>,
@@ -38,7 +40,7 @@ impl<F: Frames> Node<F> {
         self.retire(request);
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
-        let mut answered = Answered { addr, request, queue, grant };
+        let mut answered = Answered { addr, request, queue, grant, is_installed: false };
 
         let settled = self.apply(io, &mut answered, reply);
         let Answered { queue, grant, .. } = answered;
@@ -80,11 +82,18 @@ impl<F: Frames> Node<F> {
             }
             Reply::Written(version) => self.written(io, it, version),
             Reply::Conflict(version) => self.finish(io, it, &Outcome::Conflict(version)),
-            Reply::Reclaimed => {
-                if let Some((frame, page, _)) = self.remove_frame(io, it.addr) {
-                    self.take_grant(io, it, (frame.version, frame.checksum), page);
-                }
+            Reply::Claimed(version) => {
+                let blank = self.frames.page(&ZERO_BLOCK);
+                self.take_grant(io, it, (version, UNREAD), blank);
+                self.finish(io, it, &Outcome::Claimed(version));
             }
+            Reply::Reclaimed => match (self.frames.get(it.addr), it.grant) {
+                (Some((frame, _)), Some(Grant { token, is_proven, .. })) => {
+                    it.grant = None;
+                    self.revive(io, Frame { is_proven, ..frame }, token);
+                }
+                _ => drop(self.revoke_frame(io, it.addr)),
+            },
             Reply::Failed(failure) => self.failed(io, it, failure),
             Reply::Busy => {
                 it.not_ordered();
@@ -124,7 +133,10 @@ impl<F: Frames> Node<F> {
 
     fn failed(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, mut failure: Failure) {
         if it.request.is_reclaim {
-            self.remove_frame(io, it.addr);
+            self.revoke_frame(io, it.addr);
+        }
+        if failure == Failure::Attached && self.is_attached() {
+            self.note_superseded();
         }
         // A disk that is behind cannot vouch for earlier attempts, as other refusals do.
         if failure == Failure::DiskBehind && it.request.covers > 0 {
@@ -145,6 +157,7 @@ impl<F: Frames> Node<F> {
             let lease = self.shard(self.shard_of(it.addr)).lease_key();
             let frame = Frame { addr: it.addr, version, checksum, token, lease, is_proven };
             self.install(io, frame, page);
+            it.is_installed = true;
         }
     }
 
@@ -154,10 +167,14 @@ impl<F: Frames> Node<F> {
         it: &mut Answered<F::Page>,
         outcome: &Outcome<F::Page>,
     ) {
+        let grant = it.is_installed.then(|| self.frames.grant_of(it.addr)).flatten();
         let shard = self.shard(self.shard_of(it.addr));
         for waiter in it.queue.waiters.drain(..it.request.covers) {
             if let Some(write) = waiter.write {
                 shard.confirm(write.number);
+            }
+            if let Some(grant) = grant.filter(|_| !matches!(waiter.operation, Operation::Scan)) {
+                io.net.granted(waiter.op, grant);
             }
             io.net.complete(waiter.op, outcome.clone());
         }

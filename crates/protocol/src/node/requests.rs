@@ -9,7 +9,7 @@ use super::{Frames, Io, Node, OpId, Operation, Outcome};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     /// Starts an operation. The caller bounds how many are outstanding.
     pub fn submit(
         &mut self,
@@ -52,6 +52,10 @@ impl<F: Frames> Node<F> {
         }
         if let Some(server) = self.reach_primary(io, self.shard_of(addr)) {
             queue.in_flight = Some(match queue.readers() {
+                0 if matches!(queue.waiters[0].operation, Operation::Claim) => {
+                    self.remove_frame(io, addr);
+                    self.send_request(io, server, addr, Action::Claim, 1)
+                }
                 0 => self.send_write(io, server, addr, &mut queue.waiters[0]),
                 readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
             });
@@ -91,7 +95,8 @@ impl<F: Frames> Node<F> {
     ) -> InFlight {
         let id = self.next_number();
         let term = self.shard(self.shard_of(addr)).entry.term;
-        let request = Request { id, addr, term, volumes_revision: self.volumes.revision, action };
+        let (volumes_revision, generation) = (self.volumes.revision, self.generation());
+        let request = Request { id, addr, term, volumes_revision, generation, action };
         io.net.send(server, &ToServer::Request(request));
         let link = self.link(server);
         link.asked(io.now);
@@ -143,9 +148,13 @@ impl<F: Frames> Node<F> {
         readers: &[Waiter<F::Page>],
     ) -> InFlight {
         // The request tells the primary that the grant is unused, so a suspended frame must go. A
-        // hidden one stays, to be reclaimed if the answer is only a loan.
-        if self.frames.get(addr).is_some_and(|(frame, _)| !self.is_hidden(frame)) {
-            self.remove_frame(io, addr);
+        // hidden one stays, to be reclaimed if the answer is only a loan, unless it is an engine's.
+        if self
+            .frames
+            .get(addr)
+            .is_some_and(|(frame, page)| !self.is_hidden(frame) || page.is_none())
+        {
+            self.revoke_frame(io, addr);
         }
         let caches = self.frames.capacity() > 0
             && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));

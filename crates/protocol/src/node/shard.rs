@@ -70,7 +70,7 @@ impl Shard {
     }
 }
 
-impl<F: Frames> Node<F> {
+impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn has_session(&self, shard: ShardId, server: ServerId, id: SessionId) -> bool {
         let session = self.shards.get(shard.0 as usize).and_then(|shard| shard.session);
         session.is_some_and(|session| (session.server, session.id) == (server, id))

@@ -73,6 +73,7 @@ impl Shards {
                 }
             }
             ToServer::Renew { asked } => self.on_renew(cx, sender, asked),
+            ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
             ToServer::Left(shard, session) => {
                 if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
                     primary.on_left(cx, sender.node, session);

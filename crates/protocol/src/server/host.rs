@@ -14,6 +14,7 @@ use super::partner::Partner;
 use super::ram::Ram;
 use super::{Arena, ServerNet, ServerSettings};
 use crate::disk::Disk;
+use crate::guard::Guard;
 use crate::known_map::{has_victim_cache, merge_volumes};
 use crate::timing::{Stalls, TICK};
 
@@ -86,6 +87,11 @@ impl Host {
     /// Whether the block may be put in RAM.
     pub fn caches(&self, addr: BlockAddr) -> bool {
         self.ram.capacity() > 0 && has_victim_cache(&self.volumes, addr.volume())
+    }
+
+    /// Whether the block may go from flash to RAM. An attached node may hold it without a grant.
+    pub fn reloads(&self, addr: BlockAddr) -> bool {
+        self.volumes.attachment(addr.volume()).is_none() || !Guard::AttachedNeverReloaded.holds()
     }
 
     /// Has a heartbeat sent to a partner as soon as this event is over.

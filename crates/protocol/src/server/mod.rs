@@ -5,6 +5,7 @@
 //! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
 //! cached copy is.
 
+mod attendance;
 mod candidate;
 mod device;
 mod fence;

@@ -104,6 +104,11 @@ impl Nodes {
         self.roster.get(&node)?.conn
     }
 
+    /// When a connected node last spoke.
+    pub fn last_heard(&self, node: NodeId) -> Option<Time> {
+        Some(self.connections.get(&self.connection_of(node)?)?.1)
+    }
+
     pub fn ids(&self) -> Vec<NodeId> {
         self.roster.keys().copied().collect()
     }

@@ -49,6 +49,7 @@ impl Coordinators {
             mirror: None,
             floor: Version::ZERO,
             loss_accepted_below: Term(0),
+            generation: 0,
             unprotected_since: None,
         };
         let shards = (0..).zip(&config.homes).map(unformed).collect();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_pool::{Page, Pool};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{Node, NodeIo, NodeNet, OpId, Outcome};
+use onecopy_protocol::node::{Grant, Node, NodeIo, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::inspect::{FramePage, Scope};
 use onecopy_wire::session::{Notice, Reason, ToServer};
@@ -54,7 +54,8 @@ impl NodeHost {
     pub fn start(&mut self, world: &mut World) {
         let map = world.coordinators.map().clone();
         let pool = Pool::new(world.config.cache_blocks, map.shards.len());
-        self.node = Some(Node::new(map, world.config.node, pool.expect("a small pool fits")));
+        self.node =
+            Some(Node::new(map, world.config.node, Box::new(pool.expect("a small pool fits"))));
         self.outputs.id = NodeId(world.dice.any());
     }
 
@@ -174,6 +175,8 @@ impl NodeNet<Page> for NodeWires<'_> {
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
         self.outputs.completed.push((op, outcome));
     }
+
+    fn granted(&mut self, _: OpId, _: Grant) {}
 
     fn observe(&mut self, event: CopyEvent) {
         self.world.observe(self.host, event);

@@ -100,7 +100,7 @@ impl Primary {
         self.tell_follower(cx, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {
-            self.dismiss_sessions(cx);
+            self.dismiss_sessions(cx, |_| true);
         }
     }
 

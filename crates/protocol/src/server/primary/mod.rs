@@ -4,6 +4,7 @@
 //! be read, it marks the start of its own on every in-sync disk, which commits all that it
 //! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
 
+mod attached;
 mod commit;
 mod directory;
 mod floor;
@@ -60,6 +61,8 @@ pub(super) struct Primary {
     inherited: Version,
     /// Until when it may answer.
     leased_until: Time,
+    /// It takes no lease until it knows this revision of the volumes.
+    generation: u64,
     /// The roster revision that the mirror has, which is the nodes that it may answer.
     vouched: u64,
     follower: Option<Follower>,
@@ -90,6 +93,7 @@ impl Primary {
             legacy,
             inherited: cx.disk.state(entry.shard).position,
             leased_until: Time::ZERO,
+            generation: entry.generation,
             vouched: 0,
             follower: entry.mirror.map(|it| Follower::new(it, Version::ZERO, Standing::InSync)),
             next_resync: Time::ZERO,
@@ -141,11 +145,13 @@ impl Primary {
         if !self.may_answer(cx.now, caller.sender) {
             return cx.turn_away(caller, Reply::Busy);
         }
-        match (request.action, refusal(cx, &request)) {
+        let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
+        match (request.action, refusal) {
             (Action::Write(write), refusal) => self.write(cx, caller, write, refusal),
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
             (Action::Read, None) => self.read(cx, caller, true),
             (Action::Scan, None) => self.read(cx, caller, false),
+            (Action::Claim, None) => self.claim(cx, caller),
             (Action::Reclaim { version, checksum }, None) => {
                 self.reclaim(cx, caller, version, checksum)
             }

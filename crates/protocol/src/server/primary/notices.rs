@@ -34,8 +34,11 @@ impl Primary {
             return;
         };
         let is_overtaken = !self.transits.writes(addr).is_empty();
-        let populates = reason == Reason::Evicted && cx.host.caches(addr);
-        if reason == Reason::Evicted {
+        let has_room = cx.host.ram.occupied() < cx.host.ram.capacity();
+        let populates = (reason == Reason::Evicted || reason == Reason::Scanned && has_room)
+            && cx.host.caches(addr);
+        let bytes = bytes.filter(|_| populates || reason != Reason::Scanned);
+        if matches!(reason, Reason::Evicted | Reason::Scanned) {
             cx.host.counters.evictions += 1;
             cx.host.ram.policy.note_eviction(addr, hits);
         }
@@ -53,7 +56,8 @@ impl Primary {
             Some(None) => cx.host.counters.dropped_checksum += u64::from(populates),
             None if populates && !cx.host.ram.wants(addr) => cx.host.counters.declined += 1,
             None if populates => {
-                let may_reload = cx.host.settings.population != Population::Ship;
+                let may_reload =
+                    cx.host.settings.population != Population::Ship && cx.host.reloads(addr);
                 let is_queued = may_reload && cx.host.device.queue_reload(addr);
                 cx.host.counters.dropped_overload += u64::from(!is_queued);
             }
@@ -67,13 +71,13 @@ impl Primary {
         addr: BlockAddr,
         token: Token,
         hits: u8,
-        bytes: Bytes<'_>,
+        bytes: Option<Bytes<'_>>,
     ) {
         let Some(holding) = self.holdings.get_mut(addr).filter(|it| it.token == token) else {
             return;
         };
         holding.rivalry.note_holder_hits(hits);
-        let found = holding.verify(addr, bytes);
+        let found = bytes.and_then(|bytes| holding.verify(addr, bytes));
         self.transits
             .update(addr, |transit| transit.recall.take_if(|it| it.demand == Demand::Lend));
         if let Some(found) = found {
@@ -105,7 +109,10 @@ impl Primary {
     pub(super) fn warm_up(&mut self, cx: &mut Cx<'_>) {
         let step = WARM_STEP.min(cx.host.device.reload_room() / 2).min(self.warm.len());
         for (addr, reads) in self.warm.drain(self.warm.len() - step..) {
-            if addr.shard(cx.host.shard_count) == self.shard && cx.host.caches(addr) {
+            if addr.shard(cx.host.shard_count) == self.shard
+                && cx.host.caches(addr)
+                && cx.host.reloads(addr)
+            {
                 cx.host.ram.policy.inherit(addr, reads);
                 cx.host.device.queue_reload(addr);
             }

@@ -1,7 +1,7 @@
 //! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
 
-use onecopy_wire::session::{Reply, Source};
-use onecopy_wire::{BlockAddr, Content, Version};
+use onecopy_wire::session::{Demand, Reply, Source};
+use onecopy_wire::{BlockAddr, Content, UNREAD, Version};
 
 use super::Primary;
 use super::directory::Reader;
@@ -112,6 +112,21 @@ impl Primary {
         cx.reply(caller, grant, Reply::Reclaimed);
     }
 
+    /// Grants a block without its bytes, once its other copy is gone.
+    pub(super) fn claim(&mut self, cx: &mut Cx<'_>, caller: Caller) {
+        let addr = caller.addr;
+        self.recall(cx, addr, Demand::Drop);
+        if self.holdings.get(addr).is_some() || !self.may_grant_now(cx, caller.sender.node, addr) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        if let Some((slot, _)) = cx.host.ram.find(addr) {
+            cx.host.ram.remove(cx.net, slot);
+        }
+        let version = cx.disk.version(self.shard, addr);
+        let grant = self.grant(cx, caller, (version, UNREAD));
+        cx.reply(caller, grant, Reply::Claimed(version));
+    }
+
     pub(super) fn load(
         &mut self,
         cx: &mut Cx<'_>,
@@ -151,6 +166,7 @@ impl Primary {
         let is_contended = readers.iter().filter(|reader| reader.wants_grant).count() > 1;
         let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
             _ if !cx.host.caches(addr) => Landing::Reader,
+            _ if source == Source::Flash && !cx.host.reloads(addr) => Landing::Reader,
             _ if is_contended && cx.host.settings.sharing.keeps_in_ram() => Landing::Shared,
             landing => landing,
         });

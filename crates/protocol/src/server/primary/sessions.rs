@@ -30,7 +30,7 @@ pub(super) struct Session {
 }
 
 impl Primary {
-    pub(super) fn is_leased(&self, now: Time) -> bool {
+    pub fn is_leased(&self, now: Time) -> bool {
         now < self.leased_until
     }
 
@@ -59,6 +59,9 @@ impl Primary {
     }
 
     pub(super) fn set_lease(&mut self, cx: &mut Cx<'_>, until: Time) {
+        if cx.host.volumes.revision < self.generation && Guard::PrimaryKnowsAttachments.holds() {
+            return;
+        }
         self.leased_until = until;
         cx.net.observe(CopyEvent::Lease(self.lease_key(), until));
     }
@@ -84,6 +87,14 @@ impl Primary {
         session.expires = session.expires.max(self.leased_until);
         let micros = (self.leased_until - cx.now).as_micros() as u32;
         Some(Lease { session: session.id, micros })
+    }
+
+    /// Whether a grant of the block to `node` would be given, once it has no other copy.
+    pub(super) fn may_grant_now(&self, cx: &Cx<'_>, node: NodeId, addr: BlockAddr) -> bool {
+        self.may_cache(cx.now)
+            && self.hand_over.allows_grants()
+            && self.transits.writes(addr).is_empty()
+            && self.sessions.get(&node).is_none_or(|it| !it.is_stalled && !it.is_ending)
     }
 
     /// Gives the caller the block's one copy, if its node can have a session.
@@ -142,9 +153,9 @@ impl Primary {
         cx.host.review_due = true;
     }
 
-    /// Tells every node to leave its session.
-    pub(super) fn dismiss_sessions(&mut self, cx: &mut Cx<'_>) {
-        for session in self.sessions.values_mut() {
+    /// Tells the chosen nodes to leave their sessions.
+    pub(super) fn dismiss_sessions(&mut self, cx: &mut Cx<'_>, chosen: impl Fn(NodeId) -> bool) {
+        for (_, session) in self.sessions.iter_mut().filter(|(node, _)| chosen(**node)) {
             session.is_ending = true;
             cx.net.to_node(session.conn, &ToNode::Ended(self.shard, session.id));
         }

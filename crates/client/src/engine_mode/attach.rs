@@ -1,0 +1,128 @@
+//! Opening a volume for an engine, and giving it up.
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::ControlError;
+use onecopy_pool::Register;
+use onecopy_protocol::map_rules::Refusal;
+use onecopy_protocol::node::Standing;
+use onecopy_wire::attachment::Attachment;
+use onecopy_wire::session::Failure;
+
+use super::{Access, EngineOptions, EngineVolume, Grant, OnRecall};
+use crate::{Client, ClusterFile, Error, Options, Result, Volume};
+
+/// How many recalls may wait for the engine's callback.
+const RECALL_BACKLOG: usize = 65_536;
+/// How often a caller who attaches looks at how far the node has got.
+const LOOK_GAP: Duration = Duration::from_millis(5);
+
+impl EngineVolume {
+    /// Connects, and attaches unless access is shared. Attaching needs every shard to have a
+    /// primary, and takes one lease (1.25 s). It fails with [`Error::Attached`] if it is refused.
+    pub fn open(file: &ClusterFile, name: &str, options: EngineOptions) -> Result<Self> {
+        let EngineOptions { access, on_recall, node } = options;
+        let (patience, capacity) = (node.connect_timeout, node.frames());
+        if capacity == 0 {
+            return Err(Error::InvalidOption { name: "cache", allowed: "at least one block" });
+        }
+        let mut recall = on_recall.map(spawn_callback).transpose()?;
+        let mut checker = None;
+        // The pool stays empty: the engine's buffers are the cache.
+        let client = Client::start(file, &Options { cache: 0, ..node }, |_, shards| {
+            let register = Register::new(capacity, shards, rand::random(), move |addr, grant| {
+                let _ = recall.as_mut().map(|it| it.try_send((addr.block(), grant)));
+            })?;
+            checker = Some(register.checker());
+            Ok(Box::new(register))
+        })?;
+        let volume = client.volume(name)?;
+        let attachment = match access {
+            Access::Shared => None,
+            _ => Some(attach(&volume, access, patience)?),
+        };
+        Ok(Self { volume, checker: checker.expect("the client has started"), attachment })
+    }
+
+    /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
+    /// Without it the volume stays attached, as after a crash, until another engine attaches.
+    pub fn detach(&self) -> Result<()> {
+        self.close();
+        let Some(attachment) = self.attachment else { return Ok(()) };
+        match self.volume.client().0.control.detach(self.volume.name(), attachment) {
+            Err(ControlError::Refused(Refusal::Attached(_))) => Err(Error::Superseded),
+            result => Ok(result.map(drop)?),
+        }
+    }
+
+    /// Gives the error of a superseded engine its real cause.
+    pub(super) fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Closed | Error::Failed { cause: Failure::Attached, .. }
+                if standing(&self.volume) == Some(Standing::Superseded) =>
+            {
+                Error::Superseded
+            }
+            error => error,
+        }
+    }
+}
+
+/// The thread ends with the node.
+fn spawn_callback(mut on_recall: OnRecall) -> Result<mpsc::SyncSender<(u64, Grant)>> {
+    let (sender, recalls) = mpsc::sync_channel(RECALL_BACKLOG);
+    let work = move || recalls.iter().for_each(|(block, grant)| on_recall(block, grant));
+    let thread = thread::Builder::new().name("onecopy-recalls".into()).spawn(work);
+    thread.map(|_| sender).map_err(Error::system("start a thread"))
+}
+
+fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachment> {
+    let (client, id, name) = (volume.client(), volume.id(), volume.name());
+    let (hub, control) = (volume.hub(), &client.0.control);
+    let refused = || Error::Attached(name.to_owned());
+
+    let replacing = hub.with_engine(|engine| engine.volumes().attachment(id));
+    hub.with_engine(|engine| engine.drive(|node, io| node.look_at(io, id)));
+    let found = wait_for(volume, patience, |it| it != Standing::Looking)?;
+    if found == Standing::Occupied && access != Access::TakeOver {
+        return Err(refused());
+    }
+    let attachment = match control.attach(name, client.id(), replacing) {
+        Err(ControlError::Refused(Refusal::Attached(_))) => return Err(refused()),
+        result => result?.attachment.ok_or_else(refused)?,
+    };
+    let map = control.map()?;
+    hub.with_engine(|engine| {
+        engine.drive(|node, io| node.attach(io, id, attachment.generation, map))
+    });
+    wait_for(volume, patience, |it| it != Standing::Clearing)?;
+    match wait_for(volume, Duration::MAX, |it| !matches!(it, Standing::Waiting(_)))? {
+        Standing::Superseded => Err(Error::Superseded),
+        _ => Ok(attachment),
+    }
+}
+
+fn wait_for(
+    volume: &Volume,
+    patience: Duration,
+    reached: impl Fn(Standing) -> bool,
+) -> Result<Standing> {
+    let began = Instant::now();
+    volume.hub().send();
+    loop {
+        match standing(volume).filter(|&it| reached(it)) {
+            Some(standing) => return Ok(standing),
+            None if volume.hub().with_engine(|engine| engine.is_closed()) => {
+                return Err(Error::Closed);
+            }
+            None if began.elapsed() > patience => return Err(Error::ShardUnavailable),
+            None => thread::sleep(LOOK_GAP),
+        }
+    }
+}
+
+fn standing(volume: &Volume) -> Option<Standing> {
+    volume.hub().with_engine(|engine| engine.standing())
+}

@@ -1,0 +1,52 @@
+//! An engine's requests, many in flight from one thread.
+
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use super::{EngineCompletion, EngineRequest, EngineVolume};
+use crate::{Queue, Result};
+
+/// Takes requests without blocking, and gives their completions in the order that they end. Its
+/// owner does the I/O, as a [`Queue`]'s does.
+#[derive(Debug)]
+pub struct EngineQueue {
+    pub(super) engine: EngineVolume,
+    pub(super) queue: Queue,
+}
+
+impl EngineQueue {
+    /// Starts a request. It fails only with [`crate::Error::QueueFull`].
+    pub fn submit(&mut self, tag: u64, request: EngineRequest<'_>) -> Result<()> {
+        self.queue.start(tag, || self.engine.prepare(request))
+    }
+
+    /// Sends what was submitted.
+    pub fn flush(&mut self) {
+        self.queue.flush();
+    }
+
+    /// The next completion, if there is one or it has arrived on a socket. Never waits.
+    pub fn poll(&mut self) -> Option<EngineCompletion> {
+        self.queue.next_now().map(|it| self.engine.completion(it))
+    }
+
+    /// The next completion, or `None` after `timeout`.
+    pub fn wait(&mut self, timeout: Duration) -> Option<EngineCompletion> {
+        self.queue.next_within(timeout).map(|it| self.engine.completion(it))
+    }
+
+    /// How many requests were submitted and not yet collected.
+    pub fn in_flight(&self) -> usize {
+        self.queue.in_flight()
+    }
+
+    /// Whether [`Self::submit`] would be refused.
+    pub fn is_full(&self) -> bool {
+        self.queue.is_full()
+    }
+
+    /// See [`Queue::descriptor`].
+    pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
+        self.queue.descriptor()
+    }
+}
