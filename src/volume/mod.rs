@@ -168,7 +168,6 @@ impl<'a> Row<'a> {
             victim_cache,
             ram_limit,
             shrinking,
-            shrinking,
             attached_to,
         }
     }

@@ -1,0 +1,153 @@
+//! Each call, and engines that share a volume.
+
+use std::num::NonZeroU64;
+use std::sync::mpsc;
+
+use onecopy_client::{
+    Access, BLOCK_SIZE, EngineOptions, EngineRequest, EngineVolume, Error, Eviction, Failure,
+    Grant, Options, Placement, Source,
+};
+use onecopy_inspect::Tier;
+use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::common::{PATIENCE, eventually};
+use crate::{BLOCKS, NAME, Setup, content, take};
+
+/// An engine with shared access and `buffers` buffers, and the recalls that it is told of.
+fn sharer(setup: &Setup, buffers: u64) -> (EngineVolume, mpsc::Receiver<(u64, Grant)>) {
+    let (sender, recalls) = mpsc::channel();
+    let options = EngineOptions {
+        access: Access::Shared,
+        on_recall: Some(Box::new(move |block, grant| _ = sender.send((block, grant)))),
+        node: Options { cache: buffers * BLOCK_SIZE as u64, ..Options::default() },
+    };
+    (EngineVolume::open(setup.cluster.file(), NAME, options).unwrap(), recalls)
+}
+
+#[test]
+fn a_block_moves_between_the_engines_buffer_and_storage_ram() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Exclusive).unwrap();
+    let mut buffer = content(7, 1);
+    let grant = engine.write(7, &buffer, Placement::Keep).unwrap().grant.unwrap();
+    setup.expect_copies(7, &[Tier::Database]);
+    assert!(engine.evict(grant, &buffer, Eviction::Normal));
+    setup.expect_copies(7, &[Tier::Ram]);
+
+    assert_eq!(engine.read_uncached(7, &mut buffer).unwrap().grant, None);
+    setup.expect_copies(7, &[Tier::Ram]);
+    let (grant, buffer, source) = take(&engine, 7);
+    assert!(buffer == content(7, 1) && source == Source::Ram);
+    setup.expect_copies(7, &[Tier::Database]);
+    setup.assert_clean();
+
+    assert!(engine.evict(grant, &buffer, Eviction::Ring));
+    setup.expect_copies(7, &[Tier::Ram]);
+    let claimed = engine.claim(7).unwrap().grant.unwrap();
+    setup.expect_copies(7, &[Tier::Database]);
+    assert!(engine.release(claimed));
+    setup.expect_copies(7, &[]);
+
+    let (grant, ..) = take(&engine, 7);
+    engine.discard_range(0..64).unwrap();
+    assert!(!engine.evict(grant, &buffer, Eviction::Normal));
+    assert!(take(&engine, 7).1 == [0; BLOCK_SIZE]);
+}
+
+#[test]
+fn changed_bytes_and_late_notices_put_nothing_in_ram() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Exclusive).unwrap();
+    let first = engine.write(0, &content(0, 1), Placement::Keep).unwrap().grant.unwrap();
+    let second = engine.write(0, &content(0, 2), Placement::Keep).unwrap().grant.unwrap();
+    for late in [first, Grant(NonZeroU64::MIN), Grant(NonZeroU64::MAX)] {
+        assert!(!engine.evict(late, &content(0, 1), Eviction::Normal) && !engine.holds(late));
+    }
+    setup.expect_copies(0, &[Tier::Database]);
+
+    assert!(engine.evict(second, &content(0, 3), Eviction::Normal));
+    setup.expect_copies(0, &[]);
+    let claimed = engine.claim(0).unwrap().grant.unwrap();
+    assert!(engine.evict(claimed, &content(0, 4), Eviction::Normal));
+    let (_, buffer, source) = take(&engine, 0);
+    assert!(buffer == content(0, 2) && source == Source::Flash);
+}
+
+#[test]
+fn a_scans_ring_displaces_nothing_from_ram() {
+    const PAST_RAM: u64 = 8192;
+    let setup = Setup::new();
+    setup.cluster.onecopy(&format!("volume resize {NAME} --size 64MiB")).ok();
+    let (engine, _) = sharer(&setup, 16);
+    let pass = |block, eviction| {
+        let (grant, buffer, _) = take(&engine, block);
+        engine.evict(grant, &buffer, eviction);
+    };
+    pass(0, Eviction::Normal);
+    (1..PAST_RAM).for_each(|block| pass(block, Eviction::Ring));
+    setup.expect_copies(0, &[Tier::Ram]);
+    setup.expect_copies(PAST_RAM - 1, &[]);
+}
+
+#[test]
+fn another_nodes_write_or_claim_recalls_a_buffer() {
+    let setup = Setup::new();
+    let ((engine, recalls), (rival, _), pool) =
+        (sharer(&setup, 8), sharer(&setup, 8), setup.pool());
+    let (grant, ..) = take(&engine, 3);
+    pool.scan(3).unwrap();
+    eventually("a scan has left the grant alone", || engine.holds(grant));
+
+    pool.write(3, &content(3, 1)).unwrap();
+    assert!(!engine.holds(grant));
+    assert_eq!(recalls.recv_timeout(PATIENCE), Ok((3, grant)));
+
+    let (grant, buffer, _) = take(&engine, 3);
+    assert!(buffer == content(3, 1));
+    assert!(rival.claim(3).unwrap().grant.is_some() && !engine.holds(grant));
+    assert_eq!(recalls.recv_timeout(PATIENCE), Ok((3, grant)));
+    setup.assert_clean();
+}
+
+#[test]
+fn dropped_notices_cannot_fill_the_register() {
+    let setup = Setup::new();
+    let (engine, recalls) = sharer(&setup, 4);
+    let grants = Vec::from_iter((0..20).map(|block| take(&engine, block).0));
+    assert!(grants.iter().filter(|&&grant| engine.holds(grant)).count() <= 4);
+    for _ in 0..16 {
+        let (block, grant) = recalls.recv_timeout(PATIENCE).unwrap();
+        assert_eq!(grants[block as usize], grant);
+    }
+    setup.assert_clean();
+}
+
+#[test]
+fn a_batch_completes_through_its_descriptor() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Exclusive).unwrap();
+    let (mut queue, bytes) = (engine.queue(6).unwrap(), content(1, 1));
+    let requests = [
+        EngineRequest::Claim(1),
+        EngineRequest::Write(1, &bytes, Placement::Evict.into()),
+        EngineRequest::Take(1),
+        EngineRequest::Discard(2),
+        EngineRequest::Write(2, b"short", Placement::Keep.into()),
+        EngineRequest::Claim(BLOCKS),
+    ];
+    (0..).zip(requests).for_each(|(tag, request)| queue.submit(tag, request).unwrap());
+    assert!(matches!(queue.submit(6, EngineRequest::Take(0)), Err(Error::QueueFull)));
+    let mut results = [const { None }; 6];
+    while queue.in_flight() > 0 {
+        match queue.poll() {
+            Some(done) => results[done.tag as usize] = Some(done.result),
+            None => _ = poll(&mut [PollFd::new(&queue.descriptor().unwrap(), PollFlags::IN)], None),
+        }
+    }
+    let [claimed, written, taken, discarded, short, past_end] = results.map(Option::unwrap);
+    let (written, taken) = (written.unwrap(), taken.unwrap());
+    assert!(claimed.unwrap().grant.is_some() && written.grant.is_none() && taken.grant.is_some());
+    assert!(taken.version == written.version && *taken.page.unwrap() == bytes);
+    assert!(discarded.is_ok() && matches!(short, Err(Error::WrongLength(5))));
+    assert!(matches!(past_end, Err(Error::Failed { cause: Failure::OutOfRange { .. }, .. })));
+}

@@ -1,0 +1,73 @@
+//! The library's engine mode against real clusters.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod attachment;
+mod calls;
+mod load;
+
+use common::{TestCluster, eventually, pattern};
+use onecopy_client::{
+    Access, BLOCK_SIZE, Block, EngineOptions, EngineVolume, Grant, Result, Source, Volume,
+};
+use onecopy_cluster::Control;
+use onecopy_inspect::{Tier, audit, locate};
+use onecopy_wire::{BlockAddr, VolumeId};
+
+const BLOCKS: u64 = 2048;
+const NAME: &str = "data";
+
+/// Three servers with one empty volume.
+struct Setup {
+    cluster: TestCluster,
+    volume: VolumeId,
+}
+
+impl Setup {
+    fn new() -> Self {
+        let cluster = TestCluster::start(3);
+        let volume = Control::new(cluster.file()).create_volume(NAME, BLOCKS).unwrap().id;
+        Self { cluster, volume }
+    }
+
+    fn open(&self, access: Access) -> Result<EngineVolume> {
+        let options = EngineOptions { access, ..EngineOptions::default() };
+        EngineVolume::open(self.cluster.file(), NAME, options)
+    }
+
+    /// The volume, through a new node with a pool.
+    fn pool(&self) -> Volume {
+        self.cluster.client(1 << 20).volume(NAME).unwrap()
+    }
+
+    /// Waits until the block's cached copies are in exactly these tiers.
+    #[track_caller]
+    fn expect_copies(&self, block: u64, tiers: &[Tier]) {
+        eventually(&format!("block {block} is cached in {tiers:?}"), || {
+            let found = locate(self.cluster.file(), BlockAddr::new(self.volume, block));
+            found.unreachable.is_empty() && found.copies.iter().map(|it| &it.tier).eq(tiers)
+        });
+    }
+
+    #[track_caller]
+    fn assert_clean(&self) {
+        let audit = audit(self.cluster.file());
+        assert!(audit.is_clean(), "{audit:?}");
+    }
+}
+
+fn content(block: u64, round: u32) -> Block {
+    pattern(block, round).try_into().unwrap()
+}
+
+/// Takes a block until it is granted. Tells its bytes and where the last take found them.
+fn take(engine: &EngineVolume, block: u64) -> (Grant, Block, Source) {
+    let (mut buffer, mut taken) = ([0; BLOCK_SIZE], None);
+    eventually("the block is granted", || {
+        let answer = engine.take(block, &mut buffer).unwrap();
+        taken = answer.grant.zip(answer.page.map(|page| page.source()));
+        taken.is_some()
+    });
+    taken.map(|(grant, source)| (grant, buffer, source)).unwrap()
+}
