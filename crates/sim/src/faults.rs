@@ -10,6 +10,7 @@ use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 use crate::Sim;
 use crate::check::Verdict;
 use crate::dice::ms;
+use crate::model::card::Card;
 use crate::model::coordinators::volume_action;
 use crate::model::disk::Image;
 use crate::timeline::{Event, Host, Input};
@@ -39,7 +40,7 @@ pub enum Fault {
     Reset(Host),
     /// One of a host's connections goes silent for good, in one direction or both.
     Silence(Host),
-    /// Limits each connection of a host to this many bytes a second. `None` ends that.
+    /// Limits a host to this many bytes a second each way. `None` ends that.
     Narrow(Host, Option<u32>),
     /// A host changes a bit in this many of each hundred blocks that it sends.
     Garble(Host, u8),
@@ -137,8 +138,7 @@ impl Sim {
             Fault::Reset(host) => world.reset_one(host),
             Fault::Silence(host) => world.silence_one(host),
             Fault::Narrow(host, rate) => {
-                let time_per_byte = rate.map(|rate| Duration::from_secs(1) / rate);
-                world.machine_mut(host).time_per_byte = time_per_byte.unwrap_or_default();
+                world.machine_mut(host).card = rate.map(Card::limited_to).unwrap_or_default();
             }
             Fault::Garble(host, percent) => {
                 world.machine_mut(host).garbling = f64::from(percent) / 100.0

@@ -11,6 +11,7 @@ use crate::check::copies::Ledger;
 use crate::check::history::History;
 use crate::config::Config;
 use crate::dice::{Dice, us};
+use crate::model::card::Card;
 use crate::model::clock::Clock;
 use crate::model::coordinators::Coordinators;
 use crate::model::network::Network;
@@ -22,8 +23,7 @@ pub struct Machine {
     pub powered: bool,
     pub running: bool,
     pub frozen: bool,
-    /// How slow its network card is.
-    pub time_per_byte: Duration,
+    pub card: Card,
     /// It changes a bit in each block that it sends, with this chance.
     pub garbling: f64,
     /// Messages sent, over all its lives.

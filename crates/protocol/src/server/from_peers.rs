@@ -109,6 +109,7 @@ impl Shards {
         match message {
             PeerMessage::Beat(beat) => self.on_beat(cx, sender, beat),
             PeerMessage::Leased { asked, roster_revision, shards } => {
+                cx.host.partner_mut(sender.server).pace.note_round_trip(cx.now - asked);
                 for (shard, term) in shards {
                     if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
                     {

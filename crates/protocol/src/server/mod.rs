@@ -16,6 +16,7 @@ mod inspect;
 mod io;
 mod mirror;
 mod nodes;
+mod pace;
 mod partner;
 mod primary;
 mod ram;

@@ -8,9 +8,10 @@ use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
 use super::host::Host;
+use super::pace::Pace;
 use crate::timing::{SUSPECT, Stalls};
 
-/// How much longer a server that hears no node waits, since it is likely the one cut off.
+/// How much longer a server waits that is likely the one cut off.
 const DEFERENCE: Duration = Duration::from_millis(500);
 /// After this much silence, both sides start to find out which of them is cut off.
 const DOUBT: Duration = Duration::from_millis(250);
@@ -37,6 +38,7 @@ pub(super) struct Partner {
     pub missed_since: Option<Time>,
     pub disk_full: bool,
     pub fit_to_lead: bool,
+    pub pace: Pace,
     /// The nodes that cannot reach it, and when each last said so.
     complaints: FxHashMap<NodeId, Time>,
 }
@@ -87,12 +89,19 @@ impl Host {
         partner.link.filter(|_| self.stalls.waited(partner.heard) <= SUSPECT)
     }
 
+    fn misses_several_partners(&self) -> bool {
+        self.partners.values().filter(|partner| partner.is_missed(&self.stalls)).count() > 1
+    }
+
     /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
     pub fn has_failed(&self, member: Member) -> bool {
         let partner = &self.partners[&member.server];
         // A server that hears a link end is not deaf, but silence may be its own fault.
-        let defers =
-            self.nodes.heard_lately == 0 && (partner.link.is_some() || partner.nodes_heard > 0);
+        let hears_no_node = self.nodes.heard_lately == 0;
+        let defers = match partner.link {
+            Some(_) => hears_no_node || self.misses_several_partners(),
+            None => hears_no_node && partner.nodes_heard > 0,
+        };
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         match partner.link {
             Some(linked) if linked != member => true,

@@ -1,5 +1,6 @@
 //! Stand-ins for all that is outside the state machines, each as hostile as its contract allows.
 
+pub mod card;
 pub mod clock;
 pub mod coordinators;
 pub mod disk;

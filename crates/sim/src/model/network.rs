@@ -212,15 +212,16 @@ impl World {
 
     fn transmit(&mut self, hold: Duration, to: End, packet: Packet) {
         let now = self.timeline.now();
-        let hosts = [to, to.far()].map(|end| self.machine(self.network.host_of(end)));
-        let on_wire = hosts[0].time_per_byte.max(hosts[1].time_per_byte) * size(&packet) as u32;
-        let flight = hold + self.dice.around(self.config.network_delay);
+        let [receiver, sender] = [to, to.far()].map(|end| self.network.host_of(end));
+        let leaving = self.machine_mut(sender).card.outbound.pass(now, size(&packet));
+        let entering = self.machine_mut(receiver).card.inbound.pass(now, size(&packet));
+        let flight = hold + leaving.max(entering) + self.dice.around(self.config.network_delay);
         let socket = &mut self.network.sockets[to.0];
         if socket.deaf {
             return;
         }
         let ahead = socket.incoming.back().map(|&(due, _)| due);
-        let due = (now + flight).max(ahead.unwrap_or(now)) + on_wire;
+        let due = (now + flight).max(ahead.unwrap_or(now));
         socket.deaf = matches!(packet, Packet::Closed);
         socket.incoming_bytes += size(&packet);
         socket.incoming.push_back((due, packet));

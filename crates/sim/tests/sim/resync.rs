@@ -1,7 +1,11 @@
 //! A server's return, and what can go wrong during it.
 
+use std::time::Duration;
+
+use onecopy_protocol::timing::SUSPECT;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::{Duty, PAGE};
 use onecopy_wire::session::{Failure, Placement};
@@ -146,5 +150,29 @@ fn a_copy_that_is_damaged_on_its_way_fails_the_resync() -> Verdict {
     sim.inject(&[Garble(S0, 100)])?;
     sim.run_for(ms(2000))?;
     assert_eq!(sim.in_sync(), [S0]);
+    sim.finish()
+}
+
+#[test]
+fn a_server_that_many_partners_resync_through_a_narrow_link_blames_none_of_them() -> Verdict {
+    let pairs = (1..=8).flat_map(|partner| [[0, partner], [partner, 0]].map(|it| it.map(ServerId)));
+    let config = Config { servers: 9, homes: pairs.collect(), inspections: 0.0, ..config() };
+    let mut sim = Sim::healthy(config)?;
+    write_blocks(&mut sim, 2000)?;
+    sim.inject(&[EmptyDisk(0)])?;
+    sim.run_for(ms(3000))?;
+    sim.set_load(Some(Load::default()));
+    let before = sim.totals().map_changes;
+    sim.inject(&[Narrow(S0, Some(2_000_000)), Start(S0)])?;
+    let mut slowest = Duration::ZERO;
+    while !sim.is_healthy() {
+        let began = sim.now();
+        sim.write(0, block(7 * STRIPE_BLOCKS), Placement::Keep)?;
+        slowest = slowest.max(sim.now() - began);
+        sim.run_for(ms(100))?;
+        assert!(sim.totals().time < ms(60_000), "the resync never ends");
+    }
+    assert_eq!(sim.totals().map_changes - before, 16 + 8, "joins and hand-backs only");
+    assert!(slowest < SUSPECT, "the link's queue reached {slowest:?}");
     sim.finish()
 }

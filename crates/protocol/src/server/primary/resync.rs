@@ -17,9 +17,8 @@ use crate::guard::Guard;
 use crate::known_map::is_deleted;
 use crate::server::device::{Load, Purpose, spoiled, stored_content};
 use crate::server::host::Cx;
+use crate::server::pace::Pace;
 
-/// The most copies on their way at once.
-const WINDOW: u32 = 32;
 /// How many listed blocks cost as much of the budget as one copy.
 const LISTED_PER_COPY: f64 = 64.0;
 
@@ -66,6 +65,8 @@ impl Primary {
         let state = cx.disk.state(self.shard);
         let (position, receipts) = (state.position, state.receipts.clone());
         let attempt = cx.host.next_token().0;
+        // What an idle link could carry says nothing of a busy one.
+        cx.host.partner_mut(self.partner).pace = Pace::default();
         let in_flight = self.log.pending().count() as u32;
         let resync = Resync {
             attempt,
@@ -101,7 +102,7 @@ impl Primary {
 
     /// Takes as many steps as the window and the budget allow.
     pub(super) fn pump_resync(&mut self, cx: &mut Cx<'_>) {
-        let (shard, term) = (self.shard, self.term);
+        let (shard, term, partner) = (self.shard, self.term, self.partner);
         while let Some(resync) = self.resync().filter(|it| !it.is_waiting) {
             if resync.differing.is_empty() && resync.regions.is_empty() {
                 if resync.in_flight == 0 {
@@ -110,7 +111,8 @@ impl Primary {
                 }
                 return;
             }
-            if cx.host.resync_budget <= 0.0 || resync.in_flight >= WINDOW {
+            let window = cx.host.partners[&partner].pace.window;
+            if cx.host.resync_budget <= 0.0 || resync.in_flight >= window {
                 return;
             }
             if let Some(addr) = resync.differing.pop_front() {

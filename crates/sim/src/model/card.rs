@@ -1,0 +1,33 @@
+//! A network card, at which all of a machine's connections queue behind each other.
+
+use std::time::Duration;
+
+use onecopy_wire::Time;
+
+/// The default has no limit.
+#[derive(Default)]
+pub struct Card {
+    pub inbound: Lane,
+    pub outbound: Lane,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Lane {
+    time_per_byte: Duration,
+    busy_until: Time,
+}
+
+impl Card {
+    pub fn limited_to(bytes_per_s: u32) -> Self {
+        let lane = Lane { time_per_byte: Duration::from_secs(1) / bytes_per_s, ..Lane::default() };
+        Self { inbound: lane, outbound: lane }
+    }
+}
+
+impl Lane {
+    /// Queues a packet, and tells how long it takes to get through.
+    pub fn pass(&mut self, now: Time, bytes: usize) -> Duration {
+        self.busy_until = self.busy_until.max(now) + self.time_per_byte * bytes as u32;
+        self.busy_until - now
+    }
+}
