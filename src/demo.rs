@@ -26,7 +26,12 @@ pub fn run(global: &Global) -> Result<()> {
     let (servers, nodes) = ((cores / 2).clamp(3, 12), (cores / 6).clamp(2, 4));
     let dir = tempfile::tempdir().context("cannot make a temporary directory; check TMPDIR")?;
     remark(format!("Starting 3 coordinators and {servers} storage servers on {cores} cores."));
-    let spec = Spec { servers: Some(servers), ram: Some(RAM), flash_latency: Some(FLASH_LATENCY) };
+    let spec = Spec {
+        servers: Some(servers),
+        ram: Some(RAM),
+        flash_latency: Some(FLASH_LATENCY),
+        ..Spec::default()
+    };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, dir.path(), &spec)?;
     cluster.start_all()?;
     wait_until_serving(&mut cluster, &stop)?;

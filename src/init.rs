@@ -48,8 +48,7 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         None => options.servers.join("\n"),
     };
     let mut file = plan(&parse(&list)?, parse(&options.coordinators.join("\n"))?)?;
-    file.ram = options.settings.ram.unwrap_or(file.ram);
-    file.flash_latency = options.settings.flash_latency.unwrap_or(file.flash_latency);
+    options.settings.spec().apply(&mut file);
     file.save(path)?;
     let start = |role, id| format!("onecopy {role} --id {id} --data DIR");
     let coordinators = file.coordinators.iter();

@@ -33,15 +33,28 @@ pub struct Options {
 pub struct Settings {
     /// Each server's cache RAM [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    pub ram: Option<u64>,
+    ram: Option<u64>,
     /// The least time that a read from flash takes, to imitate a slower device [default: 0]
     #[arg(long, value_name = "T", value_parser = parse_time)]
-    pub flash_latency: Option<Duration>,
+    flash_latency: Option<Duration>,
+    /// How much each server keeps on flash, with the rest on disk [default: all on flash]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    flash_cache: Option<u64>,
+    /// The least time that a read from that disk takes [default: 0]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    disk_latency: Option<Duration>,
+}
+
+impl Settings {
+    pub fn spec(&self) -> Spec {
+        let Self { ram, flash_latency, flash_cache, disk_latency } = *self;
+        Spec { servers: None, ram, flash_latency, flash_cache, disk_latency }
+    }
 }
 
 pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     let stop = Stop::on_signal()?;
-    let spec = Spec { servers, ram: settings.ram, flash_latency: settings.flash_latency };
+    let spec = Spec { servers, ..settings.spec() };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
     cluster.start_all()?;
     wait_until_serving(&mut cluster, &stop)?;

@@ -18,7 +18,12 @@ const CLASSES: [&str; 6] = ["local_hit", "ram_hit", "peer", "flash", "all_misses
 /// Storage RAM of 384 blocks, so that the default volume fills at once.
 fn small_cluster() -> TestCluster {
     let flash_latency = Some(Duration::from_micros(250));
-    TestCluster::with(&Spec { servers: Some(3), ram: Some(1 << 20), flash_latency })
+    TestCluster::with(&Spec {
+        servers: Some(3),
+        ram: Some(1 << 20),
+        flash_latency,
+        ..Spec::default()
+    })
 }
 
 fn volume_names(cluster: &TestCluster) -> Vec<String> {

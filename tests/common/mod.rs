@@ -29,7 +29,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts `servers` servers with 16 MiB of RAM each, and waits until all is settled.
     pub fn start(servers: u32) -> Self {
-        Self::with(&Spec { servers: Some(servers), ram: Some(16 << 20), flash_latency: None })
+        Self::with(&Spec { servers: Some(servers), ram: Some(16 << 20), ..Spec::default() })
     }
 
     pub fn with(spec: &Spec) -> Self {

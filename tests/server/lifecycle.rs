@@ -13,7 +13,13 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::common::{BINARY, TestCluster, eventually, scratch, server};
 use crate::{FIRST, status};
 
-const SMALL: Spec = Spec { servers: Some(2), ram: Some(1 << 20), flash_latency: None };
+const SMALL: Spec = Spec {
+    servers: Some(2),
+    ram: Some(1 << 20),
+    flash_latency: None,
+    flash_cache: None,
+    disk_latency: None,
+};
 
 #[test]
 fn it_waits_for_coordinators_that_start_later() {

@@ -38,7 +38,12 @@ impl Stage {
     /// A proxy hides a refused connection and costs time, so only runs that cut use them.
     pub fn start(dir: &Path, options: &LocalOptions, proxied: bool) -> Result<Self> {
         let ram = Some(options.size()? / 4 / u64::from(options.servers));
-        let spec = Spec { servers: Some(options.servers), ram, flash_latency: Some(FLASH_LATENCY) };
+        let spec = Spec {
+            servers: Some(options.servers),
+            ram,
+            flash_latency: Some(FLASH_LATENCY),
+            ..Spec::default()
+        };
         let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir.join("cluster"), &spec)?;
         cluster.set_env(copy_log::ENV_VAR, dir);
         let (network, file) = (Network::new()?, options.apply_settings(cluster.file())?);

@@ -81,6 +81,12 @@ pub struct ClusterFile {
     /// The least time that a read from flash takes. Zero leaves the device as it is.
     #[serde(default, with = "time_text")]
     pub flash_latency: Duration,
+    /// How many bytes each server keeps on flash, with the rest on disk. Zero keeps all on flash.
+    #[serde(default, with = "size_text")]
+    pub flash_cache: u64,
+    /// The least time that a read from the disk behind flash takes.
+    #[serde(default, with = "time_text")]
+    pub disk_latency: Duration,
     /// How long a process polls for more work before it sleeps.
     #[serde(default = "default_poll", with = "time_text")]
     pub poll: Duration,
@@ -128,6 +134,8 @@ impl ClusterFile {
             id: ClusterId(rand::random()),
             ram: default_ram(),
             flash_latency: Duration::ZERO,
+            flash_cache: 0,
+            disk_latency: Duration::ZERO,
             poll: default_poll(),
             sharing: Sharing::default(),
             population: Population::default(),
@@ -179,7 +187,9 @@ impl ClusterFile {
         {
             return Err(FileError::DuplicateAddress(address.clone()));
         }
-        for (key, bytes) in [("ram", self.ram), ("resync_rate", self.resync_rate)] {
+        let flash_cache = (self.flash_cache > 0).then_some(("flash_cache", self.flash_cache));
+        let sizes = [("ram", self.ram), ("resync_rate", self.resync_rate)];
+        for (key, bytes) in sizes.into_iter().chain(flash_cache) {
             if bytes < BLOCK_SIZE as u64 {
                 return Err(FileError::UnderOneBlock { key, bytes });
             }

@@ -21,6 +21,20 @@ pub struct Spec {
     pub ram: Option<u64>,
     /// The least time that a read from flash takes.
     pub flash_latency: Option<Duration>,
+    /// How many bytes each server keeps on flash, with the rest on disk.
+    pub flash_cache: Option<u64>,
+    /// The least time that a read from that disk takes.
+    pub disk_latency: Option<Duration>,
+}
+
+impl Spec {
+    /// Puts the settings that it has into `file`.
+    pub fn apply(&self, file: &mut ClusterFile) {
+        file.ram = self.ram.unwrap_or(file.ram);
+        file.flash_latency = self.flash_latency.unwrap_or(file.flash_latency);
+        file.flash_cache = self.flash_cache.unwrap_or(file.flash_cache);
+        file.disk_latency = self.disk_latency.unwrap_or(file.disk_latency);
+    }
 }
 
 /// A directory that this process alone may launch from.
@@ -43,8 +57,7 @@ impl Directory {
             Some(file) => reopen(&path, file, spec)?,
             None => create(&path, spec)?,
         };
-        file.ram = spec.ram.unwrap_or(file.ram);
-        file.flash_latency = spec.flash_latency.unwrap_or(file.flash_latency);
+        spec.apply(&mut file);
         // Saving would drop the comments of a file that was edited by hand.
         if existing.as_ref() != Some(&file) {
             file.save(file_path(&path))?;

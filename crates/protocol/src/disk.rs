@@ -2,7 +2,7 @@
 
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{BlockAddr, Content, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, Version, VolumeId, ZERO_BLOCK, checksum};
 use serde::{Deserialize, Serialize};
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
@@ -69,6 +69,20 @@ pub enum Loaded<'a> {
     Damaged,
 }
 
+impl<'a> Loaded<'a> {
+    /// The content for a copy of the block. A damaged one must be unreadable in its new place too,
+    /// rather than leave an older version there, so it gets a wrong checksum.
+    pub fn to_copy(self) -> Option<Content<'a>> {
+        match self {
+            Self::Data(content) => Some(content),
+            Self::Zeros => None,
+            Self::Damaged => {
+                Some(Content { checksum: !checksum(&ZERO_BLOCK), bytes: Bytes(&ZERO_BLOCK) })
+            }
+        }
+    }
+}
+
 /// A crash-safe store of blocks. No method blocks or fails; results come later, as events.
 ///
 /// Records become durable in the order staged. After a crash the store holds a prefix of them that
@@ -104,4 +118,12 @@ pub trait Disk {
 
     /// The device is out of space, but for a reserve that takes the writes already on their way.
     fn is_full(&self) -> bool;
+
+    /// If a flash cache is in front of the disk, the blocks that have lately earned a place in it.
+    fn take_favoured(&mut self) -> Vec<BlockAddr> {
+        Vec::new()
+    }
+
+    /// Hints that a block should be in the flash cache, if there is one.
+    fn favour(&mut self, _shard: ShardId, _addr: BlockAddr) {}
 }

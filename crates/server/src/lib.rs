@@ -42,6 +42,9 @@ pub fn run_until(
 ) -> Result<(), ServerError> {
     let address = file.server(id)?.address.listen_on();
     let dir = DataDir::open(data, file.id, Role::Server(id))?;
+    let disk = data.join(onecopy_store::DISK_DIR);
+    let has_disk = file.flash_cache > 0 || disk.exists();
+    let _disk = has_disk.then(|| DataDir::open(disk, file.id, Role::Server(id))).transpose()?;
     match start::start(file, id, address, dir.path(), stop.as_fd())? {
         Some(event_loop) => event_loop.run(),
         None => Ok(()),

@@ -11,9 +11,9 @@ use onecopy_cluster::{ClusterFile, Interest, MapLink};
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, clock, socket};
 use onecopy_protocol::server::{Server, ServerIo};
-use onecopy_store::{Store, StoreOptions};
+use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{Incarnation, Member, ServerId};
+use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::event_loop::{EventLoop, Machine};
@@ -26,6 +26,8 @@ use crate::{ServerError, arena};
 const STOP_CHECK: Duration = Duration::from_millis(100);
 /// Such a server says what it waits for once in this many checks.
 const CHECKS_PER_WARNING: u64 = 100;
+/// How many reads the disk behind a flash cache serves at once.
+const DISK_QUEUE: usize = 32;
 /// With this many updates unread, the map link waits.
 const MAX_UPDATES: usize = 256;
 
@@ -44,8 +46,7 @@ pub fn start(
     let copy_log = CopyLog::from_env(Owner::Server(me))?;
     let arena =
         arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
-    let options = StoreOptions { read_latency: file.flash_latency, ..StoreOptions::default() };
-    let mut store = Store::open(dir, options)?;
+    let mut store = Tiers::open(dir, tier_options(file))?;
 
     let poller = Poller::new(file.poll)?;
     let (map_link, map_updates) = follow_map(file, id, poller.waker());
@@ -65,6 +66,14 @@ pub fn start(
     let gate = Gate::new(port.listen().map_err(cannot_listen)?, file.id, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     Ok(Some(EventLoop::new(me, Machine { server, net, store }, gate, poller, stop)?))
+}
+
+fn tier_options(file: &ClusterFile) -> TierOptions {
+    TierOptions {
+        flash: StoreOptions { read_latency: file.flash_latency, ..StoreOptions::default() },
+        disk: StoreOptions { read_latency: file.disk_latency, queue_depth: DISK_QUEUE },
+        flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
+    }
 }
 
 fn follow_map(file: &ClusterFile, id: ServerId, waker: Waker) -> (MapLink, Receiver<MapUpdate>) {

@@ -23,6 +23,11 @@ pub enum StoreError {
          its shards from their mirrors"
     )]
     Damaged { path: PathBuf, what: &'static str },
+    #[error(
+        "{path} is empty or older than the flash tier in front of it; mount the right disk there, \
+         or empty the whole data directory, and the server will copy its shards from their mirrors"
+    )]
+    DiskBehindFlash { path: PathBuf },
     #[error("cannot write or sync {path}: {cause}; check the disk before starting again")]
     Failed { path: PathBuf, cause: String },
 }

@@ -10,6 +10,8 @@
 //! - After [`Store::open`], the caller's thread never waits for a device, and no call does work
 //!   in proportion to the data stored.
 //! - After a failed write or flush, nothing more is written or reported durable.
+//!
+//! [`Tiers`] puts one store in front of another, as a flash cache for a disk.
 
 mod catalog;
 mod damage;
@@ -25,9 +27,11 @@ mod space;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tiers;
 mod workers;
 
 pub use damage::damage_block;
 pub use error::StoreError;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};
+pub use tiers::{DISK_DIR, TierOptions, Tiers};

@@ -195,6 +195,8 @@ pub struct Counters {
     pub peer_hits: u64,
     /// Reads answered from flash.
     pub flash_reads: u64,
+    /// Reads of flash that fell through to the disk behind it.
+    pub disk_reads: u64,
     /// Reads answered without a grant.
     pub loans: u64,
     /// Writes committed as primary.

@@ -128,6 +128,8 @@ pub enum ToMirror<'a> {
     /// Blocks in the primary's RAM, which the mirror should load once it leads. With each
     /// goes how often it was read.
     Warm(Vec<(BlockAddr, u8)>),
+    /// Blocks that the primary keeps in its flash cache, as the mirror should.
+    Favour(Vec<BlockAddr>),
     /// Starts a resync. Every later write follows on this stream.
     SyncBegin {
         /// The entry that shows the primary alone.

@@ -99,6 +99,9 @@ impl Mirror {
                 let room = cx.host.ram.capacity() - self.warm.len();
                 self.warm.extend(addrs.into_iter().take(room));
             }
+            ToMirror::Favour(addrs) => {
+                addrs.into_iter().for_each(|it| cx.disk.favour(self.shard, it))
+            }
             ToMirror::SyncBegin { attempt, position, receipts, .. } => {
                 self.attempt = attempt;
                 let receipts = Some(receipts);

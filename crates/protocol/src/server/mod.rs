@@ -145,8 +145,10 @@ impl Server {
             cx.host.tick(cx.now);
             cx.purge_deleted_volumes();
             shards.tend_links(cx);
+            let favoured = cx.disk.take_favoured();
             for primary in shards.primaries() {
                 primary.tick(cx);
+                primary.share_favoured(cx, &favoured);
             }
             shards.forget_departed_nodes(cx);
         });

@@ -70,6 +70,7 @@ impl EventLoop {
             status.pid = std::process::id();
             status.cpu_micros = clock::cpu_used().as_micros() as u64;
             status.device = self.machine.store.device_kind().to_owned();
+            status.counters.disk_reads = self.machine.store.disk_reads();
         }
         self.machine.net.links.send(tool, &answer);
     }

@@ -12,7 +12,7 @@ use onecopy_net::{Inbox, LinkEvent, Poller, clock};
 use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_protocol::timing::TICK;
-use onecopy_store::{Store, StoreError};
+use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::{Member, Time};
 
 use crate::ServerError;
@@ -32,7 +32,7 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 pub struct Machine {
     pub server: Server,
     pub net: Network,
-    pub store: Store,
+    pub store: Tiers,
 }
 
 impl Machine {
@@ -66,7 +66,7 @@ impl EventLoop {
     ) -> io::Result<Self> {
         poller.watch(stop, STOP_KEY)?;
         poller.watch(&gate, GATE_KEY)?;
-        poller.watch(&machine.store, STORE_KEY)?;
+        machine.store.descriptors().try_for_each(|it| poller.watch(it, STORE_KEY))?;
         Ok(Self {
             me,
             gate,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::disk::{ShardState, Ticket};
-use onecopy_wire::Time;
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use turn::Growth;
 pub use turn::SEAL_DELAY;
 
@@ -18,7 +18,7 @@ use crate::device::{Buffer, Device, FILE_NAME, FileDevice};
 use crate::error::{StoreError, Unusable};
 use crate::fault::{self, Fault};
 use crate::format::{Head, Place};
-use crate::index::Cursor;
+use crate::index::{Cursor, addresses};
 use crate::journal::{Journal, Sweep};
 use crate::reads::{FinishedRead, Reads};
 use crate::recovery::Recovered;
@@ -138,6 +138,20 @@ impl Store {
     /// The file system: "tmpfs", "ext4" and so on.
     pub fn device_kind(&self) -> &'static str {
         self.workers.device().kind()
+    }
+
+    /// The shards that have a state.
+    pub(crate) fn shards(&self) -> Vec<ShardId> {
+        self.catalog.states.keys().copied().collect()
+    }
+
+    /// Every published block.
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = (ShardId, BlockAddr)> {
+        self.catalog.index.stripes(Cursor::default()).flat_map(|(at, places)| {
+            let written =
+                addresses(at.addr).zip(places).filter(|(_, it)| it.version != Version::ZERO);
+            written.map(move |(addr, _)| (at.shard, addr))
+        })
     }
 
     /// Makes all that is staged durable. Blocks.

@@ -12,6 +12,7 @@ mod power;
 mod random;
 mod slow_tier;
 mod space;
+mod tiers;
 
 /// A directory on the build's disk, and one on tmpfs.
 fn directories() -> [tempfile::TempDir; 2] {

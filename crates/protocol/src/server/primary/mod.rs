@@ -21,7 +21,7 @@ mod writes;
 
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::{Record, Stance};
+use onecopy_wire::peer::{Record, Stance, ToMirror};
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
@@ -168,6 +168,15 @@ impl Primary {
         if self.may_cache(cx.now) {
             self.warm_up(cx);
             cx.resume(self.shard);
+        }
+    }
+
+    /// Keeps the mirror's flash cache as warm as this server's, ready for a takeover.
+    pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[BlockAddr]) {
+        let own = favoured.iter().filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let addrs: Vec<_> = own.copied().collect();
+        if !addrs.is_empty() {
+            self.tell_follower(cx, ToMirror::Favour(addrs));
         }
     }
 

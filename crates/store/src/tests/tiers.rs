@@ -1,0 +1,259 @@
+//! A flash cache in front of a disk: against a plain map, through crashes, and with a tier set back.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use onecopy_protocol::disk::{Disk, Loaded, Ticket};
+use onecopy_wire::{BlockAddr, Time, Version};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use super::directories;
+use super::driver::block;
+use super::model::{Change, Model, SHARDS, bytes, shards};
+use crate::device::FILE_NAME;
+use crate::{DISK_DIR, StoreError, StoreOptions, TierOptions, Tiers};
+
+const FLASH_BLOCKS: usize = 32;
+const FLASH: Duration = Duration::from_micros(250);
+const DISK: Duration = Duration::from_millis(5);
+const STEP: Duration = Duration::from_micros(50);
+
+fn options() -> TierOptions {
+    let slowed = |read_latency| StoreOptions { read_latency, ..StoreOptions::default() };
+    TierOptions { flash: slowed(FLASH), disk: slowed(DISK), flash_blocks: Some(FLASH_BLOCKS) }
+}
+
+/// On tmpfs, where no thread goes on writing after a drop.
+fn directory() -> TempDir {
+    let [_, in_memory] = directories();
+    in_memory
+}
+
+struct Rig {
+    tiers: Tiers,
+    now: Time,
+    model: Model,
+    durable: Model,
+    in_doubt: Vec<(Ticket, Change)>,
+    unpublished: Vec<(Ticket, Change)>,
+    reads: BTreeMap<u64, Option<u64>>,
+    counter: u64,
+}
+
+impl Rig {
+    fn open(dir: &Path, model: Model, counter: u64) -> Self {
+        let tiers = Tiers::open(dir, options()).unwrap();
+        let (in_doubt, unpublished, reads) = Default::default();
+        let (now, durable) = (Time(counter << 32), model.clone());
+        Self { tiers, now, model, durable, in_doubt, unpublished, reads, counter }
+    }
+
+    /// Holds `blocks` blocks, in complete shards.
+    fn filled(dir: &Path, blocks: u64) -> Self {
+        let mut rig = Self::open(dir, Model::default(), 0);
+        shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), true)));
+        rig.write(0..blocks);
+        rig
+    }
+
+    fn stage(&mut self, change: Change) {
+        self.model.stage(change);
+        let ticket = change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
+        self.in_doubt.push((ticket, change));
+        if !matches!(change, Change::Mark(..)) {
+            self.unpublished.push((ticket, change));
+        }
+    }
+
+    fn publish_oldest(&mut self) {
+        let (ticket, change) = self.unpublished.remove(0);
+        self.tiers.publish(ticket);
+        self.model.publish(change);
+    }
+
+    fn write(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        for number in numbers {
+            self.counter += 1;
+            self.stage(Change::Write(block(number), (Version(self.counter), Some(self.counter))));
+            self.publish_oldest();
+        }
+        self.settle();
+    }
+
+    fn read(&mut self, addr: BlockAddr) {
+        self.counter += 1;
+        let (version, seed) = self.model.blocks.get(&addr).copied().unwrap_or_default();
+        assert_eq!(self.tiers.version(addr.shard(SHARDS), addr), version);
+        self.reads.insert(self.counter, seed);
+        self.tiers.read(addr.shard(SHARDS), addr, self.counter);
+    }
+
+    fn timed_read(&mut self, number: u64) -> Duration {
+        self.read(block(number));
+        self.poll(Duration::ZERO);
+        let began = self.now;
+        while !self.reads.is_empty() {
+            self.poll(STEP);
+        }
+        self.now - began
+    }
+
+    fn poll(&mut self, later: Duration) {
+        self.now = self.now + later;
+        self.tiers.poll(self.now).unwrap();
+        while let Some(read) = self.tiers.next_read(self.now) {
+            match (read.loaded(), self.reads.remove(&read.tag).unwrap()) {
+                (Loaded::Data(found), Some(seed)) => assert!(*found.bytes.0 == bytes(seed)),
+                (Loaded::Zeros, None) => {}
+                (found, seed) => panic!("read {found:?} for {seed:?}"),
+            }
+            self.tiers.recycle(read);
+        }
+        let durable = self.tiers.durable();
+        for (_, change) in self.in_doubt.extract_if(.., |(ticket, _)| *ticket <= durable) {
+            self.durable.apply(change);
+        }
+    }
+
+    /// Follows the deadlines alone, which must be enough to finish everything.
+    fn settle(&mut self) {
+        while let Some(deadline) = self.tiers.deadline() {
+            self.poll(deadline - self.now);
+        }
+        assert!(self.reads.is_empty() && self.in_doubt.is_empty());
+    }
+
+    fn assert_contents(&mut self) {
+        assert!(self.model.resembles(&self.tiers), "the states or digests differ");
+        self.model.assert_listed_by(&self.tiers);
+        self.model.blocks.clone().into_keys().for_each(|addr| self.read(addr));
+        self.settle();
+    }
+
+    fn random_step(&mut self, rng: &mut SmallRng) {
+        self.counter += 1;
+        let addr = block(rng.random_range(0..150));
+        let value = (Version(self.counter), rng.random_bool(0.9).then_some(self.counter));
+        match rng.random_range(0..100) {
+            0..15 => self.stage(Change::Write(addr, value)),
+            15..17 => self.stage(Change::Copy(addr, value)),
+            17..20 => self.stage(Change::Copy(addr, (Version::ZERO, None))),
+            20..45 if !self.unpublished.is_empty() => self.publish_oldest(),
+            45..60 => self.read(addr),
+            60..63 => self.tiers.favour(addr.shard(SHARDS), addr),
+            _ => self.poll(Duration::from_micros(rng.random_range(0..2000))),
+        }
+    }
+}
+
+fn flash_file(dir: &TempDir) -> PathBuf {
+    dir.path().join(FILE_NAME)
+}
+
+fn disk_file(dir: &TempDir) -> PathBuf {
+    dir.path().join(DISK_DIR).join(FILE_NAME)
+}
+
+#[test]
+fn a_crash_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
+    let (dir, mut rng) = (directory(), SmallRng::seed_from_u64(1));
+    let mut rig = Rig::filled(dir.path(), 100);
+    for _ in 0..300 {
+        (0..rng.random_range(1..400)).for_each(|_| rig.random_step(&mut rng));
+        assert!(rig.model.resembles(&rig.tiers), "the digests differ");
+        let Rig { tiers, durable: mut model, in_doubt, counter, .. } = rig;
+        drop(tiers);
+        rig = Rig::open(dir.path(), Model::default(), counter);
+        let mut in_doubt = in_doubt.into_iter();
+        while !model.resembles(&rig.tiers) {
+            model.apply(in_doubt.next().expect("it holds a prefix").1);
+        }
+        (rig.model, rig.durable) = (model.clone(), model);
+        rig.assert_contents();
+    }
+}
+
+#[test]
+fn a_read_falls_through_to_the_disk_once_and_then_finds_flash() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 200);
+    assert_eq!([199, 0, 0].map(|number| rig.timed_read(number)), [FLASH, DISK, FLASH]);
+    assert_eq!((rig.tiers.disk_reads(), rig.tiers.take_favoured()), (1, vec![block(0)]));
+
+    rig.tiers.favour(block(1).shard(SHARDS), block(1));
+    rig.settle();
+    assert_eq!(rig.timed_read(1), FLASH);
+}
+
+#[test]
+fn flash_keeps_to_its_limit_and_keeps_the_blocks_in_use() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 1);
+    for number in 1..500 {
+        rig.write([number]);
+        assert_eq!(rig.timed_read(0), FLASH);
+    }
+    rig.tiers.close().unwrap();
+    let flash = crate::Store::open(dir.path(), StoreOptions::default()).unwrap();
+    assert!(flash.blocks().count() <= FLASH_BLOCKS);
+}
+
+#[test]
+fn a_flash_device_that_is_lost_or_set_back_leaves_no_shard_complete() {
+    for is_lost in [true, false] {
+        let dir = directory();
+        let mut rig = Rig::filled(dir.path(), 100);
+        let old_flash = fs::read(flash_file(&dir)).unwrap();
+        rig.write(0..100);
+        rig.tiers.close().unwrap();
+        match is_lost {
+            true => fs::remove_file(flash_file(&dir)).unwrap(),
+            false => fs::write(flash_file(&dir), old_flash).unwrap(),
+        }
+        for _restart in 0..2 {
+            let tiers = Tiers::open(dir.path(), options()).unwrap();
+            assert!(shards().all(|shard| !tiers.state(shard).complete));
+            tiers.close().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 100);
+    let old_disk = fs::read(disk_file(&dir)).unwrap();
+    rig.write(0..100);
+    rig.tiers.close().unwrap();
+    let current_disk = fs::read(disk_file(&dir)).unwrap();
+    let is_refused = |options| {
+        matches!(Tiers::open(dir.path(), options), Err(StoreError::DiskBehindFlash { .. }))
+    };
+
+    fs::write(disk_file(&dir), old_disk).unwrap();
+    assert!(is_refused(options()));
+    fs::remove_file(disk_file(&dir)).unwrap();
+    assert!(is_refused(options()) && is_refused(TierOptions::default()));
+    fs::write(disk_file(&dir), current_disk).unwrap();
+    Rig::open(dir.path(), rig.model, rig.counter).assert_contents();
+}
+
+#[test]
+fn a_deleted_volume_leaves_both_tiers_even_in_the_middle_of_a_round() {
+    for polls in 0..12 {
+        let dir = directory();
+        let mut rig = Rig::filled(dir.path(), 100);
+        (200..240).for_each(|it| rig.stage(Change::Write(block(it), (Version(it), Some(it)))));
+        (0..30).for_each(|_| rig.publish_oldest());
+        (0..polls).for_each(|_| rig.poll(FLASH / 2));
+        rig.tiers.drop_volumes(&|_| true);
+        (0..10).for_each(|_| rig.publish_oldest());
+        rig.model.blocks.clear();
+        rig.settle();
+        rig.assert_contents();
+    }
+}

@@ -1,0 +1,181 @@
+//! A server's storage: all on flash, or on a disk with a smaller flash cache in front.
+//!
+//! Each tier is a [`Store`]. Flash holds the shards' states and takes every record, so it alone
+//! decides what is durable. A block on flash shadows the disk's, and leaves only once the disk has it.
+
+mod backing;
+mod demotion;
+mod pairing;
+mod promotion;
+mod view;
+
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
+
+use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
+use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
+
+use self::backing::Backing;
+use crate::{FinishedRead, Store, StoreError, StoreOptions};
+
+/// The directory of the disk tier, inside a server's data directory.
+pub const DISK_DIR: &str = "disk";
+
+/// How a server's tiers behave.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TierOptions {
+    /// The fast tier.
+    pub flash: StoreOptions,
+    /// The slow tier.
+    pub disk: StoreOptions,
+    /// How many blocks flash holds. Without a limit, none moves to the disk.
+    pub flash_blocks: Option<usize>,
+}
+
+/// The flash store, and the disk behind it if there is one. Its methods are those of [`Store`].
+pub struct Tiers {
+    flash: Store,
+    backing: Option<Box<Backing>>,
+}
+
+impl Tiers {
+    /// Opens or creates the tiers in the existing directory `dir`. Blocks.
+    pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
+        let mut flash = Store::open(dir, options.flash)?;
+        if options.flash_blocks.is_none() && !pairing::has_disk(&flash) {
+            return Ok(Self { flash, backing: None });
+        }
+        let path = dir.join(DISK_DIR);
+        std::fs::create_dir_all(&path)
+            .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
+        let disk = Store::open(&path, options.disk)?;
+        if !pairing::reconcile(&mut flash, &disk) {
+            return Err(StoreError::DiskBehindFlash { path });
+        }
+        let backing = Backing::new(&flash, disk, options.flash_blocks.unwrap_or(usize::MAX));
+        Ok(Self { flash, backing: Some(Box::new(backing)) })
+    }
+
+    /// See [`Store::poll`].
+    pub fn poll(&mut self, now: Time) -> Result<(), StoreError> {
+        self.flash.poll(now)?;
+        self.backing.as_mut().map_or(Ok(()), |backing| backing.poll(&mut self.flash, now))
+    }
+
+    /// See [`Store::durable`]. It is held back while flash is over its limit, which slows writers.
+    pub fn durable(&self) -> Ticket {
+        self.backing.as_ref().map_or(self.flash.durable(), |backing| backing.acknowledged)
+    }
+
+    /// See [`Store::next_read`].
+    pub fn next_read(&mut self, now: Time) -> Option<FinishedRead> {
+        match &mut self.backing {
+            Some(backing) => backing.next_read(&mut self.flash, now),
+            None => self.flash.next_read(now),
+        }
+    }
+
+    /// See [`Store::recycle`].
+    pub fn recycle(&mut self, read: FinishedRead) {
+        self.flash.recycle(read);
+    }
+
+    /// See [`Store::deadline`].
+    pub fn deadline(&self) -> Option<Time> {
+        let below = self.backing.as_ref().and_then(|backing| backing.deadline(&self.flash));
+        self.flash.deadline().into_iter().chain(below).min()
+    }
+
+    /// Each tier's signal of completions. See [`Store::as_fd`].
+    pub fn descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let below = self.backing.as_ref().map(|backing| backing.disk.as_fd());
+        [self.flash.as_fd()].into_iter().chain(below)
+    }
+
+    /// The flash tier's file system.
+    pub fn device_kind(&self) -> &'static str {
+        self.flash.device_kind()
+    }
+
+    /// How many callers' reads have gone to the disk.
+    pub fn disk_reads(&self) -> u64 {
+        self.backing.as_ref().map_or(0, |backing| backing.promotions.misses)
+    }
+
+    /// See [`Store::close`].
+    pub fn close(self) -> Result<(), StoreError> {
+        self.flash.close()?;
+        self.backing.map_or(Ok(()), |backing| backing.disk.close())
+    }
+}
+
+impl Disk for Tiers {
+    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        match &mut self.backing {
+            Some(backing) => backing.stage(&mut self.flash, shard, record),
+            None => self.flash.stage(shard, record),
+        }
+    }
+
+    fn publish(&mut self, ticket: Ticket) {
+        match &mut self.backing {
+            Some(backing) => backing.publish(&mut self.flash, ticket),
+            None => self.flash.publish(ticket),
+        }
+    }
+
+    fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        match &mut self.backing {
+            Some(backing) => backing.read(&mut self.flash, shard, addr, tag),
+            None => self.flash.read(shard, addr, tag),
+        }
+    }
+
+    fn state(&self, shard: ShardId) -> &ShardState {
+        self.flash.state(shard)
+    }
+
+    fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
+        match &self.backing {
+            Some(backing) => view::version(&self.flash, &backing.disk, shard, addr),
+            None => self.flash.version(shard, addr),
+        }
+    }
+
+    fn digests(&self, shard: ShardId) -> Vec<u64> {
+        match &self.backing {
+            Some(backing) => backing.shadows.digests(&backing.disk, shard),
+            None => self.flash.digests(shard),
+        }
+    }
+
+    fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
+        match &self.backing {
+            Some(backing) => view::list([&backing.disk, &self.flash], shard, region, from, limit),
+            None => self.flash.list(shard, region, from, limit),
+        }
+    }
+
+    fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
+        self.flash.drop_volumes(is_deleted);
+        if let Some(backing) = &mut self.backing {
+            backing.drop_volumes(is_deleted);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.flash.is_full() || self.backing.as_ref().is_some_and(|it| it.disk.is_full())
+    }
+
+    fn take_favoured(&mut self) -> Vec<BlockAddr> {
+        let favoured = self.backing.as_mut().map(|it| std::mem::take(&mut it.promotions.favoured));
+        favoured.unwrap_or_default()
+    }
+
+    fn favour(&mut self, shard: ShardId, addr: BlockAddr) {
+        if let Some(backing) = &mut self.backing {
+            backing.favour(shard, addr);
+        }
+    }
+}
