@@ -102,7 +102,9 @@ impl Client {
             Some(_) => self.0.brief_control().volumes().ok(),
             None => Some(control.volumes()?),
         };
-        hub.with_engine(|engine| engine.on_map(MapUpdate { shards: Vec::new(), volumes: answer }));
+        hub.with_engine(|engine| {
+            engine.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
+        });
         hub.send();
         let id = known().ok_or_else(|| Error::UnknownVolume(name.to_owned()))?;
         Ok(Volume::new(self.clone(), id, name))
@@ -147,6 +149,7 @@ fn engine(
     let copy_log = CopyLog::from_env(Owner::Node(node)).map_err(Error::system("log copies"))?;
     let identity = Identity { node, label: options.label.clone(), copy_log };
     let population = options.population.unwrap_or(file.population);
+    let file = &file.as_of(&map);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
     let engine = Engine::new(file, identity, node, doubt);
     Ok((engine.map_err(Error::system("make a poller"))?, reader))

@@ -5,17 +5,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_protocol::map_rules::{
-    Action, LossReport, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
+    Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
 };
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
-use onecopy_wire::{NodeId, ServerId};
+use onecopy_wire::{NodeId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::messages::{Answer, Call};
 use crate::race::Racers;
-use crate::{Address, ClusterFile, CoordinatorEntry};
+use crate::{Address, ClusterFile, CoordinatorEntry, ServerEntry};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -181,6 +181,23 @@ impl Control {
         as_loss(self.order(Action::AcceptDiskLoss(server))?)
     }
 
+    /// Adds a server and drains others, in one step. Returns the shards that are moving then.
+    pub fn change_servers(
+        &self,
+        add: Option<&ServerEntry>,
+        drain: &[ServerId],
+    ) -> Result<Vec<ShardId>, ControlError> {
+        let add = add.map(|it| NewServer {
+            id: it.id,
+            address: it.address.to_string(),
+            domain: it.plain_domain(),
+        });
+        match self.order(Action::Servers { add, drain: drain.to_vec() })? {
+            Outcome::Moving(shards) => Ok(shards),
+            _ => Err(wrong_answer()),
+        }
+    }
+
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
         thread::scope(|scope| {
@@ -260,14 +277,14 @@ fn volume_action(name: &str, edit: VolumeEdit) -> Result<Action, Refusal> {
 fn as_volume(outcome: Outcome) -> Result<Volume, ControlError> {
     match outcome {
         Outcome::Volume(volume) => Ok(volume),
-        Outcome::Loss(_) => Err(wrong_answer()),
+        _ => Err(wrong_answer()),
     }
 }
 
 fn as_loss(outcome: Outcome) -> Result<LossReport, ControlError> {
     match outcome {
         Outcome::Loss(report) => Ok(report),
-        Outcome::Volume(_) => Err(wrong_answer()),
+        _ => Err(wrong_answer()),
     }
 }
 

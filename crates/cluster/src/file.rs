@@ -7,12 +7,15 @@ use std::{fs, io};
 
 use onecopy_protocol::map_rules::{self, PlacementError};
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, Seat, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::units::{cluster_id_text, size_text, time_text};
 use crate::{Address, replace_file};
+
+/// Any less, and a takeover's fence would pass for an absence.
+const LEAST_REMIRROR_AFTER: Duration = Duration::from_secs(2);
 
 /// Why a cluster file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +43,8 @@ pub enum FileError {
     MissingDomain(ServerId),
     #[error("`{key}` is {bytes} bytes, less than one block; write it with a unit, like \"64MiB\"")]
     UnderOneBlock { key: &'static str, bytes: u64 },
+    #[error("`remirror_after` must be 2s or more, and should outlast a reboot, like \"10m\"")]
+    HastyRemirror,
     #[error("the cluster file has no server {0}; check --id")]
     NoSuchServer(ServerId),
     #[error("the cluster file has no coordinator {0}; check --id")]
@@ -102,6 +107,9 @@ pub struct ClusterFile {
     /// The most bytes a second that a server sends to resync its partners.
     #[serde(default = "default_resync_rate", with = "size_text")]
     pub resync_rate: u64,
+    /// How long a server may stay away before its shards are mirrored elsewhere.
+    #[serde(default = "default_remirror_after", with = "time_text")]
+    pub remirror_after: Duration,
     /// The coordinators.
     #[serde(default, rename = "coordinator")]
     pub coordinators: Vec<CoordinatorEntry>,
@@ -120,6 +128,17 @@ fn default_poll() -> Duration {
 
 fn default_resync_rate() -> u64 {
     u64::from(ServerSettings::default().resync_blocks_per_s) * BLOCK_SIZE as u64
+}
+
+fn default_remirror_after() -> Duration {
+    ServerSettings::default().remirror_after
+}
+
+impl ServerEntry {
+    /// Its domain as the map has it. "Rack1" and "rack1" taken as two would put both copies in one.
+    pub fn plain_domain(&self) -> Option<String> {
+        self.domain.as_ref().map(|domain| domain.trim().to_lowercase())
+    }
 }
 
 impl ClusterFile {
@@ -141,6 +160,7 @@ impl ClusterFile {
             population: Population::default(),
             fence: Fence::default(),
             resync_rate: default_resync_rate(),
+            remirror_after: default_remirror_after(),
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
         }
@@ -194,12 +214,39 @@ impl ClusterFile {
                 return Err(FileError::UnderOneBlock { key, bytes });
             }
         }
+        if self.remirror_after < LEAST_REMIRROR_AFTER {
+            return Err(FileError::HastyRemirror);
+        }
         Ok(map_rules::check_servers(&self.failure_domains()?)?)
     }
 
     /// The map that a new cluster of these servers starts with.
     pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
-        Ok(map_rules::initial_map(&self.failure_domains()?)?)
+        let mut map = map_rules::initial_map(&self.failure_domains()?)?;
+        for entry in &self.servers {
+            let (address, domain) = (entry.address.to_string(), entry.plain_domain());
+            map.servers.by_id.insert(entry.id, Seat { address, domain, ..Seat::default() });
+        }
+        Ok(map)
+    }
+
+    /// Adds the servers that have joined since it was written. Its own addresses stand.
+    pub fn learn_servers(&mut self, servers: &Servers) {
+        let known: BTreeSet<_> = self.servers.iter().map(|entry| entry.id).collect();
+        for (&id, seat) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
+            if let Ok(address) = seat.address.parse() {
+                self.servers.push(ServerEntry { id, address, domain: seat.domain.clone() });
+            }
+        }
+    }
+
+    /// The file with the servers that `map` needs, and no others.
+    #[must_use]
+    pub fn as_of(&self, map: &ClusterMap) -> Self {
+        let mut file = self.clone();
+        file.learn_servers(&map.servers);
+        file.servers.retain(|it| map.servers.by_id.contains_key(&it.id) && !map.has_retired(it.id));
+        file
     }
 
     /// The entry of server `id`.
@@ -221,14 +268,14 @@ impl ClusterFile {
             population: self.population,
             fence: self.fence,
             resync_blocks_per_s: u32::try_from(blocks).unwrap_or(u32::MAX),
+            remirror_after: self.remirror_after,
         }
     }
 
     fn failure_domains(&self) -> Result<Vec<(ServerId, String)>, FileError> {
         let any_named = self.servers.iter().any(|entry| entry.domain.is_some());
-        let domain_of = |entry: &ServerEntry| match &entry.domain {
-            // "Rack1" and "rack1" taken as two domains would put both copies in one rack.
-            Some(domain) => Ok((entry.id, domain.trim().to_lowercase())),
+        let domain_of = |entry: &ServerEntry| match entry.plain_domain() {
+            Some(domain) => Ok((entry.id, domain)),
             None if any_named => Err(FileError::MissingDomain(entry.id)),
             None => Ok((entry.id, entry.id.to_string())),
         };

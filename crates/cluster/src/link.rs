@@ -26,7 +26,7 @@ const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
-/// Which shards' changes a watcher hears of. It always hears of the volumes.
+/// Which shards' changes a watcher hears of. It always hears of volumes, servers and moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Interest {
     /// All of them, as a database node needs.
@@ -40,7 +40,7 @@ impl Interest {
     pub fn covers(self, entry: &ShardEntry) -> bool {
         match self {
             Self::Everything => true,
-            Self::Server(server) => entry.home.contains(&server),
+            Self::Server(server) => entry.involves(server),
         }
     }
 }
@@ -225,7 +225,8 @@ impl Shared {
         state.mark = state.mark.max(Some(mark));
         if state.first_map.is_none() {
             let volumes = update.volumes.unwrap_or_default();
-            state.first_map = Some(ClusterMap { shards: update.shards, volumes });
+            let servers = update.servers.unwrap_or_default();
+            state.first_map = Some(ClusterMap { shards: update.shards, volumes, servers });
             self.changed.notify_all();
         } else {
             drop(state);

@@ -9,8 +9,8 @@ use std::fmt;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::Mark;
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
-use onecopy_wire::ShardId;
-use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{LogId, Vote};
@@ -65,7 +65,10 @@ pub struct Ledger {
     shard_changed: Vec<Position>,
     /// The same, oldest change first.
     by_change: BTreeSet<(Position, ShardId)>,
+    /// Indexed by shard id: when the servers that it involves last changed, and to which.
+    shard_moved: Vec<(Position, [Option<ServerId>; 3])>,
     volumes_changed: Position,
+    servers_changed: Position,
     /// The last entry of each recent stretch by one author, oldest first.
     authors: VecDeque<Mark>,
 }
@@ -79,7 +82,9 @@ impl Ledger {
             state: MapState::default(),
             shard_changed: Vec::new(),
             by_change: BTreeSet::new(),
+            shard_moved: Vec::new(),
             volumes_changed: 0,
+            servers_changed: 0,
             authors: VecDeque::new(),
         }
     }
@@ -99,7 +104,8 @@ impl Ledger {
 
     /// Where the last change that watchers hear of was made.
     pub fn last_change(&self) -> Position {
-        self.by_change.last().map_or(0, |(position, _)| *position).max(self.volumes_changed)
+        let shards = self.by_change.last().map_or(0, |(position, _)| *position);
+        shards.max(self.volumes_changed).max(self.servers_changed)
     }
 
     /// Where a watcher stands that has heard everything.
@@ -124,13 +130,13 @@ impl Ledger {
             Command::Form(_) if self.is_formed() => {}
             Command::Form(map) => {
                 self.shard_changed = vec![0; map.shards.len()];
+                self.shard_moved = map.shards.iter().map(|entry| (0, involved(entry))).collect();
                 self.state = MapState::new(map);
             }
             Command::Propose(proposals) => {
                 for proposal in &proposals {
-                    if let Some(entry) = self.state.propose(proposal, unix_seconds) {
-                        self.note_change(entry.shard);
-                    }
+                    let update = self.state.propose(proposal, unix_seconds);
+                    self.note_changes(&update);
                 }
             }
             Command::Execute(order) => return Some(self.execute(&order, unix_seconds)),
@@ -140,26 +146,27 @@ impl Ledger {
 
     /// What a watcher at `since` has missed, or with none the whole map.
     pub fn changes(&self, since: Option<Mark>, interest: Interest) -> MapUpdate {
-        let ClusterMap { shards, volumes } = self.state.map();
+        let ClusterMap { shards, volumes, servers } = self.state.map();
         let Some(Mark { position: since, .. }) = since else {
-            return MapUpdate { shards: shards.clone(), volumes: Some(volumes.clone()) };
+            return self.state.map().clone().into();
         };
         let changed = self.by_change.iter().rev().take_while(|(position, _)| *position > since);
         let entries = changed.map(|(_, shard)| &shards[shard.0 as usize]);
+        // Any server may be the one that a shard has left.
+        let has_moved = |entry: &ShardEntry| self.shard_moved[entry.shard.0 as usize].0 > since;
         MapUpdate {
-            shards: entries.filter(|entry| interest.covers(entry)).copied().collect(),
+            shards: entries
+                .filter(|entry| interest.covers(entry) || has_moved(entry))
+                .copied()
+                .collect(),
             volumes: (self.volumes_changed > since).then(|| volumes.clone()),
+            servers: (self.servers_changed > since).then(|| servers.clone()),
         }
     }
 
     fn execute(&mut self, order: &Order, unix_seconds: u64) -> Result<Outcome, Refusal> {
         let (outcome, update) = self.state.execute(order, unix_seconds)?;
-        for entry in &update.shards {
-            self.note_change(entry.shard);
-        }
-        if update.volumes.is_some() {
-            self.volumes_changed = self.position();
-        }
+        self.note_changes(&update);
         Ok(outcome)
     }
 
@@ -171,12 +178,28 @@ impl Ledger {
         self.authors.push_back(Mark { position: self.position(), author });
     }
 
-    fn note_change(&mut self, shard: ShardId) {
+    fn note_changes(&mut self, update: &MapUpdate) {
         let now = self.position();
-        let before = std::mem::replace(&mut self.shard_changed[shard.0 as usize], now);
-        self.by_change.remove(&(before, shard));
-        self.by_change.insert((now, shard));
+        for entry in &update.shards {
+            let index = entry.shard.0 as usize;
+            let before = std::mem::replace(&mut self.shard_changed[index], now);
+            self.by_change.remove(&(before, entry.shard));
+            self.by_change.insert((now, entry.shard));
+            if self.shard_moved[index].1 != involved(entry) {
+                self.shard_moved[index] = (now, involved(entry));
+            }
+        }
+        if update.volumes.is_some() {
+            self.volumes_changed = now;
+        }
+        if update.servers.is_some() {
+            self.servers_changed = now;
+        }
     }
+}
+
+fn involved(entry: &ShardEntry) -> [Option<ServerId>; 3] {
+    [Some(entry.home[0]), Some(entry.home[1]), entry.newcomer]
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink};
 use onecopy_wire::ShardId;
-use onecopy_wire::map::Proposal;
+use onecopy_wire::map::{MapUpdate, Proposal};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
@@ -113,7 +113,7 @@ impl Link<'_> {
             (ledger.mark(), update)
         };
         *since = Some(mark);
-        if update.shards.is_empty() && update.volumes.is_none() {
+        if update == MapUpdate::default() {
             return Ok(());
         }
         self.send(ToLink::Update(mark, update)).await

@@ -175,7 +175,7 @@ fn resyncs(census: &Census) -> Vec<Resync> {
     for status in census.present() {
         for shard in &status.shards {
             let Some(progress) = shard.resync else { continue };
-            let server = shard.entry.partner_of(status.member.server);
+            let server = progress.server;
             let idle = Resync { server, shards: 0, regions: 0, regions_done: 0, blocks_copied: 0 };
             let resync = by_server.entry(server).or_insert(idle);
             resync.shards += 1;

@@ -66,6 +66,12 @@ pub enum Guard {
     MapNeverGoesBack,
     /// 20: a server whose disk hangs leaves service.
     HungDiskFails,
+    /// 21: while either of two followers may be the mirror, a primary needs the leases of both.
+    LeaseFromEveryFollower,
+    /// 21: a commit waits for the newcomer's disk as well as the mirror's.
+    CommitAfterNewcomer,
+    /// 22: a server stops freeing a shard that is given back to it.
+    ReturningShardSpared,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
     /// 21: a new primary answers nothing until it knows the newest attachment.

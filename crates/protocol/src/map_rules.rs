@@ -3,17 +3,20 @@
 //! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
 
 mod loss;
+mod moves;
 mod placement;
+mod servers;
 mod volumes;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
-use onecopy_wire::{Member, ServerId, Term};
+use onecopy_wire::{Member, ServerId, ShardId, Term, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
+pub use self::servers::NewServer;
 pub use self::volumes::{VolumeEdit, check_volume_name};
 use crate::guard::Guard;
 
@@ -39,6 +42,13 @@ pub enum Action {
     },
     /// Lets a server lead the shards that only it held, though its disk is old or empty.
     AcceptDiskLoss(ServerId),
+    /// Changes the set of servers in one step, so that no shard moves twice.
+    Servers {
+        /// A server to give a share of the shards.
+        add: Option<NewServer>,
+        /// Servers to empty.
+        drain: Vec<ServerId>,
+    },
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -59,6 +69,8 @@ pub enum Outcome {
     Volume(Volume),
     /// What became of a server's shards.
     Loss(LossReport),
+    /// The shards that are moving now.
+    Moving(Vec<ShardId>),
 }
 
 /// Why an order changed nothing.
@@ -89,6 +101,14 @@ pub enum Refusal {
     OutOfVolumeIds,
     #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
     NoSuchServer(ServerId),
+    #[error("the cluster already has a server {0}; choose another id")]
+    ServerExists(ServerId),
+    #[error("server {0} has that address; give each server its own port")]
+    AddressTaken(ServerId),
+    #[error("either every server has a failure domain or none has; check --domain")]
+    DomainMismatch,
+    #[error("that would leave fewer than two failure domains; add a server first")]
+    TooFewDomains,
     #[error(
         "volume '{0}' is attached exclusively to a database engine; stop that engine, \
          or if it has crashed for good, run `onecopy volume detach {0}`"
@@ -115,33 +135,31 @@ impl MapState {
         &self.map
     }
 
-    /// Applies a server's proposal if it may. Returns the entry if watchers must hear of it.
-    pub fn propose(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry> {
-        let entry = self.map.shards.get_mut(proposal.shard.0 as usize)?;
-        if entry.revision != proposal.revision {
-            return None;
-        }
-        let (primary, mirror, position) = match proposal.change {
-            Change::Members { primary, mirror, position } => (primary, mirror, position),
-            Change::Floor(floor) => {
-                entry.floor = entry.floor.max(floor);
-                return None;
+    /// Applies a server's proposal if it may. Returns what watchers must hear of.
+    pub fn propose(&mut self, proposal: &Proposal, unix_seconds: u64) -> MapUpdate {
+        let mut update = MapUpdate::default();
+        let Proposal { shard, revision, change } = *proposal;
+        let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
+        match (change, entry) {
+            (Change::Returned(server), _) => self.set_absent(server, false, &mut update),
+            (_, None) => {}
+            (Change::Floor(floor), Some(entry)) => entry.floor = entry.floor.max(floor),
+            (Change::Absent(server), Some(entry)) => {
+                if entry.involves(server) && !entry.has_in_sync(server) {
+                    self.set_absent(server, true, &mut update);
+                }
             }
-        };
-        let admitted =
-            |member: Member| entry.home.contains(&member.server) && !self.lost.contains(&member);
-        let mirror_fits = mirror.is_none_or(|it| admitted(it) && it.server != primary.server);
-        if !admitted(primary) || !mirror_fits {
-            return None;
-        }
-        if entry.primary != Some(primary) {
-            let behind = Guard::BehindDiskRefuses.holds() && position < entry.floor;
-            if behind || entry.term >= Term::MAX {
-                return None;
+            (Change::Members { primary, mirror, position }, Some(entry)) => {
+                let is_lost =
+                    [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
+                if !is_lost && admits(entry, primary, mirror, position) {
+                    set_members(entry, primary, mirror, unix_seconds);
+                    update.shards.push(*entry);
+                    moves::plan(&mut self.map, &mut update);
+                }
             }
         }
-        set_members(entry, primary, mirror, unix_seconds);
-        Some(*entry)
+        update
     }
 
     /// A number that rises whenever the part of the map that `action` concerns changes.
@@ -152,6 +170,7 @@ impl MapState {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
             }
+            Action::Servers { .. } => self.map.servers.revision,
         }
     }
 
@@ -185,6 +204,9 @@ impl MapState {
             Action::AcceptDiskLoss(server) => {
                 Outcome::Loss(self.accept_disk_loss(server, unix_seconds, &mut update)?)
             }
+            Action::Servers { ref add, ref drain } => {
+                Outcome::Moving(self.change_servers(add.as_ref(), drain, &mut update)?)
+            }
         };
         if self.receipts.len() == RECEIPTS {
             self.receipts.pop_front();
@@ -194,9 +216,22 @@ impl MapState {
     }
 }
 
+/// Whether these can be the shard's in-sync set, with the primary's disk at `position`.
+fn admits(entry: &ShardEntry, primary: Member, mirror: Option<Member>, position: Version) -> bool {
+    let mirror_fits =
+        mirror.is_none_or(|it| entry.peers_of(primary.server).any(|id| id == it.server));
+    let is_behind = Guard::BehindDiskRefuses.holds() && position < entry.floor;
+    entry.home.contains(&primary.server)
+        && mirror_fits
+        && (entry.primary == Some(primary) || !is_behind && entry.term < Term::MAX)
+}
+
 fn set_members(entry: &mut ShardEntry, primary: Member, mirror: Option<Member>, unix_seconds: u64) {
     if entry.primary != Some(primary) {
         entry.term.0 += 1;
+    }
+    if let Some(arrived) = entry.newcomer.take_if(|id| mirror.is_some_and(|it| it.server == *id)) {
+        entry.home[1] = arrived;
     }
     entry.revision += 1;
     entry.primary = Some(primary);

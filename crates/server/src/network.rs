@@ -55,6 +55,14 @@ impl ServerNet for Network {
         self.links.close(LinkId(conn.0));
     }
 
+    fn add_partner(&mut self, server: ServerId) {
+        self.partners.add(server);
+    }
+
+    fn remove_partner(&mut self, server: ServerId) {
+        self.partners.remove(server, &mut self.links);
+    }
+
     fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {
         if let Some(link) = self.partners.open_link(server) {
             self.links.send(link, message);

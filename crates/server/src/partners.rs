@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_cluster::Address;
+use onecopy_cluster::ClusterFile;
 use onecopy_net::{LinkId, Links, clock};
 use onecopy_protocol::timing::REDIAL;
 use onecopy_wire::frame::Caller;
-use onecopy_wire::{ClusterId, Member, ServerId, Time};
+use onecopy_wire::{Member, ServerId, Time};
 
 use crate::network::Remote;
 
@@ -24,7 +24,6 @@ enum State {
 }
 
 struct Partner {
-    address: Address,
     state: State,
     pause: Duration,
 }
@@ -32,7 +31,9 @@ struct Partner {
 /// Why a server's dial is turned down.
 #[derive(Debug, thiserror::Error)]
 pub enum Unwelcome {
-    #[error("server {me} expects no dial from server {caller}; give both the same cluster file")]
+    #[error(
+        "server {me} expects no dial from server {caller}, as it knows of no shard that they share"
+    )]
     NoPartner { me: ServerId, caller: ServerId },
     #[error("a later connection from the same server has replaced this one")]
     Overtaken,
@@ -41,18 +42,24 @@ pub enum Unwelcome {
 /// The links to the servers that this one shares shards with.
 pub struct Partners {
     me: Member,
-    cluster: ClusterId,
+    /// With the addresses of the servers that have joined since it was written.
+    pub file: ClusterFile,
     by_id: BTreeMap<ServerId, Partner>,
 }
 
 impl Partners {
-    pub fn new(me: Member, cluster: ClusterId) -> Self {
-        Self { me, cluster, by_id: BTreeMap::new() }
+    pub fn new(me: Member, file: ClusterFile) -> Self {
+        Self { me, file, by_id: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, server: ServerId, address: Address) {
+    pub fn add(&mut self, server: ServerId) {
         let state = State::Down { dial_at: Time::ZERO };
-        self.by_id.insert(server, Partner { address, state, pause: Duration::ZERO });
+        self.by_id.insert(server, Partner { state, pause: Duration::ZERO });
+    }
+
+    pub fn remove(&mut self, server: ServerId, links: &mut Links<Remote>) {
+        self.hang_up(server, links);
+        self.by_id.remove(&server);
     }
 
     /// The link to `server`, if its handshake is done.
@@ -119,9 +126,11 @@ impl Partners {
     /// Starts the dials that are due.
     pub fn dial(&mut self, now: Time, links: &mut Links<Remote>) {
         for (&server, partner) in self.by_id.range_mut(self.me.server..) {
-            if matches!(partner.state, State::Down { dial_at } if dial_at <= now) {
+            if matches!(partner.state, State::Down { dial_at } if dial_at <= now)
+                && let Ok(entry) = self.file.server(server)
+            {
                 let (caller, tag) = (Caller::Server(self.me), Remote::Partner(server));
-                let link = links.dial(partner.address.as_str(), self.cluster, server, caller, tag);
+                let link = links.dial(entry.address.as_str(), self.file.id, server, caller, tag);
                 partner.state = State::Dialling(link);
             }
         }

@@ -56,13 +56,11 @@ pub fn start(
         return Ok(None);
     };
 
-    let (links, partners) = (Links::new(&poller), Partners::new(me, file.id));
+    let (links, partners) = (Links::new(&poller), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
+    net.partners.file.learn_servers(&map.servers);
     let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
-    for partner in server.partners() {
-        net.partners.add(partner, file.server(partner)?.address.clone());
-    }
     let gate = Gate::new(port.listen().map_err(cannot_listen)?, file.id, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     Ok(Some(EventLoop::new(me, Machine { server, net, store }, gate, poller, stop)?))

@@ -107,6 +107,7 @@ impl Config {
                 population,
                 fence: dice.pick(&[Fence::Timed, Fence::Fast]),
                 resync_blocks_per_s: dice.pick(&[100, 8192, 8192]),
+                ..ServerSettings::default()
             },
             node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]) },
             network_delay: dice.any_scale(us(20)..=ms(4)),

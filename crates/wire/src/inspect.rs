@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::map::ShardEntry;
-use crate::{BlockAddr, Member, NodeId, ShardId, Token, Version, VolumeId};
+use crate::{BlockAddr, Member, NodeId, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +112,8 @@ pub struct DirectoryRow {
 pub struct ServerStatus {
     /// Who answers.
     pub member: Member,
+    /// How many shards the cluster has.
+    pub shard_count: u32,
     /// Its process.
     pub pid: u32,
     /// The CPU time that its process has used.
@@ -178,6 +180,8 @@ pub enum Duty {
 /// How far a resync has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResyncProgress {
+    /// Who is being brought in sync.
+    pub server: ServerId,
     /// Regions that differed.
     pub regions: u32,
     /// How many of them are done.

@@ -1,4 +1,4 @@
-//! The cluster map: who leads and mirrors each shard, and which volumes exist.
+//! The cluster map: who leads and mirrors each shard, and which servers and volumes exist.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +20,8 @@ pub struct ShardEntry {
     pub term: Term,
     /// The servers that store it. The first leads when both are well.
     pub home: [ServerId; 2],
+    /// The server that is to take the place of `home[1]`, once `home[0]` has brought it in sync.
+    pub newcomer: Option<ServerId>,
     /// `None` only in term zero.
     pub primary: Option<Member>,
     /// The in-sync mirror, if there is one.
@@ -37,7 +39,40 @@ pub struct ShardEntry {
 }
 
 impl ShardEntry {
-    /// The home server that is not `server`.
+    /// The entry of a shard that no server has led yet.
+    pub fn unformed(shard: ShardId, home: [ServerId; 2]) -> Self {
+        Self {
+            shard,
+            revision: 0,
+            term: Term(0),
+            home,
+            newcomer: None,
+            generation: 0,
+            primary: None,
+            mirror: None,
+            floor: Version::ZERO,
+            loss_accepted_below: Term(0),
+            unprotected_since: None,
+        }
+    }
+
+    /// Whether `server` stores it, or is being given it.
+    pub fn involves(&self, server: ServerId) -> bool {
+        self.home.contains(&server) || self.newcomer == Some(server)
+    }
+
+    /// The servers that an involved `server` keeps a link with for it.
+    pub fn peers_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
+        let newcomer = self.newcomer.filter(|_| self.home[0] == server);
+        std::iter::once(self.partner_of(server)).chain(newcomer)
+    }
+
+    /// Whether some run of `server` is in the in-sync set.
+    pub fn has_in_sync(&self, server: ServerId) -> bool {
+        self.in_sync().any(|member| member.server == server)
+    }
+
+    /// The home server that is not `server`, or the first if neither is.
     pub fn partner_of(&self, server: ServerId) -> ServerId {
         if self.home[0] == server { self.home[1] } else { self.home[0] }
     }
@@ -125,6 +160,28 @@ impl Volumes {
     }
 }
 
+/// A storage server's line in the map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Where to dial it, for processes whose cluster file does not say.
+    pub address: String,
+    /// What it may fail together with. Without one, it fails alone.
+    pub domain: Option<String>,
+    /// An operator wants it empty.
+    pub is_draining: bool,
+    /// It has stayed away too long, and is given no shard until it returns.
+    pub is_absent: bool,
+}
+
+/// Every server that the cluster has ever had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Servers {
+    /// Rises with every change. At zero, the cluster is as it was formed.
+    pub revision: u64,
+    /// The servers.
+    pub by_id: BTreeMap<ServerId, Seat>,
+}
+
 /// The whole map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -132,9 +189,17 @@ pub struct ClusterMap {
     pub shards: Vec<ShardEntry>,
     /// The volumes.
     pub volumes: Volumes,
+    /// The servers.
+    pub servers: Servers,
 }
 
 impl ClusterMap {
+    /// Whether `server` has been drained, so that the cluster no longer needs it.
+    pub fn has_retired(&self, server: ServerId) -> bool {
+        self.servers.by_id.get(&server).is_some_and(|seat| seat.is_draining)
+            && !self.shards.iter().any(|entry| entry.involves(server))
+    }
+
     /// The entry of the shard that holds `addr`.
     pub fn locate(&self, addr: BlockAddr) -> &ShardEntry {
         &self.shards[addr.shard(self.shards.len()).0 as usize]
@@ -149,6 +214,14 @@ pub struct MapUpdate {
     pub shards: Vec<ShardEntry>,
     /// The volumes, if they may have changed.
     pub volumes: Option<Volumes>,
+    /// The servers, if they may have changed.
+    pub servers: Option<Servers>,
+}
+
+impl From<ClusterMap> for MapUpdate {
+    fn from(ClusterMap { shards, volumes, servers }: ClusterMap) -> Self {
+        Self { shards, volumes: Some(volumes), servers: Some(servers) }
+    }
 }
 
 /// A server's compare-and-swap on one shard's entry. It does nothing unless `revision` is current.
@@ -170,11 +243,15 @@ pub enum Change {
     Members {
         /// The proposer.
         primary: Member,
-        /// Its in-sync mirror.
+        /// Its in-sync mirror. If that is the newcomer, the shard has moved.
         mirror: Option<Member>,
         /// How far the proposer's disk has got.
         position: Version,
     },
     /// Raises the floor. The revision stays, and watchers are not told.
     Floor(Version),
+    /// The primary has gone too long without this server, which should be taking its writes.
+    Absent(ServerId),
+    /// The proposer is absent no more. The shard and the revision play no part.
+    Returned(ServerId),
 }

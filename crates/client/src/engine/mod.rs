@@ -87,7 +87,7 @@ impl Engine {
 
     /// Takes in the coordinators' answer, if any, and starts the operations held before it was asked.
     pub fn settle_doubts(&mut self, oldest: usize, volumes: Option<Volumes>) {
-        self.on_map(MapUpdate { shards: Vec::new(), volumes });
+        self.on_map(MapUpdate { volumes, ..MapUpdate::default() });
         for (op, addr, operation) in self.doubts.release(oldest) {
             self.node.submit(&mut self.world.io(), op, addr, operation);
         }
@@ -102,6 +102,9 @@ impl Engine {
     }
 
     pub fn on_map(&mut self, update: MapUpdate) {
+        if let Some(servers) = &update.servers {
+            self.world.file.learn_servers(servers);
+        }
         self.drive(|node, io| node.on_map(io, update));
     }
 

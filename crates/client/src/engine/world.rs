@@ -8,7 +8,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{ClusterId, NodeId, ServerId};
+use onecopy_wire::{NodeId, ServerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::calls::{self, Calls};
@@ -26,11 +26,11 @@ pub(super) struct World {
     pub calls: Calls,
     pub counters: Counters,
     pub closed: bool,
-    /// Servers that were dialled but have no address. The node has yet to hear that it failed.
+    /// Servers that were dialled before their address was heard. The node has yet to hear that it failed.
     pub undialled: Vec<ServerId>,
+    /// With the addresses of the servers that have joined since it was written.
+    pub file: ClusterFile,
     identity: Identity,
-    cluster: ClusterId,
-    addresses: FxHashMap<ServerId, String>,
     link_to: FxHashMap<ServerId, LinkId>,
     /// Servers whose outage is in the log already.
     reported: FxHashSet<ServerId>,
@@ -45,8 +45,7 @@ impl World {
             closed: false,
             undialled: Vec::new(),
             identity,
-            cluster: file.id,
-            addresses: file.servers.iter().map(|it| (it.id, it.address.to_string())).collect(),
+            file: file.clone(),
             link_to: FxHashMap::default(),
             reported: FxHashSet::default(),
         }
@@ -103,16 +102,14 @@ impl World {
 impl NodeNet<Page> for World {
     fn connect(&mut self, server: ServerId, dial: u64) {
         self.disconnect(server);
-        if let Some(address) = self.addresses.get(&server) {
+        if let Ok(entry) = self.file.server(server) {
             let Identity { node, label, .. } = &self.identity;
             let caller = Caller::Node { node: *node, dial, label: label.clone() };
-            let link = self.links.dial(address, self.cluster, server, caller, server);
+            let link =
+                self.links.dial(entry.address.as_str(), self.file.id, server, caller, server);
             self.link_to.insert(server, link);
         } else {
             self.undialled.push(server);
-            if self.reported.insert(server) {
-                tracing::warn!("the cluster file has no server {server}; use the current file");
-            }
         }
     }
 

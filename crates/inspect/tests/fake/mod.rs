@@ -176,6 +176,7 @@ impl World {
         let node = |id| NodeStatus { node: NodeId(id), label: "db\x1b[2J".into(), connected: true };
         ServerStatus {
             member: member(server),
+            shard_count: self.map.shards.len() as u32,
             pid: 1,
             cpu_micros: 0,
             device: "none".into(),

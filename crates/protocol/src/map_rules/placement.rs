@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, Term, Version};
+use onecopy_wire::{ServerId, ShardId};
 
 /// How many shards each server leads, and so how many partners it has at most.
 pub const SHARDS_LED: usize = 8;
@@ -50,7 +50,7 @@ pub fn initial_map<D: Ord>(servers: &[(ServerId, D)]) -> Result<ClusterMap, Plac
             }
             seats[leader].partners.push(mirror);
             let home = [seats[leader].server, seats[mirror].server];
-            shards.push(unformed(ShardId(shards.len() as u32), home));
+            shards.push(ShardEntry::unformed(ShardId(shards.len() as u32), home));
         }
     }
     Ok(ClusterMap { shards, ..ClusterMap::default() })
@@ -96,19 +96,4 @@ fn best_partner(seats: &[Seat], first: usize) -> Option<usize> {
         // Scattering the ties keeps neighbouring ids from forming closed groups.
         (overload, shared, load, mix((first as u64) << 32 | index as u64))
     })
-}
-
-fn unformed(shard: ShardId, home: [ServerId; 2]) -> ShardEntry {
-    ShardEntry {
-        shard,
-        revision: 0,
-        term: Term(0),
-        home,
-        primary: None,
-        mirror: None,
-        floor: Version::ZERO,
-        loss_accepted_below: Term(0),
-        generation: 0,
-        unprotected_since: None,
-    }
 }

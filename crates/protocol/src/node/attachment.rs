@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use onecopy_wire::attachment::{Attend, Attended};
-use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{ServerId, ShardId, Time, VolumeId};
 
@@ -72,7 +72,7 @@ impl<F: Frames + ?Sized> Node<F> {
         map: ClusterMap,
     ) {
         self.await_every_shard(io, volume, Standing::Clearing, generation);
-        self.on_map(io, MapUpdate { shards: map.shards, volumes: Some(map.volumes) });
+        self.on_map(io, map.into());
     }
 
     /// `None` unless it has looked at a volume.

@@ -97,6 +97,10 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     pub(super) fn tend_links(&mut self, io: &mut Io<'_, F>) {
+        // A server that stores nothing has no session and no request, and may be gone for good.
+        for (server, _) in self.links.extract_if(|_, link| link.shards.is_empty()) {
+            io.net.disconnect(server);
+        }
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node
         // that stays comes to know every server, one in each tick.
         if let Some((&server, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {

@@ -176,6 +176,12 @@ impl<F: Frames + ?Sized> Node<F> {
     fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
         let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
         let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
+        for server in old.home.into_iter().filter(|it| !entry.home.contains(it)) {
+            self.link(server).shards.retain(|&shard| shard != entry.shard);
+        }
+        for server in entry.home.into_iter().filter(|it| !old.home.contains(it)) {
+            self.link(server).shards.push(entry.shard);
+        }
         if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
             self.link(newcomer.server).is_in_doubt = true;
         }
@@ -184,7 +190,8 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         self.forget_primary(io, &[entry.shard]);
         io.net.observe(CopyEvent::Accepts(entry.shard, entry.term));
-        let in_touch = entry.home.iter().any(|server| self.links[server].is_wanted());
+        let in_touch =
+            entry.home.iter().chain(&old.home).any(|server| self.links[server].is_wanted());
         if let Some(primary) = entry.primary
             && in_touch
             && self.reach(io, primary.server)

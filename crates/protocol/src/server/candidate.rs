@@ -66,7 +66,7 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> 
     if entry.primary.is_none() {
         return is_first || cx.now - cx.host.started > FORMING_PATIENCE;
     }
-    if !entry.in_sync().any(|member| is_me(&member)) {
+    if !entry.has_in_sync(cx.host.me.server) {
         return false;
     }
     let Some(other) = entry.in_sync().find(|member| !is_me(member)) else { return true };

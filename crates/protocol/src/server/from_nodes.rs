@@ -1,6 +1,6 @@
 //! Takes what database nodes say to the shard that it concerns.
 
-use onecopy_wire::session::{Failure, Reply, Request, ToNode, ToServer};
+use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
 use onecopy_wire::{NodeId, Time};
 
 use super::host::Cx;
@@ -98,7 +98,7 @@ impl Shards {
         let caller = Caller { sender, id: request.id, addr: request.addr };
         match self.of(request.addr) {
             Some(shard) => shard.on_request(cx, caller, request),
-            None => cx.reply(caller, None, Reply::Failed(Failure::Unavailable)),
+            None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),
         }
     }
 

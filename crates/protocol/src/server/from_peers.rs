@@ -1,6 +1,6 @@
 //! The links between partners: heartbeats, leases, and routing what concerns one shard.
 
-use onecopy_wire::peer::{Beat, PeerMessage, ShardBeat};
+use onecopy_wire::peer::{Beat, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ServerId};
 
 use super::host::Cx;
@@ -39,6 +39,10 @@ impl Server {
 impl Shards {
     /// Closes the links that are of no use, and has heartbeats sent on the rest.
     pub(super) fn tend_links(&mut self, cx: &mut Cx<'_>) {
+        let is_unneeded = |&id: &_, _: &mut _| self.shared_with(id).next().is_none();
+        for (id, _) in cx.host.partners.extract_if(.., is_unneeded) {
+            cx.net.remove_partner(id);
+        }
         // A server whose disk hangs ignores its partners, so its links cannot go on afterwards.
         let hang_changed = cx.host.device.check_progress(&cx.host.stalls);
         if hang_changed && cx.host.device.is_hung {
@@ -101,7 +105,7 @@ impl Shards {
         (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
         cx.host.beat_now(id);
         for shard in self.shared_with(id) {
-            shard.on_link_changed(cx);
+            shard.on_link_changed(cx, id);
         }
     }
 
@@ -113,18 +117,21 @@ impl Shards {
                 for (shard, term) in shards {
                     if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
                     {
-                        it.on_leased(cx, asked, roster_revision);
+                        it.on_leased(cx, sender, asked, roster_revision);
                     }
                 }
             }
             PeerMessage::ToMirror(shard, term, message) => {
+                if let ToMirror::SyncBegin { entry, .. } = message {
+                    self.adopt(cx, entry);
+                }
                 if let Some(shard) = self.by_id.get_mut(&shard) {
                     shard.on_primary_message(cx, sender, term, message);
                 }
             }
             PeerMessage::ToPrimary(shard, term, message) => {
                 if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term)) {
-                    it.on_mirror_message(cx, message);
+                    it.on_mirror_message(cx, sender, message);
                 }
             }
         }
@@ -135,8 +142,9 @@ impl Shards {
         cx.host.review_due = true;
         let mut shards = Vec::new();
         for part in beat.shards {
+            self.adopt(cx, part.entry);
             let shard = self.by_id.get_mut(&part.entry.shard);
-            if shard.is_some_and(|it| it.partner == sender.server && it.on_beat(cx, sender, part)) {
+            if shard.is_some_and(|it| it.on_beat(cx, sender, part)) {
                 shards.push((part.entry.shard, part.entry.term));
             }
         }

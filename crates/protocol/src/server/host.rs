@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Counters;
-use onecopy_wire::map::{ClusterMap, Volumes};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
 
 use super::device::Device;
 use super::nodes::Nodes;
 use super::partner::Partner;
+use super::presence::Presence;
 use super::ram::Ram;
 use super::{Arena, ServerNet, ServerSettings};
 use crate::disk::Disk;
@@ -24,6 +25,7 @@ pub(super) struct Host {
     pub started: Time,
     pub shard_count: usize,
     pub volumes: Volumes,
+    pub presence: Presence,
     pub ram: Ram,
     pub device: Device,
     pub nodes: Nodes,
@@ -45,7 +47,6 @@ impl Host {
         map: &ClusterMap,
         settings: ServerSettings,
         arena: Arena,
-        partners: impl Iterator<Item = ServerId>,
     ) -> Self {
         Self {
             me,
@@ -53,10 +54,11 @@ impl Host {
             started: now,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
+            presence: Presence::new(me.server, &map.servers),
             ram: Ram::new(arena, &map.volumes),
             device: Device::new(),
             nodes: Nodes::default(),
-            partners: partners.map(|id| (id, Partner::default())).collect(),
+            partners: BTreeMap::new(),
             counters: Counters::default(),
             stalls: Stalls::default(),
             resync_budget: 0.0,
@@ -124,6 +126,17 @@ impl Cx<'_> {
             ram.remove_where(self.net, |addr| !has_victim_cache(volumes, addr.volume()));
         }
         ram.set_limits(self.net, volumes);
+    }
+
+    /// Keeps a link with each server that a shard needs one with.
+    pub fn meet_peers(&mut self, entry: &ShardEntry) {
+        for id in entry.peers_of(self.host.me.server) {
+            self.host.partners.entry(id).or_insert_with(|| {
+                self.net.add_partner(id);
+                Partner::default()
+            });
+            self.host.beat_now(id);
+        }
     }
 
     /// Sends to a partner, unless this server plays dead because its disk hangs.

@@ -51,7 +51,7 @@ impl Server {
     }
 
     fn primary_of(&self, addr: BlockAddr) -> Option<&Primary> {
-        self.primary(addr.shard(self.shards.total))
+        self.primary(self.shards.id_of(addr))
     }
 
     fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
@@ -61,6 +61,7 @@ impl Server {
         shards.sort_by_key(|status| status.entry.shard);
         ServerStatus {
             member: host.me,
+            shard_count: host.shard_count as u32,
             pid: 0,
             cpu_micros: 0,
             device: String::new(),
@@ -78,7 +79,9 @@ impl Server {
         let duty = match &shard.role {
             Role::Primary(primary) => primary.duty(io.now),
             Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
-            Role::Mirror(_) if self.host.live_partner(shard.partner).is_some() => Duty::CatchingUp,
+            Role::Mirror(_) if self.host.live_partner(shard.partner()).is_some() => {
+                Duty::CatchingUp
+            }
             Role::Outside(candidate) if candidate.is_behind => Duty::Behind,
             Role::Mirror(_) | Role::Outside(_) => Duty::Waiting,
         };

@@ -18,6 +18,10 @@ pub trait ServerNet {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
+    /// Keeps a link with this server from now on. The lower id dials.
+    fn add_partner(&mut self, server: ServerId);
+    /// Closes a partner's link for good. No event of it may follow.
+    fn remove_partner(&mut self, server: ServerId);
     /// Sends to a partner, in order.
     fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>);
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.

@@ -14,66 +14,32 @@ mod from_peers;
 mod host;
 mod inspect;
 mod io;
+mod leftovers;
 mod mirror;
 mod nodes;
 mod pace;
 mod partner;
+mod presence;
 mod primary;
 mod ram;
 mod settings;
 mod shard;
+mod shards;
 
 use std::ops::DerefMut;
 
 pub use io::{ConnId, ServerIo, ServerNet};
-use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
-use onecopy_wire::{BlockAddr, Member, NodeId, ServerId, ShardId};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{Member, NodeId};
 pub use primary::{Readership, Rivalry};
-use rustc_hash::FxHashMap;
 pub use settings::{Fence, Population, ServerSettings, Sharing};
 
 use self::host::{Cx, Host};
-use self::primary::Primary;
-use self::shard::Shard;
+use self::shards::Shards;
 use crate::disk::{Loaded, Ticket};
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
-
-/// The shards that a server stores.
-struct Shards {
-    by_id: FxHashMap<ShardId, Shard>,
-    /// How many the cluster has.
-    total: usize,
-}
-
-impl Shards {
-    fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
-        self.by_id.values_mut()
-    }
-
-    fn shared_with(&mut self, partner: ServerId) -> impl Iterator<Item = &mut Shard> {
-        self.all().filter(move |shard| shard.partner == partner)
-    }
-
-    fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
-        self.all().filter_map(Shard::primary_mut)
-    }
-
-    fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
-        self.by_id.get_mut(&addr.shard(self.total))
-    }
-
-    fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
-        self.of(addr)?.primary_mut()
-    }
-
-    fn adopt(&mut self, cx: &mut Cx<'_>, entry: ShardEntry) {
-        if let Some(shard) = self.by_id.get_mut(&entry.shard) {
-            shard.adopt(cx, entry);
-        }
-    }
-}
 
 /// One storage server.
 pub struct Server {
@@ -90,17 +56,9 @@ impl Server {
         settings: ServerSettings,
         arena: Arena,
     ) -> Self {
-        let stored = map.shards.iter().filter(|entry| entry.home.contains(&me.server));
-        let by_id: FxHashMap<_, _> =
-            stored.map(|entry| (entry.shard, Shard::new(me.server, *entry))).collect();
-        let partners = by_id.values().map(|shard| shard.partner);
-        let host = Host::new(io.now, me, map, settings, arena, partners);
-        Self { shards: Shards { by_id, total: map.shards.len() }, host }
-    }
-
-    /// The servers to keep a link with. The lower id dials.
-    pub fn partners(&self) -> Vec<ServerId> {
-        self.host.partners.keys().copied().collect()
+        let mut host = Host::new(io.now, me, map, settings, arena);
+        let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host: &mut host };
+        Self { shards: Shards::new(cx, map), host }
     }
 
     /// A node's connection, if it has one.
@@ -113,6 +71,9 @@ impl Server {
         self.handle(io, |shards, cx| {
             if let Some(volumes) = update.volumes {
                 cx.adopt_volumes(volumes);
+            }
+            if let Some(servers) = update.servers {
+                cx.host.presence.adopt(cx.host.me.server, &servers);
             }
             for entry in update.shards {
                 shards.adopt(cx, entry);
@@ -134,8 +95,9 @@ impl Server {
     pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
         self.handle(io, |shards, cx| {
             let load = cx.host.device.finish_load(cx.now, tag);
-            let shard = shards.of(load.addr).expect("only stored shards are read");
-            shard.on_loaded(cx, load, loaded);
+            if let Some(shard) = shards.of(load.addr) {
+                shard.on_loaded(cx, load, loaded);
+            }
         });
     }
 
@@ -144,6 +106,8 @@ impl Server {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
             cx.purge_deleted_volumes();
+            cx.object_to_absence();
+            shards.leftovers.tick(cx);
             shards.tend_links(cx);
             let favoured = cx.disk.take_favoured();
             for primary in shards.primaries() {

@@ -1,5 +1,7 @@
 //! The choices that an operator or a benchmark can make for a server. None affects a promise.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// What a read does when another node holds the block.
@@ -55,6 +57,8 @@ pub struct ServerSettings {
     pub fence: Fence,
     /// The most blocks a second that it sends to resync its partners.
     pub resync_blocks_per_s: u32,
+    /// How long a partner may stay away before its shards are mirrored elsewhere.
+    pub remirror_after: Duration,
 }
 
 impl Default for ServerSettings {
@@ -64,6 +68,7 @@ impl Default for ServerSettings {
             population: Population::default(),
             fence: Fence::default(),
             resync_blocks_per_s: 8192,
+            remirror_after: Duration::from_secs(600),
         }
     }
 }

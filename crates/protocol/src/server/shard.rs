@@ -1,5 +1,6 @@
 //! One shard on one server: its role, and how that follows the map.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
@@ -27,12 +28,14 @@ pub(super) enum Role {
     Primary(Box<Primary>),
 }
 
+/// What each peer last said on the present link, knowing the present entry.
+pub(super) type Stances = BTreeMap<ServerId, Stance>;
+
 pub(super) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
-    pub partner: ServerId,
-    /// What the partner last said on the present link, knowing the present entry.
-    partner_stance: Option<Stance>,
+    me: ServerId,
+    stances: Stances,
     witnesses: Witnesses,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
@@ -43,11 +46,19 @@ impl Shard {
         Self {
             entry,
             role: Role::Outside(Candidate::default()),
-            partner: entry.partner_of(me),
-            partner_stance: None,
+            me,
+            stances: Stances::new(),
             witnesses: Witnesses::default(),
             proposed: None,
         }
+    }
+
+    pub fn partner(&self) -> ServerId {
+        self.entry.partner_of(self.me)
+    }
+
+    pub fn is_shared_with(&self, server: ServerId) -> bool {
+        self.entry.peers_of(self.me).any(|peer| peer == server)
     }
 
     pub fn primary(&self) -> Option<&Primary> {
@@ -76,16 +87,19 @@ impl Shard {
 
     /// Whether a live primary has yet to bring this server in sync.
     pub fn is_catching_up(&self, cx: &Cx<'_>) -> bool {
-        !self.entry.in_sync().any(|member| member == cx.host.me)
-            && self.entry.primary.is_some_and(|it| cx.host.live_partner(self.partner) == Some(it))
+        self.entry.home.contains(&self.me)
+            && !self.entry.in_sync().any(|member| member == cx.host.me)
+            && self.entry.primary.is_some_and(|it| cx.host.live_partner(self.partner()) == Some(it))
     }
 
     /// Takes in an entry, and changes role if it says so.
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(old) = merge_entry(&mut self.entry, heard) else { return };
         let (entry, me) = (self.entry, Some(cx.host.me));
-        (self.proposed, self.partner_stance) = (None, None);
-        cx.host.beat_now(self.partner);
+        (self.proposed, self.stances) = (None, Stances::new());
+        if entry.involves(self.me) {
+            cx.meet_peers(&entry);
+        }
         if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() {
             cx.host.counters.failovers += u64::from(old.in_sync().any(|it| Some(it) == me));
         }
@@ -114,7 +128,7 @@ impl Shard {
         if entry.primary == me {
             self.role = Role::Primary(Box::new(Primary::new(cx, entry, legacy, warm)));
         } else if entry.mirror == me {
-            self.role = Role::Mirror(Mirror::new(entry, self.partner, legacy));
+            self.role = Role::Mirror(Mirror::new(entry, self.partner(), legacy));
         }
     }
 
@@ -123,13 +137,13 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
-        let (entry, stance) = (&self.entry, self.partner_stance);
+        let (entry, stance) = (&self.entry, self.stances.get(&self.partner()).copied());
         let change = match &mut self.role {
             Role::Outside(candidate) => candidate.review(cx, entry, stance, &self.witnesses),
             Role::Mirror(mirror) => mirror.review(cx, entry, stance),
-            Role::Primary(primary) => primary.review(cx, entry, stance, &mut self.witnesses),
+            Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
         }?;
-        // A primary paces its own reports of the floor, which must not hold up a failover.
+        // A primary paces its own reports, which must not hold up a failover.
         if self.primary().is_none() || matches!(change, Change::Members { .. }) {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
                 return None;
@@ -158,8 +172,9 @@ impl Shard {
 
     /// Says whether the sender gets a lease.
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
-        self.adopt(cx, beat.entry);
-        self.partner_stance = (beat.entry.revision == self.entry.revision).then_some(beat.stance);
+        if beat.entry.revision == self.entry.revision {
+            self.stances.insert(sender.server, beat.stance);
+        }
         match &mut self.role {
             Role::Mirror(mirror)
                 if self.entry.primary == Some(sender) && self.entry.term == beat.entry.term =>
@@ -170,10 +185,10 @@ impl Shard {
         }
     }
 
-    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>) {
-        self.partner_stance = None;
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.stances.remove(&peer);
         match &mut self.role {
-            Role::Primary(primary) => primary.on_link_changed(cx),
+            Role::Primary(primary) => primary.on_link_changed(cx, peer),
             Role::Mirror(mirror) => mirror.report_position(cx),
             Role::Outside(_) => {}
         }
@@ -189,15 +204,15 @@ impl Shard {
         if let ToMirror::SyncBegin { entry, .. } = message
             && entry.shard == self.entry.shard
         {
-            self.adopt(cx, entry);
             let is_ahead_of_map = cx.disk.state(entry.shard).position.term() > entry.term;
             if entry.revision != self.entry.revision
-                || (entry.primary, entry.mirror) != (Some(sender), None)
+                || entry.primary != Some(sender)
+                || entry.has_in_sync(self.me)
                 || is_ahead_of_map
             {
                 return;
             }
-            self.role = Role::Mirror(Mirror::new(&entry, self.partner, Legacy::default()));
+            self.role = Role::Mirror(Mirror::new(&entry, sender.server, Legacy::default()));
         }
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)

@@ -105,6 +105,9 @@ impl EventLoop {
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
         while let Ok(update) = self.machine.net.map_updates.try_recv() {
+            if let Some(servers) = &update.servers {
+                self.machine.net.partners.file.learn_servers(servers);
+            }
             self.machine.apply(|server, io| server.on_map(io, update));
         }
         let mut store_due = self.machine.store.deadline();

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit};
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{BlockAddr, ShardId, Term, Version};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Seat, Servers, ShardEntry};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
 use crate::config::Config;
 use crate::dice::ms;
@@ -40,21 +40,13 @@ pub struct Coordinators {
 
 impl Coordinators {
     pub fn new(config: &Config) -> Self {
-        let unformed = |(shard, &home)| ShardEntry {
-            shard: ShardId(shard),
-            revision: 0,
-            term: Term(0),
-            home,
-            primary: None,
-            mirror: None,
-            floor: Version::ZERO,
-            loss_accepted_below: Term(0),
-            generation: 0,
-            unprotected_since: None,
-        };
+        let unformed = |(shard, &home)| ShardEntry::unformed(ShardId(shard), home);
         let shards = (0..).zip(&config.homes).map(unformed).collect();
+        let seat =
+            |id: usize| (ServerId(id as u32), Seat { address: id.to_string(), ..Seat::default() });
+        let servers = Servers { revision: 0, by_id: (0..config.servers).map(seat).collect() };
         let mut coordinators = Self {
-            state: MapState::new(ClusterMap { shards, ..ClusterMap::default() }),
+            state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
             past: Vec::new(),
             behind: BTreeSet::new(),
             in_flight: BTreeMap::new(),
@@ -114,12 +106,17 @@ impl World {
         }
         self.coordinators.calls += 1;
         let state = &mut self.coordinators.state;
-        let changed = proposals.iter().filter_map(|proposal| state.propose(proposal, 0)).collect();
+        let mut changed = MapUpdate::default();
+        for proposal in proposals {
+            let MapUpdate { shards, servers, .. } = state.propose(proposal, 0);
+            changed.shards.extend(shards);
+            changed.servers = servers.or(changed.servers);
+        }
         let shards = proposals.iter().map(|it| state.map().shards[it.shard.0 as usize]).collect();
         if self.process(from.host) == Some(from) && !self.mishap() {
-            self.tell(from.host, &Rc::new(MapUpdate { shards, volumes: None }));
+            self.tell(from.host, &Rc::new(MapUpdate { shards, ..MapUpdate::default() }));
         }
-        MapUpdate { shards: changed, volumes: None }
+        changed
     }
 
     pub fn broadcast(&mut self, update: MapUpdate) {
@@ -142,8 +139,7 @@ impl World {
     /// Sends the whole map to the watchers that missed some of it.
     pub fn catch_watchers_up(&mut self) {
         for host in std::mem::take(&mut self.coordinators.behind) {
-            let ClusterMap { shards, volumes } = self.coordinators.map().clone();
-            self.tell(host, &Rc::new(MapUpdate { shards, volumes: Some(volumes) }));
+            self.tell(host, &Rc::new(self.coordinators.map().clone().into()));
         }
     }
 

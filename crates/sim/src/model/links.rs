@@ -31,13 +31,13 @@ pub enum Role {
 pub struct Links {
     roles: FxHashMap<End, Role>,
     peers: BTreeMap<ServerId, End>,
-    /// The partners that this server dials, and when it last did.
+    /// The partners, and when this server last dialled each. The lower id dials.
     dialled: BTreeMap<ServerId, Time>,
 }
 
 impl Links {
-    pub fn dialling(partners: impl Iterator<Item = ServerId>) -> Self {
-        Self { dialled: partners.map(|partner| (partner, Time::ZERO)).collect(), ..Self::default() }
+    pub fn expects(&self, peer: ServerId) -> bool {
+        self.dialled.contains_key(&peer)
     }
 
     pub fn role(&self, end: End) -> Option<Role> {
@@ -69,7 +69,8 @@ impl Links {
             None => now - last >= DIAL_GAP,
             Some(end) => self.roles[end] != Role::Peer(*peer) && now - last >= DIAL_PATIENCE,
         };
-        let due: Vec<_> = self.dialled.iter().filter(is_due).map(|(&peer, _)| peer).collect();
+        let due: Vec<_> =
+            self.dialled.range(me.server..).filter(is_due).map(|(&peer, _)| peer).collect();
         for peer in due {
             self.dialled.insert(peer, now);
             let end = world.dial(me.server.into(), peer.into(), Caller::Server(me));
@@ -96,6 +97,15 @@ impl ServerNet for ServerWires<'_> {
         if self.links.role(conn.into()).is_some() {
             self.links.close(self.world, conn.into());
         }
+    }
+
+    fn add_partner(&mut self, server: ServerId) {
+        self.links.dialled.insert(server, Time::ZERO);
+    }
+
+    fn remove_partner(&mut self, server: ServerId) {
+        self.close_peer(server);
+        self.links.dialled.remove(&server);
     }
 
     fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {

@@ -61,7 +61,6 @@ impl ServerHost {
         let net = &mut ServerWires { host, world, links: &mut self.links };
         let io = &mut ServerIo { now, net, disk: &mut self.disk };
         let server = Server::new(io, me, &map, settings, arena);
-        self.links = Links::dialling(server.partners().into_iter().filter(|&id| id > self.id));
         self.disk_users.push(me.incarnation);
         self.running = Some((me, server));
     }
@@ -165,6 +164,9 @@ impl ServerHost {
     }
 
     fn greet(&mut self, world: &mut World, end: End, caller: Caller) {
+        if matches!(caller, Caller::Server(peer) if !self.links.expects(peer.server)) {
+            return self.links.close(world, end);
+        }
         world.send(end, &Greeting::Welcome(self.member().expect("it runs")));
         match caller {
             Caller::Server(peer) => self.link_up(world, end, peer),

@@ -3,6 +3,7 @@
 use onecopy_wire::session::{Placement, Reply};
 use onecopy_wire::{BlockAddr, Version};
 
+use super::follower::Follower;
 use super::log::Pending;
 use super::reads::Found;
 use super::{Phase, Primary};
@@ -42,7 +43,9 @@ impl Primary {
     }
 
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
-        let is_mirrored = self.follower.as_ref().is_none_or(|it| it.durable >= version);
+        let is_excused =
+            |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
+        let is_mirrored = self.followers.iter().all(|it| it.durable >= version || is_excused(it));
         (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
             && self.is_leased(cx.now)

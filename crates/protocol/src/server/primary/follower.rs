@@ -1,15 +1,18 @@
-//! The server that takes a primary's writes, and its way into and out of the in-sync set.
+//! The servers that take a primary's writes, and their way into and out of the in-sync set.
+//!
+//! While a shard moves there are two: the mirror, and the newcomer that will take its place.
 
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, Stance, ToMirror, ToPrimary};
-use onecopy_wire::{Member, Version};
+use onecopy_wire::{Member, ServerId, Time, Version};
 
 use super::resync::Resync;
 use super::{Phase, Primary};
 use crate::guard::Guard;
 use crate::server::host::Cx;
+use crate::server::shard::Stances;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
@@ -23,10 +26,12 @@ pub(super) enum Standing {
 
 /// Every write waits for it, whatever its standing.
 pub(super) struct Follower {
-    member: Member,
+    pub member: Member,
     pub standing: Standing,
     /// It holds every write up to here.
     pub durable: Version,
+    /// The end of its last lease, and the roster revision that it had then.
+    pub lease: (Time, u64),
     /// It has refused a record, and needs a resync.
     has_diverged: bool,
     /// Records may have been lost with a link.
@@ -35,50 +40,68 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(member: Member, durable: Version, standing: Standing) -> Self {
-        Self { member, standing, durable, has_diverged: false, needs_resend: false }
+        let lease = (Time::ZERO, 0);
+        Self { member, standing, durable, lease, has_diverged: false, needs_resend: false }
     }
 
     pub fn may_be_in_map(&self) -> bool {
         !matches!(self.standing, Standing::Copying(_))
     }
+
+    pub fn is_in_sync(&self) -> bool {
+        matches!(self.standing, Standing::InSync)
+    }
+
+    pub fn is_full(&self, cx: &Cx<'_>) -> bool {
+        cx.host.partners[&self.member.server].disk_full
+    }
+
+    fn has_failed(&self, cx: &Cx<'_>) -> bool {
+        self.has_diverged || cx.host.has_failed(self.member)
+    }
 }
 
 impl Primary {
     pub fn is_followed_by(&self, member: Member) -> bool {
-        self.follower.as_ref().is_some_and(|follower| follower.member == member)
+        self.followers.iter().any(|follower| follower.member == member)
+    }
+
+    pub(super) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.member.server == server)
     }
 
     /// Whether there is an in-sync mirror that seems well.
     pub(super) fn has_mirror(&self, cx: &Cx<'_>) -> bool {
-        self.follower.as_ref().is_some_and(|it| {
-            matches!(it.standing, Standing::InSync)
+        self.followers.iter().any(|it| {
+            it.is_in_sync()
                 && !it.has_diverged
                 && cx.host.live_partner(self.partner) == Some(it.member)
         })
     }
 
-    /// The entry has a new revision in the same term.
+    /// The entry has a new revision in the same term, which ends every resync.
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         self.floor_reported = None;
+        self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
-        match &mut self.follower {
-            Some(follower) if entry.mirror == Some(follower.member) => {
-                follower.standing = Standing::InSync;
-            }
-            _ => self.go_alone(cx),
-        }
+        self.followers.retain_mut(|follower| {
+            follower.standing = Standing::InSync;
+            entry.mirror == Some(follower.member)
+        });
+        self.lease_itself(cx);
+        self.commit_durable(cx);
     }
 
-    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>) {
-        match &mut self.follower {
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        match self.follower(peer) {
             Some(follower) if follower.may_be_in_map() => follower.needs_resend = true,
-            Some(_) => self.go_alone(cx),
+            Some(_) => self.give_up(cx, peer),
             None => {}
         }
     }
 
-    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, message: ToPrimary<'_>) {
-        let Some(follower) = &mut self.follower else { return };
+    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary<'_>) {
+        let Some(follower) = self.follower(sender.server) else { return };
         match message {
             ToPrimary::Durable(position) => {
                 follower.durable = follower.durable.max(position);
@@ -90,74 +113,75 @@ impl Primary {
         }
     }
 
-    pub(super) fn review_follower(
+    /// Starts to resync each peer that is ready for it.
+    pub(super) fn invite_followers(
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        partner_stance: Option<Stance>,
-    ) -> Option<Change> {
-        let is_full = cx.host.partners[&self.partner].disk_full;
-        let Some(follower) = &self.follower else {
-            let is_ready = self.may_cache(cx.now) && cx.now >= self.next_resync;
-            if let Some(newcomer) = cx.host.live_partner(self.partner)
-                && matches!(partner_stance, Some(Stance::Outside { .. } | Stance::Following))
-                && is_ready
-                && !is_full
+        stances: &Stances,
+    ) {
+        for peer in entry.peers_of(cx.host.me.server) {
+            if self.follower(peer).is_none()
+                && matches!(stances.get(&peer), Some(Stance::Outside { .. } | Stance::Following))
+                && self.may_cache(cx.now)
+                && cx.now >= self.next_resync
+                && !cx.host.partners[&peer].disk_full
+                && let Some(member) = cx.host.live_partner(peer)
             {
-                self.begin_resync(cx, entry, newcomer);
+                self.begin_resync(cx, entry, member);
             }
-            return None;
-        };
-        let has_failed = follower.has_diverged || cx.host.has_failed(follower.member);
-        let mirror = match follower.standing {
-            Standing::Proposed if !has_failed => Some(follower.member),
-            Standing::Proposed | Standing::InSync
-                if has_failed && Guard::DropMirrorInMap.holds() =>
-            {
-                None
-            }
-            Standing::Copying(_) if is_full => return self.give_up_follower(cx),
-            _ if has_failed => return self.give_up_follower(cx),
-            _ => return None,
-        };
-        let position = cx.disk.state(self.shard).position;
-        Some(Change::Members { primary: cx.host.me, mirror, position })
-    }
-
-    pub(super) fn tell_follower(&self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
-        if self.follower.is_some() {
-            cx.tell_partner(self.partner, &PeerMessage::ToMirror(self.shard, self.term, message));
         }
     }
 
+    /// Drops the followers that have failed, and says how the in-sync set should change.
+    pub(super) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
+        while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
+            true => it.has_failed(cx) && !Guard::DropMirrorInMap.holds(),
+            false => it.has_failed(cx) || it.is_full(cx),
+        }) {
+            self.give_up(cx, hopeless.member.server);
+        }
+        let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
+        if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx)) {
+            return None;
+        }
+        let best = in_map().filter(|it| !it.has_failed(cx)).min_by_key(|it| it.is_in_sync());
+        let position = cx.disk.state(self.shard).position;
+        Some(Change::Members { primary: cx.host.me, mirror: best.map(|it| it.member), position })
+    }
+
+    pub(super) fn tell(&self, cx: &mut Cx<'_>, follower: ServerId, message: ToMirror<'_>) {
+        cx.tell_partner(follower, &PeerMessage::ToMirror(self.shard, self.term, message));
+    }
+
     pub(super) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {
-        let committed = self.committed().unwrap_or(Version::ZERO);
-        self.tell_follower(cx, ToMirror::Append { after, committed, record });
+        for follower in &self.followers {
+            self.append_to(cx, follower, after, record.clone());
+        }
     }
 
     /// Repeats, on a new link, the records that were not acknowledged on the old one.
     pub(super) fn resend(&mut self, cx: &mut Cx<'_>) {
-        let Some(follower) = self.follower.as_mut().filter(|it| it.needs_resend) else { return };
-        follower.needs_resend = false;
-        let durable = follower.durable;
-        if matches!(self.phase, Phase::Marking(_)) {
-            self.append(cx, self.inherited, self.mark());
+        for follower in self.followers.iter().filter(|it| it.needs_resend) {
+            if matches!(self.phase, Phase::Marking(_)) {
+                self.append_to(cx, follower, self.inherited, self.mark());
+            }
+            for write in self.log.pending().filter(|write| write.version > follower.durable) {
+                self.append_to(cx, follower, write.after(), write.record());
+            }
         }
-        for write in self.log.pending().filter(|write| write.version > durable) {
-            self.append(cx, write.after(), write.record());
-        }
+        self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);
+    }
+
+    fn append_to(&self, cx: &mut Cx<'_>, follower: &Follower, after: Version, record: Record<'_>) {
+        let committed = self.committed().unwrap_or(Version::ZERO);
+        self.tell(cx, follower.member.server, ToMirror::Append { after, committed, record });
     }
 
     /// Drops a follower that the map does not know of, which takes no proposal.
-    fn give_up_follower(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
-        self.go_alone(cx);
-        None
-    }
-
-    fn go_alone(&mut self, cx: &mut Cx<'_>) {
-        if self.follower.take().is_some_and(|follower| !follower.may_be_in_map()) {
-            self.next_resync = cx.now + RESYNC_BACK_OFF;
-        }
+    fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.followers.retain(|follower| follower.member.server != server);
+        self.next_resync = cx.now + RESYNC_BACK_OFF;
         self.lease_itself(cx);
         self.commit_durable(cx);
     }

@@ -97,7 +97,7 @@ impl Primary {
         let addrs = (from..to).filter_map(|slot| Some(ram.resident(slot as u32)?.addr));
         let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
         let blocks = addrs.map(|addr| (addr, ram.policy.bequest(addr))).collect();
-        self.tell_follower(cx, ToMirror::Warm(blocks));
+        self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {
             self.dismiss_sessions(cx, |_| true);

@@ -4,6 +4,7 @@
 //! be read, it marks the start of its own on every in-sync disk, which commits all that it
 //! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
 
+mod absence;
 mod attached;
 mod commit;
 mod directory;
@@ -26,6 +27,7 @@ use onecopy_wire::session::{Action, Failure, Reply, Request};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
+use self::absence::Absences;
 pub(super) use self::directory::Holdings;
 use self::directory::Transits;
 use self::follower::{Follower, Standing};
@@ -37,6 +39,7 @@ pub use self::sharing::{Readership, Rivalry};
 use super::fence::{Legacy, Witnesses};
 use super::host::Cx;
 use super::nodes::Caller;
+use super::shard::Stances;
 use crate::copies::LeaseKey;
 use crate::disk::Ticket;
 use crate::guard::Guard;
@@ -54,6 +57,7 @@ enum Phase {
 pub(super) struct Primary {
     shard: ShardId,
     term: Term,
+    /// The shard's other home server.
     partner: ServerId,
     phase: Phase,
     legacy: Legacy,
@@ -65,7 +69,9 @@ pub(super) struct Primary {
     generation: u64,
     /// The roster revision that the mirror has, which is the nodes that it may answer.
     vouched: u64,
-    follower: Option<Follower>,
+    /// The partner, the newcomer, both or neither.
+    followers: Vec<Follower>,
+    absences: Absences,
     next_resync: Time,
     sessions: FxHashMap<NodeId, Session>,
     holdings: Holdings,
@@ -85,6 +91,7 @@ impl Primary {
         legacy: Legacy,
         warm: Vec<(BlockAddr, u8)>,
     ) -> Self {
+        let mirror = |member| Follower::new(member, Version::ZERO, Standing::InSync);
         let mut primary = Self {
             shard: entry.shard,
             term: entry.term,
@@ -95,7 +102,8 @@ impl Primary {
             leased_until: Time::ZERO,
             generation: entry.generation,
             vouched: 0,
-            follower: entry.mirror.map(|it| Follower::new(it, Version::ZERO, Standing::InSync)),
+            followers: Vec::from_iter(entry.mirror.map(mirror)),
+            absences: Absences::default(),
             next_resync: Time::ZERO,
             sessions: FxHashMap::default(),
             holdings: Holdings::default(),
@@ -163,7 +171,7 @@ impl Primary {
         self.expire_sessions(cx);
         self.log.examine_again();
         self.commit_durable(cx);
-        self.pump_resync(cx);
+        self.pump_resyncs(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
             self.warm_up(cx);
@@ -175,8 +183,8 @@ impl Primary {
     pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[BlockAddr]) {
         let own = favoured.iter().filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
         let addrs: Vec<_> = own.copied().collect();
-        if !addrs.is_empty() {
-            self.tell_follower(cx, ToMirror::Favour(addrs));
+        if !addrs.is_empty() && self.has_mirror(cx) {
+            self.tell(cx, self.partner, ToMirror::Favour(addrs));
         }
     }
 
@@ -185,7 +193,7 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        partner_stance: Option<Stance>,
+        stances: &Stances,
         witnesses: &mut Witnesses,
     ) -> Option<Change> {
         let earlier_terms = entry.loss_accepted_below..self.term;
@@ -201,7 +209,10 @@ impl Primary {
             self.append(cx, self.inherited, mark);
         }
         self.review_hand_over(cx, entry);
-        self.review_follower(cx, entry, partner_stance).or_else(|| self.report_floor(cx, entry))
+        self.invite_followers(cx, entry, stances);
+        self.review_followers(cx)
+            .or_else(|| self.report_absence(cx, entry))
+            .or_else(|| self.report_floor(cx, entry))
     }
 
     /// Ends the term. Returns what this server would have to wait out if it led again.

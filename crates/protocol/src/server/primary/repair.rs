@@ -55,9 +55,9 @@ impl Primary {
         let is_current = !is_outdated && self.is_current(cx, addr, version);
         let is_lost = is_current
             && (fate == Some(Fate::Lost)
-                || !self.follower.as_ref().is_some_and(|follower| follower.may_be_in_map()));
+                || !self.followers.iter().any(|follower| follower.may_be_in_map()));
         if is_current && self.has_mirror(cx) {
-            self.tell_follower(cx, ToMirror::Fetch(addr, version));
+            self.tell(cx, self.partner, ToMirror::Fetch(addr, version));
         }
         for reader in self.transits.take_readers(addr, version) {
             match is_lost {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use onecopy_wire::inspect::{PAGE, ResyncProgress};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, SyncReply, ToMirror};
-use onecopy_wire::{BlockAddr, Content, Member, Version};
+use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
 use super::Primary;
 use super::follower::{Follower, Standing};
@@ -48,23 +48,27 @@ pub(super) struct Resync {
 
 impl Primary {
     pub fn resync_progress(&self) -> Option<ResyncProgress> {
-        match &self.follower.as_ref()?.standing {
-            Standing::Copying(resync) => Some(resync.progress),
-            Standing::Proposed | Standing::InSync => None,
-        }
+        self.resyncs().next().map(|resync| resync.progress)
     }
 
-    fn resync(&mut self) -> Option<&mut Resync> {
-        match &mut self.follower.as_mut()?.standing {
+    fn resyncs(&self) -> impl Iterator<Item = &Resync> {
+        self.followers.iter().filter_map(|follower| match &follower.standing {
             Standing::Copying(resync) => Some(resync),
             Standing::Proposed | Standing::InSync => None,
-        }
+        })
+    }
+
+    fn resync(&mut self, attempt: u64) -> Option<&mut Resync> {
+        self.followers.iter_mut().find_map(|follower| match &mut follower.standing {
+            Standing::Copying(resync) if resync.attempt == attempt => Some(resync),
+            _ => None,
+        })
     }
 
     pub(super) fn begin_resync(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, newcomer: Member) {
         let state = cx.disk.state(self.shard);
         let (position, receipts) = (state.position, state.receipts.clone());
-        let attempt = cx.host.next_token().0;
+        let (attempt, to) = (cx.host.next_token().0, newcomer.server);
         // What an idle link could carry says nothing of a busy one.
         cx.host.partner_mut(self.partner).pace = Pace::default();
         let in_flight = self.log.pending().count() as u32;
@@ -73,41 +77,52 @@ impl Primary {
             began_at: position,
             is_waiting: true,
             in_flight,
+            progress: ResyncProgress { server: to, ..ResyncProgress::default() },
             ..Resync::default()
         };
-        self.follower = Some(Follower::new(newcomer, position, Standing::Copying(resync)));
-        self.tell_follower(cx, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
+        self.followers.push(Follower::new(newcomer, position, Standing::Copying(resync)));
+        self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
         // These are neither on the stream nor yet in the digests.
         for write in self.log.pending() {
-            self.send_copy(cx, write.caller.addr, write.version, write.content());
+            self.send_copy(cx, to, write.caller.addr, write.version, write.content());
         }
     }
 
     pub(super) fn on_sync_reply(&mut self, cx: &mut Cx<'_>, attempt: u64, reply: SyncReply) {
         let shard = self.shard;
-        let Some(resync) = self.resync().filter(|it| it.attempt == attempt) else { return };
+        let Some(resync) = self.resync(attempt) else { return };
+        let to = resync.progress.server;
         match reply {
             SyncReply::Digests(theirs) => resync.compare_digests(&cx.disk.digests(shard), &theirs),
-            SyncReply::Listed(theirs) => self.compare_page(cx, theirs),
+            SyncReply::Listed(theirs) => self.compare_page(cx, attempt, theirs),
             SyncReply::Copied(copies) => resync.in_flight = resync.in_flight.saturating_sub(copies),
             SyncReply::Complete => {
-                // From now it answers only under the newcomer's lease, and extends its own no more.
-                self.follower.as_mut().expect("it is copying").standing = Standing::Proposed;
-                self.vouched = cx.host.nodes.revision;
-                cx.host.beat_now(self.partner);
+                if !self.needs_lease() {
+                    self.vouched = cx.host.nodes.revision;
+                }
+                // From now its lease is extended only with the newcomer's consent.
+                self.follower(to).expect("it is copying").standing = Standing::Proposed;
+                cx.host.beat_now(to);
             }
         }
-        self.pump_resync(cx);
+        self.pump_resync(cx, attempt);
+    }
+
+    pub(super) fn pump_resyncs(&mut self, cx: &mut Cx<'_>) {
+        for attempt in Vec::from_iter(self.resyncs().map(|resync| resync.attempt)) {
+            self.pump_resync(cx, attempt);
+        }
     }
 
     /// Takes as many steps as the window and the budget allow.
-    pub(super) fn pump_resync(&mut self, cx: &mut Cx<'_>) {
+    fn pump_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
         let (shard, term, partner) = (self.shard, self.term, self.partner);
-        while let Some(resync) = self.resync().filter(|it| !it.is_waiting) {
+        while let Some(resync) = self.resync(attempt).filter(|it| !it.is_waiting) {
+            let to = resync.progress.server;
             if resync.differing.is_empty() && resync.regions.is_empty() {
                 if resync.in_flight == 0 {
                     resync.is_waiting = true;
-                    self.tell_follower(cx, ToMirror::SyncEnd(cx.host.volumes.clone()));
+                    self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }
                 return;
             }
@@ -118,14 +133,13 @@ impl Primary {
             if let Some(addr) = resync.differing.pop_front() {
                 resync.in_flight += 1;
                 cx.host.resync_budget -= 1.0;
-                let (version, purpose) =
-                    (cx.disk.version(shard, addr), Purpose::Resync(resync.attempt));
+                let (version, purpose) = (cx.disk.version(shard, addr), Purpose::Resync(attempt));
                 cx.load(shard, Load { addr, version, term, purpose });
             } else if let Some(&Region { number, is_blank: false, from }) = resync.regions.last() {
                 resync.is_waiting = true;
-                self.tell_follower(cx, ToMirror::SyncList { region: number, from });
+                self.tell(cx, to, ToMirror::SyncList { region: number, from });
             } else {
-                self.compare_page(cx, Vec::new());
+                self.compare_page(cx, attempt, Vec::new());
             }
         }
     }
@@ -139,32 +153,40 @@ impl Primary {
     ) {
         let Load { addr, version, .. } = load;
         let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
-        let Some(resync) = self.resync().filter(|it| it.attempt == attempt) else { return };
+        let Some(resync) = self.resync(attempt) else { return };
+        let to = resync.progress.server;
         if is_current {
             resync.progress.blocks_copied += 1;
             // A damaged block must be unreadable at the newcomer too, rather than stay old there.
-            self.send_copy(cx, addr, version, stored_content(loaded).unwrap_or(Some(spoiled())));
+            self.send_copy(
+                cx,
+                to,
+                addr,
+                version,
+                stored_content(loaded).unwrap_or(Some(spoiled())),
+            );
         } else {
             resync.in_flight -= 1;
         }
-        self.pump_resync(cx);
+        self.pump_resync(cx, attempt);
     }
 
     fn send_copy(
         &self,
         cx: &mut Cx<'_>,
+        to: ServerId,
         addr: BlockAddr,
         version: Version,
         content: Option<Content<'_>>,
     ) {
         cx.host.counters.resync_copies += 1;
-        self.tell_follower(cx, ToMirror::SyncCopy(Record::Copy { addr, version, content }));
+        self.tell(cx, to, ToMirror::SyncCopy(Record::Copy { addr, version, content }));
     }
 
     /// Compares the newcomer's next page of the current region with the primary's own.
-    fn compare_page(&mut self, cx: &mut Cx<'_>, theirs: Vec<(BlockAddr, Version)>) {
+    fn compare_page(&mut self, cx: &mut Cx<'_>, attempt: u64, theirs: Vec<(BlockAddr, Version)>) {
         let shard = self.shard;
-        let Some(resync) = self.resync() else { return };
+        let Some(resync) = self.resync(attempt) else { return };
         let Some(region) = resync.regions.pop() else { return };
         let mine = cx.disk.list(shard, region.number.into(), region.from, PAGE);
         cx.host.resync_budget -= (mine.len() + theirs.len()) as f64 / LISTED_PER_COPY;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_wire::session::{Demand, Grant, Lease, ToNode};
-use onecopy_wire::{BlockAddr, NodeId, SessionId, Time, Version};
+use onecopy_wire::{BlockAddr, Member, NodeId, SessionId, Time, Version};
 
 use super::Primary;
 use super::directory::{Holding, Recall};
@@ -41,12 +41,21 @@ impl Primary {
                 || !Guard::ServesOnlyRoster.holds())
     }
 
-    pub fn on_leased(&mut self, cx: &mut Cx<'_>, asked: Time, roster_revision: u64) {
+    pub fn on_leased(&mut self, cx: &mut Cx<'_>, giver: Member, asked: Time, roster_revision: u64) {
         if !self.hand_over.accepts_lease(asked) {
             return;
         }
-        self.vouched = self.vouched.max(roster_revision);
-        self.set_lease(cx, self.leased_until.max(asked + after_drift(LEASE)));
+        let given = (asked + after_drift(LEASE), roster_revision);
+        self.follower(giver.server).expect("only followers are heard").lease = given;
+        // Whichever of them is the mirror may take over, so the least lease is the one that counts.
+        let others = self
+            .followers
+            .iter()
+            .filter(|it| it.may_be_in_map() && Guard::LeaseFromEveryFollower.holds());
+        let (until, vouched) =
+            others.fold(given, |least, it| (least.0.min(it.lease.0), least.1.min(it.lease.1)));
+        self.vouched = self.vouched.max(vouched);
+        self.set_lease(cx, self.leased_until.max(until));
         self.commit_durable(cx);
         cx.resume(self.shard);
     }
@@ -66,9 +75,9 @@ impl Primary {
         cx.net.observe(CopyEvent::Lease(self.lease_key(), until));
     }
 
-    fn needs_lease(&self) -> bool {
+    pub(super) fn needs_lease(&self) -> bool {
         Guard::PrimaryNeedsLease.holds()
-            && self.follower.as_ref().is_some_and(|follower| follower.may_be_in_map())
+            && self.followers.iter().any(|follower| follower.may_be_in_map())
     }
 
     pub fn has_session(&self, node: NodeId) -> bool {

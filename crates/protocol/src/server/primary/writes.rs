@@ -94,6 +94,6 @@ impl Primary {
     }
 
     fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
-        cx.disk.is_full() || self.follower.is_some() && cx.host.partners[&self.partner].disk_full
+        cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx))
     }
 }

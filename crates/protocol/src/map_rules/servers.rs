@@ -1,0 +1,79 @@
+//! Servers that join, drain, stay away and return.
+
+use std::collections::BTreeSet;
+
+use onecopy_wire::map::{MapUpdate, Seat, Servers};
+use onecopy_wire::{ServerId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{MapState, Refusal, moves};
+
+/// A server that joins the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewServer {
+    /// An unused id, or that of a draining server, which then stays.
+    pub id: ServerId,
+    /// See [`Seat::address`].
+    pub address: String,
+    /// See [`Seat::domain`].
+    pub domain: Option<String>,
+}
+
+impl MapState {
+    pub(super) fn change_servers(
+        &mut self,
+        add: Option<&NewServer>,
+        drain: &[ServerId],
+        update: &mut MapUpdate,
+    ) -> Result<Vec<ShardId>, Refusal> {
+        let mut servers = self.map.servers.clone();
+        for id in drain {
+            servers.by_id.get_mut(id).ok_or(Refusal::NoSuchServer(*id))?.is_draining = true;
+        }
+        if let Some(new) = add {
+            self.check_new(new, &servers)?;
+            let NewServer { id, address, domain } = new.clone();
+            servers.by_id.insert(id, Seat { address, domain, ..Seat::default() });
+        }
+        let staying = servers.by_id.iter().filter(|(_, seat)| !seat.is_draining);
+        let domains: BTreeSet<_> =
+            staying.map(|(id, seat)| seat.domain.as_ref().ok_or(id)).collect();
+        if domains.len() < 2 {
+            return Err(Refusal::TooFewDomains);
+        }
+        self.map.servers = servers;
+        self.publish_servers(update);
+        let moving = self.map.shards.iter().filter(|entry| entry.newcomer.is_some());
+        Ok(moving.map(|entry| entry.shard).collect())
+    }
+
+    pub(super) fn set_absent(&mut self, server: ServerId, is_absent: bool, update: &mut MapUpdate) {
+        let Some(seat) = self.map.servers.by_id.get_mut(&server) else { return };
+        if std::mem::replace(&mut seat.is_absent, is_absent) != is_absent {
+            self.publish_servers(update);
+        }
+    }
+
+    fn check_new(&self, new: &NewServer, servers: &Servers) -> Result<(), Refusal> {
+        for (&id, seat) in &servers.by_id {
+            if seat.domain.is_some() != new.domain.is_some() {
+                return Err(Refusal::DomainMismatch);
+            }
+            if id != new.id && seat.address == new.address && !self.map.has_retired(id) {
+                return Err(Refusal::AddressTaken(id));
+            }
+            // Shards were placed by its domain, and processes know it by its address.
+            let is_same = (&seat.address, &seat.domain) == (&new.address, &new.domain);
+            if id == new.id && !(is_same && seat.is_draining) {
+                return Err(Refusal::ServerExists(id));
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_servers(&mut self, update: &mut MapUpdate) {
+        self.map.servers.revision += 1;
+        update.servers = Some(self.map.servers.clone());
+        moves::plan(&mut self.map, update);
+    }
+}

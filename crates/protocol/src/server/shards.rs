@@ -1,0 +1,81 @@
+//! The shards that a server stores, and how that set follows the map.
+
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
+use rustc_hash::FxHashMap;
+
+use super::host::Cx;
+use super::leftovers::Leftovers;
+use super::primary::Primary;
+use super::shard::Shard;
+use crate::known_map::merge_entry;
+
+pub(super) struct Shards {
+    pub by_id: FxHashMap<ShardId, Shard>,
+    /// Indexed by shard id. Current only for the shards that are stored elsewhere.
+    entries: Vec<ShardEntry>,
+    pub leftovers: Leftovers,
+}
+
+impl Shards {
+    pub fn new(cx: &mut Cx<'_>, map: &ClusterMap) -> Self {
+        let (by_id, leftovers) = Default::default();
+        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
+        map.shards.iter().for_each(|entry| shards.place(cx, entry));
+        shards
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.by_id.values_mut()
+    }
+
+    pub fn shared_with(&mut self, partner: ServerId) -> impl Iterator<Item = &mut Shard> {
+        self.all().filter(move |shard| shard.is_shared_with(partner))
+    }
+
+    pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
+        self.all().filter_map(Shard::primary_mut)
+    }
+
+    pub fn id_of(&self, addr: BlockAddr) -> ShardId {
+        addr.shard(self.entries.len())
+    }
+
+    pub fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
+        self.by_id.get_mut(&self.id_of(addr))
+    }
+
+    pub fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
+        self.of(addr)?.primary_mut()
+    }
+
+    /// What was last heard of a shard that is stored elsewhere.
+    pub fn elsewhere(&self, addr: BlockAddr) -> ShardEntry {
+        self.entries[self.id_of(addr).0 as usize]
+    }
+
+    pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
+        let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
+        if let Some(shard) = self.by_id.get_mut(&heard.shard) {
+            shard.adopt(cx, heard);
+            *known = shard.entry;
+            if !known.involves(cx.host.me.server) {
+                self.by_id.remove(&heard.shard);
+                self.leftovers.note(cx, known);
+            }
+        } else if merge_entry(known, heard).is_some() {
+            self.place(cx, &heard);
+        }
+    }
+
+    /// Takes up a shard that was not stored here, or frees what the disk has of it.
+    fn place(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        if entry.involves(cx.host.me.server) {
+            cx.meet_peers(entry);
+            self.leftovers.spare(entry.shard);
+            self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
+        } else {
+            self.leftovers.note(cx, entry);
+        }
+    }
+}
