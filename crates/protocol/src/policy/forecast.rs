@@ -5,62 +5,54 @@
 //! depend on what was decided.
 
 use std::array::from_fn;
-use std::ops::Range;
 
-use super::kind::{CLASSES_PER_LEVEL, LEVELS};
+use super::curves::{BANDS, ByBand, Tally, band_of, class_rates, guess, level_rates, worth_by_age};
+use super::kind::{LEVELS, READ_ONCE, classes_of};
 
-/// Ages are sorted into bands, four to each doubling.
-const BANDS: usize = 28;
-/// The first age, in steps, that is in no band.
-pub(super) const HORIZON: u32 = band_start(BANDS);
+/// So many returns tell a rate well enough. Keeping more would only make it slow to change.
+const ENOUGH_RETURNS: f32 = 100.0;
+/// No block is worth less than this share of the guess. So while nothing comes back, as when a scan
+/// has the cluster to itself, the blocks that were read most stay.
+const FLOOR: f32 = 0.1;
+/// A scan has begun when the blocks that were read once come back so many times too seldom.
+const SCAN_SHORTFALL: f32 = 8.0;
+/// How many returns may be missing by chance.
+const SCAN_DOUBT: f32 = 16.0;
+/// How much of that comparison is kept from one revision to the next.
+const SCAN_MEMORY: f32 = 0.9;
 
-/// How many returns outweigh the first guess at a level, and a level's curve at one of its classes.
-const LEVEL_DOUBT: f32 = 2.0;
-const CLASS_DOUBT: f32 = 64.0;
-
-const fn band_start(band: usize) -> u32 {
-    ((4 + band as u32 % 4) << (band / 4)) - 4
-}
-
-fn band_of(age: u32) -> usize {
-    let doublings = (age + 4).ilog2() - 2;
-    (doublings * 4 + ((age + 4) >> doublings) - 4) as usize
-}
-
-type ByBand<T> = [T; BANDS];
-
-#[derive(Clone, Copy, Default)]
-struct Tally {
+/// How the blocks that were read once have lately compared with their forecast.
+#[derive(Default)]
+struct ScanWatch {
+    rates: ByBand<f32>,
     returns: f32,
-    steps_away: f32,
+    expected: f32,
 }
 
 pub(super) struct Forecast {
     tallies: Vec<ByBand<Tally>>,
     worth: Vec<ByBand<f32>>,
+    watch: ScanWatch,
 }
 
 impl Forecast {
     pub fn new() -> Self {
-        let classes = LEVELS * CLASSES_PER_LEVEL;
+        let classes = classes_of(LEVELS).start;
         let mut forecast = Self {
             tallies: vec![[Tally::default(); BANDS]; classes],
             worth: vec![[0.0; BANDS]; classes],
+            watch: ScanWatch::default(),
         };
-        (0..LEVELS).for_each(|level| forecast.revise(level, 1.0));
+        (0..LEVELS).for_each(|level| forecast.appraise(level));
         forecast
     }
 
     pub fn note_return(&mut self, class: u16, age: u32) {
-        if let Some(tally) = self.tallies[usize::from(class)].get_mut(band_of(age)) {
-            tally.returns += 1.0;
-        }
+        self.note(class.into(), age, Tally { returns: 1.0, steps_away: 0.0 });
     }
 
-    pub fn note_away(&mut self, class: u16, age: u32, steps: f32) {
-        if let Some(tally) = self.tallies[usize::from(class)].get_mut(band_of(age)) {
-            tally.steps_away += steps;
-        }
+    pub fn note_away(&mut self, class: u16, age: u32, steps_away: f32) {
+        self.note(class.into(), age, Tally { returns: 0.0, steps_away });
     }
 
     /// The hits that a block promises for each further step in RAM.
@@ -70,56 +62,47 @@ impl Forecast {
 
     /// Works out anew what a level's classes are worth, and keeps only a `share` of their past.
     pub fn revise(&mut self, level: usize, share: f32) {
-        let classes = level * CLASSES_PER_LEVEL..(level + 1) * CLASSES_PER_LEVEL;
-        let usual = level_rates(level, &self.tallies[classes.clone()]);
-        for class in classes {
-            let tallies = &mut self.tallies[class];
-            let own = fit(tallies, &usual, CLASS_DOUBT);
-            self.worth[class] = worth_by_age(&own);
-            for tally in tallies {
-                tally.returns *= share;
-                tally.steps_away *= share;
-            }
+        self.watch_for_scan();
+        self.appraise(level);
+        for tally in self.tallies[classes_of(level)].as_flattened_mut() {
+            let share = share.min(ENOUGH_RETURNS / tally.returns);
+            tally.returns *= share;
+            tally.steps_away *= share;
         }
     }
-}
 
-fn level_rates(level: usize, classes: &[ByBand<Tally>]) -> ByBand<f32> {
-    let pooled = from_fn(|band| Tally {
-        returns: classes.iter().map(|class| class[band].returns).sum(),
-        steps_away: classes.iter().map(|class| class[band].steps_away).sum(),
-    });
-    // Until it knows better: the more often and the more lately read, the sooner again.
-    let guess = from_fn(|band| 0.08 * 1.4f32.powi(level as i32) / (band_start(band) + 9) as f32);
-    fit(&pooled, &guess, LEVEL_DOUBT)
-}
-
-/// Scales a guessed curve of rates to the tallies as a whole, and then bends it to the bands around
-/// each age. Either step has half its effect once there are `doubt` returns to go by.
-fn fit(tallies: &ByBand<Tally>, guess: &ByBand<f32>, doubt: f32) -> ByBand<f32> {
-    let correction = |bands: Range<usize>, scale: f32| {
-        let returns: f32 = bands.clone().map(|band| tallies[band].returns).sum();
-        let expected: f32 = bands.map(|band| tallies[band].steps_away * guess[band]).sum();
-        scale * (returns + doubt) / (scale * expected + doubt)
-    };
-    let scale = correction(0..BANDS, 1.0);
-    from_fn(|band| guess[band] * correction(band.saturating_sub(1)..BANDS.min(band + 2), scale))
-}
-
-/// For each age, the best ratio of hits to time in RAM that any length of further stay gives. A
-/// block of a long loop is thus worth its whole wait, though nothing returns until the end.
-fn worth_by_age(rates: &ByBand<f32>) -> ByBand<f32> {
-    let width = |band| (band_start(band + 1) - band_start(band)) as f32;
-    let hit: ByBand<f32> = from_fn(|band| -(-rates[band] * width(band)).exp_m1());
-    let stay: ByBand<f32> = from_fn(|band| hit[band] / rates[band]);
-    from_fn(|first| {
-        let (mut left, mut hits, mut steps, mut best) = (1.0, 0.0, 0.0, 0f32);
-        for band in first..BANDS {
-            hits += left * hit[band];
-            steps += left * stay[band];
-            left *= 1.0 - hit[band];
-            best = best.max(hits / steps);
+    fn note(&mut self, class: usize, age: u32, news: Tally) {
+        let band = band_of(age);
+        let Some(tally) = self.tallies[class].get_mut(band) else { return };
+        tally.returns += news.returns;
+        tally.steps_away += news.steps_away;
+        if classes_of(READ_ONCE).contains(&class) {
+            self.watch.returns += news.returns;
+            self.watch.expected += news.steps_away * self.watch.rates[band];
         }
-        best
-    })
+    }
+
+    /// A scan's blocks have nothing to do with earlier newcomers, so it discounts those at once.
+    fn watch_for_scan(&mut self) {
+        let ScanWatch { returns, expected, .. } = &mut self.watch;
+        let trust = (SCAN_SHORTFALL * *returns + SCAN_DOUBT) / (*expected + SCAN_DOUBT);
+        *returns *= SCAN_MEMORY;
+        *expected *= SCAN_MEMORY;
+        if trust < 1.0 {
+            let tallies = self.tallies[classes_of(READ_ONCE)].as_flattened_mut();
+            tallies.iter_mut().for_each(|tally| tally.returns *= trust);
+            self.appraise(READ_ONCE);
+        }
+    }
+
+    fn appraise(&mut self, level: usize) {
+        let (usual, guess) = (level_rates(level, &self.tallies[classes_of(level)]), guess(level));
+        for class in classes_of(level) {
+            let learned = worth_by_age(&class_rates(&self.tallies[class], &usual));
+            self.worth[class] = from_fn(|band| learned[band].max(FLOOR * guess[band]));
+        }
+        if level == READ_ONCE {
+            self.watch.rates = usual;
+        }
+    }
 }

@@ -7,9 +7,9 @@ use super::rotation::Rotation;
 
 /// Probation has one frame in so many, once the rest are taken.
 const PROBATION_PART: usize = 16;
-/// One eviction in so many looks at the main queue first, so that frames which nobody wants any
-/// more leave even while no frame passes probation.
-const MAIN_TURN: u32 = 16;
+/// After so many evictions one looks at the main queue first, and so does the next for as long as
+/// that finds unused frames. So they leave even while no frame passes probation.
+const MAIN_TURN: u32 = 15;
 /// The most frames that one eviction passes over. Without a limit, a cache in which every frame was
 /// hit would stall its node for a whole lap.
 const SECOND_CHANCES: usize = 128;
@@ -19,7 +19,7 @@ pub struct FramePolicy {
     probation: Rotation,
     main: Rotation,
     is_in_main: Vec<bool>,
-    evictions: u32,
+    until_mains_turn: u32,
 }
 
 impl FramePolicy {
@@ -32,7 +32,7 @@ impl FramePolicy {
             probation: Rotation::new(frames),
             main: Rotation::new(frames),
             is_in_main: vec![false; frames as usize],
-            evictions: 0,
+            until_mains_turn: MAIN_TURN,
         }
     }
 
@@ -50,14 +50,17 @@ impl FramePolicy {
     /// The frame to evict, of at least one. `spend` takes one hit from a frame's credit, and says
     /// whether it had any.
     pub fn victim(&mut self, mut spend: impl FnMut(u32) -> bool) -> u32 {
-        self.evictions = self.evictions.wrapping_add(1);
-        let is_mains_turn = self.evictions.is_multiple_of(MAIN_TURN);
+        let is_mains_turn = self.until_mains_turn == 0;
+        self.until_mains_turn = self.until_mains_turn.checked_sub(1).unwrap_or(MAIN_TURN);
         let mut passed = 0;
         loop {
             let is_short = self.probation.len() <= self.is_in_main.len() / PROBATION_PART;
             let from_main = self.main.len() > 0 && (is_short || is_mains_turn && passed == 0);
             let frame = if from_main { self.main.oldest() } else { self.probation.oldest() };
             if passed == SECOND_CHANCES || !spend(frame) {
+                if is_mains_turn && from_main && passed == 0 {
+                    self.until_mains_turn = 0;
+                }
                 return frame;
             }
             self.remove(frame);

@@ -1,5 +1,7 @@
 //! What the policy knows of a block, and the classes into which that sorts it.
 
+use std::ops::Range;
+
 /// A read, in the units of [`Kind::reads`].
 const ONE_READ: u8 = 4;
 const MAX_READS: u8 = 63;
@@ -9,8 +11,9 @@ const MAX_GAP: u8 = 7;
 
 /// How many levels of frequency there are.
 pub(super) const LEVELS: usize = 11;
-/// How many classes share a level. They are numbered consecutively.
-pub(super) const CLASSES_PER_LEVEL: usize = 2 * (MAX_GAP.div_ceil(2) as usize + 1);
+/// The level of a block after its first read.
+pub(super) const READ_ONCE: usize = 1;
+const CLASSES_PER_LEVEL: usize = 2 * (MAX_GAP.div_ceil(2) as usize + 1);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Kind {
@@ -26,7 +29,7 @@ impl Kind {
     pub fn class(self) -> u16 {
         let level = LEVEL_STARTS.partition_point(|&start| start <= self.reads);
         let within = 2 * self.gap.div_ceil(2) + u8::from(self.was_hit);
-        (level * CLASSES_PER_LEVEL) as u16 + u16::from(within)
+        classes_of(level).start as u16 + u16::from(within)
     }
 
     pub fn count_read(&mut self) {
@@ -57,6 +60,10 @@ impl Kind {
         let (reads, gap) = ((word >> 4) as u8 & MAX_READS, (word >> 1) as u8 & MAX_GAP);
         Self { reads, gap, was_hit: word & 1 == 1 }
     }
+}
+
+pub(super) fn classes_of(level: usize) -> Range<usize> {
+    level * CLASSES_PER_LEVEL..(level + 1) * CLASSES_PER_LEVEL
 }
 
 /// Sorts a time away, in steps, by its logarithm. Never zero.

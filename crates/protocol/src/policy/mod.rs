@@ -8,6 +8,7 @@
 //! Both work on numbered slots and hold no bytes, so `onecopy plan` runs them as they are. Neither
 //! allocates once made, or reads a clock. No promise depends on what they decide.
 
+mod curves;
 mod forecast;
 mod frames;
 mod history;

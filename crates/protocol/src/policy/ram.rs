@@ -5,7 +5,8 @@
 
 use onecopy_wire::BlockAddr;
 
-use super::forecast::{Forecast, HORIZON};
+use super::curves::HORIZON;
+use super::forecast::Forecast;
 use super::history::{History, Record};
 use super::kind::{LEVELS, gap_of};
 
@@ -14,7 +15,7 @@ const RECORDS_PER_SLOT: usize = 6;
 /// How many slots are compared for one eviction. They are neighbours, in four cache lines.
 const SAMPLE: usize = 64;
 /// What the forecast has seen counts half after so many steps.
-const HALF_LIFE: f32 = 48.0;
+const HALF_LIFE: f32 = 80.0;
 /// A block's reads fade once in so many steps.
 const FADE_STEPS: u32 = 64;
 /// In a small RAM, revising the forecast at its usual pace would take most of the time.
@@ -154,7 +155,7 @@ impl RamPolicy {
         self.evictions += 1;
         self.step = (self.evictions / self.evictions_per_step) as u32;
         self.sweep();
-        let gap = (self.evictions_per_step / 2).max(MIN_REVISION_GAP);
+        let gap = (self.evictions_per_step / 4).max(MIN_REVISION_GAP);
         if self.evictions.is_multiple_of(gap) {
             let steps = (gap * LEVELS) as f32 / self.evictions_per_step as f32;
             self.forecast.revise(self.evictions / gap % LEVELS, (-steps / HALF_LIFE).exp2());
