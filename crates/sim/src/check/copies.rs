@@ -10,11 +10,12 @@ use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_protocol::server::Fence;
 use onecopy_wire::inspect::FrameRow;
 use onecopy_wire::{BlockAddr, ShardId, Term, Time, Token, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::history::History;
 use super::{Promise, Verdict, ensure};
 use crate::model::clock::Clock;
+use crate::model::network::End;
 use crate::timeline::Host;
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +34,10 @@ struct Holder {
     /// When each ends or ended, on its own clock.
     leases: FxHashMap<LeaseKey, Time>,
     copies: BTreeMap<(BlockAddr, Token), LeaseKey>,
+    /// In a node, the term whose answers it takes.
+    accepts: FxHashMap<ShardId, Term>,
+    /// In a server, who has been sent blocks on each open connection.
+    served: FxHashMap<End, FxHashSet<(Host, ShardId)>>,
 }
 
 #[derive(Default)]
@@ -50,6 +55,16 @@ impl Ledger {
 
     pub fn note_term(&mut self, shard: ShardId, term: Term) {
         self.terms.insert(shard, term);
+    }
+
+    /// A server has sent a node one of a shard's blocks on this connection.
+    pub fn note_served(&mut self, server: Host, end: End, node: Host, shard: ShardId) {
+        let holder = self.holders.entry(server).or_default();
+        holder.served.entry(end).or_default().insert((node, shard));
+    }
+
+    pub fn note_closed(&mut self, server: Host, end: End) {
+        self.holders.entry(server).or_default().served.remove(&end);
     }
 
     pub fn started(&mut self, host: Host, clock: Clock) {
@@ -82,7 +97,10 @@ impl Ledger {
                 copies.retain(|copy| (copy.host, copy.token) != (host, token));
                 ensure(known, Promise::Counted, || format!("{host:?} never had {event:?}"))
             }
-            CopyEvent::Accepts(..) => Ok(()),
+            CopyEvent::Accepts(shard, term) => {
+                holder.accepts.insert(shard, term);
+                Ok(())
+            }
             CopyEvent::Lease(lease, until) => {
                 let local = holder.clock.read(now);
                 let end = holder.leases.entry(lease).or_insert(local);
@@ -106,12 +124,7 @@ impl Ledger {
             format!("{addr:?} is readable as {first:?} and as {second:?}")
         })?;
         let latest = seen.latest(addr);
-        // The fast fence leaves a deposed primary its lease, but no node that takes its answers.
-        // Only the callers' history can show whether that is so.
-        let is_shunned = self.fence == Fence::Fast
-            && matches!(first.host, Host::Server(_))
-            && first.lease.epoch < self.terms[&first.lease.shard].0;
-        ensure(first.version >= latest || is_shunned, Promise::Fresh, || {
+        ensure(first.version >= latest || self.is_shunned(first), Promise::Fresh, || {
             format!("{addr:?} is readable as {first:?}, but a caller has seen {latest:?}")
         })
     }
@@ -139,6 +152,19 @@ impl Ledger {
                 format!("{host:?} has hidden {copy:?} for {hidden:?}")
             })
         })
+    }
+
+    /// The fast fence leaves a deposed primary its lease, so its RAM may grow old, but only once
+    /// every node that it serves refuses its term. The callers' history shows if it serves a new one.
+    fn is_shunned(&self, copy: &Copy) -> bool {
+        let (shard, term) = (copy.lease.shard, Term(copy.lease.epoch));
+        let accepted = |holder: &Holder| holder.accepts.get(&shard).copied();
+        let served = self.holders[&copy.host].served.values().flatten();
+        let mut nodes = served.filter(|it| it.1 == shard).filter_map(|it| self.holders.get(&it.0));
+        self.fence == Fence::Fast
+            && matches!(copy.host, Host::Server(_))
+            && self.terms[&shard] > term
+            && nodes.all(|node| accepted(node) != Some(term))
     }
 
     fn is_live(&self, host: Host, lease: LeaseKey, now: Time) -> bool {

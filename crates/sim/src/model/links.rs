@@ -8,7 +8,7 @@ use onecopy_protocol::server::{ConnId, ServerNet};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::session::ToNode;
+use onecopy_wire::session::{Reply, ToNode};
 use onecopy_wire::{Member, ServerId, Time};
 use rustc_hash::FxHashMap;
 
@@ -59,6 +59,7 @@ impl Links {
         if let Some(Role::Dialling(peer) | Role::Peer(peer)) = self.roles.remove(&end) {
             self.peers.remove(&peer);
         }
+        world.ledger.note_closed(world.network.host_of(end), end);
         world.close(end);
     }
 
@@ -88,9 +89,20 @@ pub struct ServerWires<'a> {
 
 impl ServerNet for ServerWires<'_> {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>) {
-        if self.links.role(conn.into()).is_some() {
-            self.world.send(conn.into(), message);
+        let end = End::from(conn);
+        if self.links.role(end).is_none() {
+            return;
         }
+        if let ToNode::Reply { addr, reply: Reply::Block { .. }, .. } = message {
+            let shard = addr.shard(self.world.config.homes.len());
+            self.world.ledger.note_served(
+                self.host,
+                end,
+                self.world.network.host_of(end.far()),
+                shard,
+            );
+        }
+        self.world.send(end, message);
     }
 
     fn close_node(&mut self, conn: ConnId) {
