@@ -1,0 +1,171 @@
+//! The table, kept on the volume, of what each extent is used for.
+//!
+//! The volume is cut into groups of 512 extents of 1 MiB. The first block of a group lists its
+//! extents, and the rest of that extent holds no pages. A free extent reads as zeros. Changes reach
+//! the volume in the order that they were made, so after a crash no fork has a gap.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version};
+use onecopy_postgres_channel::Fork;
+
+/// Blocks in an extent.
+pub const EXTENT: u64 = 128;
+const ENTRY_BYTES: usize = 16;
+const GROUP: u64 = (BLOCK_SIZE / ENTRY_BYTES) as u64;
+
+pub fn first_block(extent: u64) -> u64 {
+    extent * EXTENT
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    Free,
+    /// It is the extent at this index of a fork.
+    Pages(Fork, u32),
+    /// This many blocks at its start are yet to be discarded.
+    Garbage(u32),
+}
+
+impl Use {
+    /// Four little-endian words. The top 4 bits of the last are the kind, and a fork's number.
+    fn encode(self) -> [u8; ENTRY_BYTES] {
+        let words = match self {
+            Self::Free => [0; 4],
+            Self::Garbage(blocks) => [0, 0, 0, 1 << 28 | blocks],
+            Self::Pages(Fork { tablespace, database, relation, number }, index) => {
+                [tablespace, database, relation, (4 + number) << 28 | index]
+            }
+        };
+        words.map(u32::to_le_bytes).as_flattened().try_into().expect("four words")
+    }
+
+    fn decode(entry: &[u8; ENTRY_BYTES]) -> Result<Self> {
+        let words = entry.as_chunks().0;
+        let [tablespace, database, relation, last] =
+            std::array::from_fn(|at| u32::from_le_bytes(words[at]));
+        let (kind, value) = (last >> 28, last & ((1 << 28) - 1));
+        Ok(match kind {
+            0 => Self::Free,
+            1 => Self::Garbage(value),
+            4..8 => Self::Pages(Fork { tablespace, database, relation, number: kind - 4 }, value),
+            _ => bail!("its table of extents is damaged, or from a later version of onecopy"),
+        })
+    }
+}
+
+pub struct Extents {
+    volume: EngineVolume,
+    /// Of whole groups.
+    uses: Vec<Use>,
+    free: BTreeSet<u64>,
+    garbage: BTreeSet<u64>,
+    /// The one group that may differ from the volume.
+    unsaved: Option<u64>,
+}
+
+impl Extents {
+    pub fn load(volume: &EngineVolume) -> Result<Self> {
+        let (free, garbage) = Default::default();
+        let mut this = Self { volume: volume.clone(), uses: vec![], free, garbage, unsaved: None };
+        let mut list = [0; BLOCK_SIZE];
+        for block in (0..volume.blocks()).step_by(first_block(GROUP) as usize) {
+            if volume.read_uncached(block, &mut list)?.version == Version::ZERO {
+                break;
+            }
+            for entry in list.as_chunks().0 {
+                this.push(Use::decode(entry)?);
+            }
+        }
+        Ok(this)
+    }
+
+    /// Every extent of a fork, with the fork and its index there.
+    pub fn of_forks(&self) -> impl Iterator<Item = (u64, Fork, u32)> {
+        (0..).zip(&self.uses).filter_map(|(extent, used)| match *used {
+            Use::Pages(fork, index) => Some((extent, fork, index)),
+            _ => None,
+        })
+    }
+
+    /// Every extent that is garbage, with how many of its blocks are.
+    pub fn garbage(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.garbage.iter().map(|&extent| match self.uses[extent as usize] {
+            Use::Garbage(blocks) => (extent, blocks),
+            other => unreachable!("{other:?} is listed as garbage"),
+        })
+    }
+
+    /// The size of the extents that hold pages or garbage.
+    pub fn used_bytes(&self) -> u64 {
+        let for_pages = self.uses.len() as u64 / GROUP * (GROUP - 1);
+        first_block(for_pages - self.free.len() as u64) * BLOCK_SIZE as u64
+    }
+
+    /// The lowest free extent, unless the volume is full.
+    pub fn find_free(&mut self) -> Option<u64> {
+        if self.free.is_empty() {
+            (0..GROUP).for_each(|_| self.push(Use::Free));
+        }
+        self.free.first().copied().filter(|extent| first_block(extent + 1) <= self.volume.blocks())
+    }
+
+    /// The change is durable after the next [`Self::save`] at the latest.
+    pub fn set(&mut self, extent: u64, to: Use) -> Result<()> {
+        if self.unsaved != Some(extent / GROUP) {
+            self.save()?;
+        }
+        self.unsaved = Some(extent / GROUP);
+        self.uses[extent as usize] = to;
+        self.index(extent);
+        Ok(())
+    }
+
+    pub fn save(&mut self) -> Result<()> {
+        if let Some(group) = self.unsaved.take() {
+            let uses = &self.uses[(group * GROUP) as usize..][..GROUP as usize];
+            let list = Vec::from_iter(uses.iter().flat_map(|used| used.encode()));
+            self.volume.write(first_block(group * GROUP), &list, Placement::Uncached)?;
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, used: Use) {
+        self.uses.push(used);
+        self.index(self.uses.len() as u64 - 1);
+    }
+
+    fn index(&mut self, extent: u64) {
+        self.free.remove(&extent);
+        self.garbage.remove(&extent);
+        match self.uses[extent as usize] {
+            Use::Free if !extent.is_multiple_of(GROUP) => self.free.insert(extent),
+            Use::Garbage(_) => self.garbage.insert(extent),
+            _ => false,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_format_of_an_entry_is_fixed() {
+        let fork = Fork { tablespace: 1, database: 2, relation: u32::MAX, number: 3 };
+        let last_index = u32::MAX / EXTENT as u32;
+        for (used, bytes) in [
+            (Use::Free, [0; 16]),
+            (Use::Garbage(128), *b"\0\0\0\0\0\0\0\0\0\0\0\0\x80\0\0\x10"),
+            (
+                Use::Pages(fork, last_index),
+                *b"\x01\0\0\0\x02\0\0\0\xff\xff\xff\xff\xff\xff\xff\x71",
+            ),
+        ] {
+            assert_eq!(used.encode(), bytes);
+            assert_eq!(Use::decode(&bytes).unwrap(), used);
+        }
+        assert!(Use::decode(&[0xff; 16]).is_err());
+    }
+}

@@ -1,0 +1,47 @@
+//! Where on the volume each page is. The keeper changes it, and the relay reads it.
+
+use anyhow::{Context, Result};
+use onecopy_postgres_channel::{Fork, PageId};
+use rustc_hash::FxHashMap;
+
+use crate::extents::{EXTENT, first_block};
+
+pub const UNPLACED: &str = "has no place on the volume; was `use_onecopy` added to a tablespace \
+                            that already had files? Then stop PostgreSQL and remove it";
+
+/// The extents of a fork that has any.
+#[derive(Default)]
+pub struct Placed {
+    pub extents: Vec<u64>,
+    /// Blocks from here on read as zeros. The fork's file may be shorter, as after a restart.
+    pub size: u64,
+}
+
+impl Placed {
+    pub fn capacity(&self) -> u64 {
+        self.extents.len() as u64 * EXTENT
+    }
+}
+
+#[derive(Default)]
+pub struct Placement(pub FxHashMap<Fork, Placed>);
+
+impl Placement {
+    /// The page's block on the volume.
+    pub fn locate(&self, page: PageId) -> Result<u64> {
+        let block = u64::from(page.block);
+        let placed = self.0.get(&page.fork).filter(|placed| block < placed.size);
+        let placed = placed.with_context(|| format!("{page} {UNPLACED}"))?;
+        Ok(first_block(placed.extents[(block / EXTENT) as usize]) + block % EXTENT)
+    }
+
+    /// Resizes a fork if that needs no change to the volume, and tells whether it did.
+    pub fn resize_in_place(&mut self, fork: Fork, keep: u32, size: u32) -> bool {
+        let Some(placed) = self.0.get_mut(&fork) else { return size == 0 };
+        let fits = placed.size == keep.into() && placed.capacity() >= size.into();
+        if fits {
+            placed.size = size.into();
+        }
+        fits
+    }
+}

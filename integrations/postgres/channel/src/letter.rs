@@ -1,0 +1,110 @@
+//! What backends ask of the agent, and its replies.
+
+use std::fmt::{self, Display};
+
+use onecopy_wire::{BLOCK_SIZE, Block};
+
+/// One fork of one relation.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fork {
+    /// The tablespace's OID.
+    pub tablespace: u32,
+    /// The database's OID.
+    pub database: u32,
+    /// The number in the relation's file name.
+    pub relation: u32,
+    /// PostgreSQL's `ForkNumber`, from 0 to 3.
+    pub number: u32,
+}
+
+/// One page of a fork.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageId {
+    /// The fork.
+    pub fork: Fork,
+    /// PostgreSQL's `BlockNumber`.
+    pub block: u32,
+}
+
+impl Display for PageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Fork { tablespace, database, relation, number } = self.fork;
+        write!(f, "block {} of {tablespace}/{database}/{relation} fork {number}", self.block)
+    }
+}
+
+/// A `buffer` is an index into shared_buffers. Sizes are in blocks.
+#[repr(u32)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Request {
+    /// Is answered once the agent has attached the volume.
+    Start,
+    /// Reads into the letter, for a shared buffer or for one use.
+    Read { page: PageId, buffer: Option<u32> },
+    /// Writes the letter's bytes, which may also stay in a shared buffer.
+    Write { page: PageId, buffer: Option<u32> },
+    /// Says that a buffer holds a page that was not read.
+    Claim { page: PageId, buffer: u32 },
+    /// Says that a buffer has given up its page, whose bytes are in the letter.
+    Evict { buffer: u32, from_ring: bool },
+    /// Is answered once every earlier write is durable.
+    Sync,
+    /// Keeps a fork's first `keep` blocks, and follows them with zeros up to `size`.
+    Resize { fork: Fork, keep: u32, size: u32 },
+    /// Makes a fork as long as its file is after a crash.
+    Recover { fork: Fork, size: u32 },
+    /// Frees all forks of a database in a tablespace.
+    DropDatabase { tablespace: u32, database: u32 },
+    /// Makes every earlier copy of the data directory unfit for the volume.
+    Stamp,
+}
+
+/// How a request ended. Writes, claims and evictions get no reply.
+#[repr(u32)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// It succeeded.
+    Done,
+    /// A read was answered by storage RAM.
+    FromRam,
+    /// A read was answered by a slow tier.
+    FromFlash,
+    /// The letter's bytes start with a message of this length.
+    Failed(u32),
+}
+
+/// The contents of a slot. All zeros are a valid letter.
+#[repr(C, align(64))]
+pub struct Letter {
+    /// The page that is read, written or evicted.
+    pub bytes: Block,
+    /// Set by the backend.
+    pub request: Request,
+    /// Set by the agent.
+    pub reply: Reply,
+}
+
+impl Letter {
+    /// Sets the reply, or an error with its causes.
+    pub fn set_outcome(&mut self, outcome: Result<Reply, impl Display>) {
+        self.reply = outcome.unwrap_or_else(|error| {
+            let message = format!("{error:#}");
+            let length = message.floor_char_boundary(BLOCK_SIZE);
+            self.bytes[..length].copy_from_slice(&message.as_bytes()[..length]);
+            Reply::Failed(length as u32)
+        });
+    }
+
+    /// What [`Self::set_outcome`] was given.
+    pub fn outcome(&self) -> Result<Reply, String> {
+        match self.reply {
+            Reply::Failed(length) => {
+                Err(String::from_utf8_lossy(&self.bytes[..length as usize]).into_owned())
+            }
+            reply => Ok(reply),
+        }
+    }
+}

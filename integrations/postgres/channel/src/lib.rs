@@ -1,0 +1,16 @@
+//! The shared memory through which PostgreSQL's processes reach their agent.
+//!
+//! A process writes a [`Letter`] into a free [`Slot`] and posts it. The crate keeps these true:
+//! - The agent receives letters in the order that they were posted, whoever posted them. So a read
+//!   sees every earlier write, and a buffer's eviction comes before that buffer's next use.
+//! - One process at a time owns a slot. None need be recovered from a process that dies, because
+//!   PostgreSQL then restarts them all with a new channel.
+//! - Either side spins for a bounded time before it sleeps.
+
+mod counters;
+mod letter;
+mod memory;
+
+pub use counters::{Counter, Counters};
+pub use letter::{Fork, Letter, PageId, Reply, Request};
+pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};

@@ -1,0 +1,9 @@
+# Run by ../build, which sets PG_CONFIG and RUST_LIB.
+MODULE_big = onecopy
+OBJS = onecopy.o smgr.o
+EXTENSION = onecopy
+DATA = onecopy--1.sql
+SHLIB_LINK = $(RUST_LIB) -Wl,--gc-sections,--exclude-libs=ALL
+
+PGXS := $(shell $(PG_CONFIG) --pgxs)
+include $(PGXS)

@@ -1,0 +1,118 @@
+/* Settings, the agent's start and stop, the lease, and onecopy_stats. */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "executor/executor.h"
+#include "funcapi.h"
+#include "miscadmin.h"
+#include "storage/ipc.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+
+#include "onecopy.h"
+
+PG_MODULE_MAGIC;
+PG_FUNCTION_INFO_V1(onecopy_stats);
+
+Agent	   *agent;
+bool		uses_volume;
+
+static char *cluster;
+static char *volume;
+static shmem_startup_hook_type next_shmem_startup;
+static ExecutorStart_hook_type next_executor_start;
+
+void
+check(int elevel, Failure failure)
+{
+	if (failure)
+		ereport(elevel, errcode(ERRCODE_IO_ERROR), errmsg("onecopy: %s", failure));
+}
+
+static void
+stop_agent(int code, Datum arg)
+{
+	onecopy_stop(&agent);
+}
+
+/* Runs in the postmaster, at its start and again after each crash. */
+static void
+start_agent(void)
+{
+	char		program[MAXPGPATH];
+
+	if (next_shmem_startup)
+		next_shmem_startup();
+	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
+	canonicalize_path(program);
+	check(FATAL, onecopy_start(&agent, program, cluster, volume, NBuffers));
+	on_shmem_exit(stop_agent, 0);
+}
+
+/*
+ * Shared buffers are current while the lease is.  So a snapshot that was taken
+ * before this returns is current, and so is a commit that was made before.
+ */
+static void
+await_lease(void)
+{
+	while (uses_volume && !onecopy_lease_is_live(agent))
+	{
+		CHECK_FOR_INTERRUPTS();
+		pg_usleep(10000);
+	}
+}
+
+static void
+executor_start(QueryDesc *query, int flags)
+{
+	await_lease();
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+}
+
+static void
+transaction_event(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE)
+		await_lease();
+}
+
+void
+_PG_init(void)
+{
+	if (!process_shared_preload_libraries_in_progress)
+		ereport(ERROR, errmsg("onecopy must be in \"shared_preload_libraries\""));
+	if (IsBinaryUpgrade)
+		ereport(FATAL,
+				errmsg("pg_upgrade would miss the pages that are on the onecopy volume"),
+				errhint("Use pg_dumpall or logical replication."));
+
+	DefineCustomStringVariable("onecopy.cluster", "The path of the cluster file.", NULL,
+							   &cluster, "", PGC_POSTMASTER, GUC_SUPERUSER_ONLY,
+							   NULL, NULL, NULL);
+	DefineCustomStringVariable("onecopy.volume", "The name of the volume.", NULL,
+							   &volume, "", PGC_POSTMASTER, 0, NULL, NULL, NULL);
+	MarkGUCPrefixReserved("onecopy");
+
+	RegisterVolumeSmgr(&onecopy_smgr);
+	RegisterXactCallback(transaction_event, NULL);
+	next_shmem_startup = shmem_startup_hook;
+	shmem_startup_hook = start_agent;
+	next_executor_start = ExecutorStart_hook;
+	ExecutorStart_hook = executor_start;
+}
+
+Datum
+onecopy_stats(PG_FUNCTION_ARGS)
+{
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	const char *name;
+	uint64		value;
+
+	InitMaterializedSRF(fcinfo, 0);
+	for (uint32 row = 0; (name = onecopy_counter(agent, row, &value)); row++)
+		tuplestore_putvalues(result->setResult, result->setDesc,
+							 (Datum[]) {CStringGetTextDatum(name), UInt64GetDatum(value)},
+							 (bool[]) {false, false});
+	return (Datum) 0;
+}

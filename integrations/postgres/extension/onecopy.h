@@ -1,0 +1,39 @@
+/* The extension's Rust half, src/exports.rs, and what its C files share. */
+#ifndef ONECOPY_H
+#define ONECOPY_H
+
+#include "storage/smgr.h"
+
+StaticAssertDecl(BLCKSZ == 8192, "a volume's blocks are 8 KiB");
+
+typedef struct Agent Agent;
+typedef struct { uint32 tablespace, database, relation, number; } Fork;
+typedef struct { Fork fork; uint32 block; } PageId;
+/* NULL, or a message that lasts until the next failure. */
+typedef const char *Failure;
+
+extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
+							 const char *volume, uint32 buffers);
+extern void onecopy_stop(Agent **);
+extern bool onecopy_lease_is_live(Agent *);
+extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,
+							const void *shared_buffers);
+extern void onecopy_write(Agent *, PageId, const void *bytes, int32 buffer);
+extern void onecopy_claim(Agent *, PageId, uint32 buffer);
+extern bool onecopy_forget(Agent *, uint32 buffer);
+extern void onecopy_evict(Agent *, uint32 buffer, const void *bytes, bool from_ring);
+extern Failure onecopy_resize(Agent *, Fork, uint32 keep, uint32 size);
+extern Failure onecopy_recover(Agent *, Fork, uint32 size);
+extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
+extern Failure onecopy_sync(Agent *);
+extern Failure onecopy_checkpoint(Agent *);
+extern const char *onecopy_counter(Agent *, uint32 row, uint64 *value);
+
+extern Agent *agent;
+/* Whether this process has opened a relation on the volume. */
+extern bool uses_volume;
+extern const VolumeSmgr onecopy_smgr;
+
+extern void check(int elevel, Failure);
+
+#endif

@@ -1,0 +1,219 @@
+/*
+ * The storage manager.  A fork's sparse file says how long it is, and the
+ * agent has its pages.  Space is placed before a file grows and freed after it
+ * shrinks, so every block of a file has a place.
+ */
+#include "postgres.h"
+
+#include "access/xlogutils.h"
+#include "storage/bufmgr.h"
+#include "storage/md.h"
+#include "utils/wait_event.h"
+
+#include "onecopy.h"
+
+/* The file's first page.  It fails every check, so nothing takes the holes for data. */
+static const PGIOAlignedBlock signpost = {
+	.data = "This file's pages are on a onecopy volume.\n"
+};
+
+static Fork
+fork_at(RelFileLocator at, ForkNumber fork)
+{
+	return (Fork) {at.spcOid, at.dbOid, at.relNumber, fork};
+}
+
+static PageId
+page_of(SMgrRelation rel, ForkNumber fork, BlockNumber block)
+{
+	return (PageId) {fork_at(rel->smgr_rlocator.locator, fork), block};
+}
+
+static void
+resize(int elevel, RelFileLocator at, ForkNumber fork, BlockNumber keep, BlockNumber size)
+{
+	check(elevel, onecopy_resize(agent, fork_at(at, fork), keep, size));
+}
+
+static void
+volume_open(SMgrRelation rel)
+{
+	uses_volume = true;
+}
+
+static BlockNumber
+volume_nblocks(SMgrRelation rel, ForkNumber fork)
+{
+	BlockNumber size = mdnblocks(rel, fork);
+
+	/* A power cut may have undone the file's last changes, but not the volume's. */
+	if (InRecovery)
+		check(ERROR, onecopy_recover(agent, fork_at(rel->smgr_rlocator.locator, fork), size));
+	return size;
+}
+
+static void
+volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count, bool skip_fsync)
+{
+	BlockNumber old_size = mdnblocks(rel, fork);
+
+	if ((uint64) first + count >= InvalidBlockNumber)
+		check(ERROR, "the relation has reached PostgreSQL's largest size");
+	if (first + count <= old_size)
+		return;
+	resize(ERROR, rel->smgr_rlocator.locator, fork, old_size, first + count);
+	if (old_size == 0)
+		mdextend(rel, fork, 0, &signpost, skip_fsync);
+	mdsparseextend(rel, fork, first + count, skip_fsync);
+}
+
+static void
+volume_extend(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, bool skip_fsync)
+{
+	volume_zeroextend(rel, fork, block, 1, skip_fsync);
+	onecopy_write(agent, page_of(rel, fork, block), bytes, -1);
+}
+
+static void
+volume_truncate(SMgrRelation rel, ForkNumber fork, BlockNumber old_size, BlockNumber size)
+{
+	mdtruncate(rel, fork, old_size, size);
+	if (size < old_size)
+		resize(ERROR, rel->smgr_rlocator.locator, fork, size, size);
+}
+
+static void
+volume_unlink(RelFileLocatorBackend at, ForkNumber fork, bool is_redo)
+{
+	Assert(fork != InvalidForkNumber);
+	mdunlink(at, fork, is_redo);
+	resize(WARNING, at.locator, fork, 0, 0);
+}
+
+static void
+volume_readv(SMgrRelation rel, ForkNumber fork, BlockNumber first, void **pages, BlockNumber count)
+{
+	Failure		failure;
+
+	pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
+	failure = onecopy_read(agent, page_of(rel, fork, first), pages, count, BufferBlocks);
+	pgstat_report_wait_end();
+	check(ERROR, failure);
+}
+
+static void
+volume_writev(SMgrRelation rel, ForkNumber fork, BlockNumber first, const void **pages,
+			  BlockNumber count, bool skip_fsync)
+{
+	for (BlockNumber i = 0; i < count; i++)
+		onecopy_write(agent, page_of(rel, fork, first + i), pages[i], -1);
+}
+
+static void
+volume_immedsync(SMgrRelation rel, ForkNumber fork)
+{
+	check(ERROR, onecopy_sync(agent));
+	mdimmedsync(rel, fork);
+}
+
+/* A page that was fetched ahead would be a second copy. */
+static bool
+volume_prefetch(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count)
+{
+	return true;
+}
+
+/* Every write is on its way already. */
+static void
+volume_writeback(SMgrRelation rel, ForkNumber fork, BlockNumber first, BlockNumber count)
+{
+}
+
+static void
+write_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, int buffer)
+{
+	onecopy_write(agent, page_of(rel, fork, block), bytes, buffer);
+}
+
+static void
+claim_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, int buffer)
+{
+	onecopy_claim(agent, page_of(rel, fork, block), buffer);
+}
+
+static void
+evict_buffer(int buffer, BlockNumber block, bool from_ring)
+{
+	Page		page = BufferGetPage(buffer + 1);
+
+	if (!onecopy_forget(agent, buffer))
+		return;
+	/* A write puts the checksum in a copy, so the buffer's own may be old. */
+	PageSetChecksumInplace(page, block);
+	onecopy_evict(agent, buffer, page, from_ring);
+}
+
+static void
+forget_buffer(int buffer)
+{
+	onecopy_forget(agent, buffer);
+}
+
+static void
+checkpoint(void)
+{
+	check(ERROR, onecopy_checkpoint(agent));
+}
+
+static void
+drop_database(Oid tablespace, Oid database)
+{
+	check(WARNING, onecopy_drop_database(agent, tablespace, database));
+}
+
+/* Does to the pages what recovery has done to the files. */
+static void
+reset_unlogged(const char *directory, RelFileNumber relation)
+{
+	RelFileLocator at = {.relNumber = relation};
+	SMgrRelation rel;
+	BlockNumber size;
+	PGIOAlignedBlock page;
+
+	if (sscanf(directory, "pg_tblspc/%u/%*[^/]/%u", &at.spcOid, &at.dbOid) != 2)
+		return;
+	rel = smgropen(at, INVALID_PROC_NUMBER);
+	if (!SmgrIsOnVolume(rel))
+		return;
+
+	size = smgrnblocks(rel, INIT_FORKNUM);
+	resize(ERROR, at, FSM_FORKNUM, 0, 0);
+	resize(ERROR, at, VISIBILITYMAP_FORKNUM, 0, 0);
+	resize(ERROR, at, MAIN_FORKNUM, 0, size);
+	for (BlockNumber block = 0; block < size; block++)
+	{
+		smgrread(rel, INIT_FORKNUM, block, &page);
+		smgrwrite(rel, MAIN_FORKNUM, block, &page, true);
+	}
+}
+
+const VolumeSmgr onecopy_smgr = {
+	.open = volume_open,
+	.unlink = volume_unlink,
+	.extend = volume_extend,
+	.zeroextend = volume_zeroextend,
+	.prefetch = volume_prefetch,
+	.readv = volume_readv,
+	.writev = volume_writev,
+	.writeback = volume_writeback,
+	.nblocks = volume_nblocks,
+	.truncate = volume_truncate,
+	.immedsync = volume_immedsync,
+	.write_buffer = write_buffer,
+	.claim_buffer = claim_buffer,
+	.evict_buffer = evict_buffer,
+	.forget_buffer = forget_buffer,
+	.checkpoint = checkpoint,
+	.drop_database = drop_database,
+	.reset_unlogged = reset_unlogged,
+};

@@ -1,0 +1,106 @@
+//! The agent's process, as the postmaster and its children see it.
+
+use std::ffi::OsStr;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::Duration;
+use std::{io, thread};
+
+use onecopy_postgres_channel::{Channel, Posted, Request, Slot};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+/// How long to wait before looking for a free slot again.
+const BACKOFF: Duration = Duration::from_micros(500);
+
+pub struct Agent {
+    pub channel: Channel,
+    child: Child,
+    /// Unlike the number, it cannot come to name another process once the postmaster has reaped it.
+    process: OwnedFd,
+}
+
+impl Agent {
+    /// Returns once the volume is attached.
+    pub fn start(
+        program: &Path,
+        cluster: &OsStr,
+        volume: &OsStr,
+        buffers: u32,
+    ) -> io::Result<Self> {
+        let channel = Channel::create(buffers as usize)?;
+        let [memory, doorbell] = channel.descriptors()?;
+        let child = Command::new(program)
+            .args([cluster, volume])
+            .stdin(memory)
+            .stdout(doorbell)
+            // It must outlast a Ctrl-C, for the shutdown checkpoint.
+            .process_group(0)
+            .spawn()
+            .map_err(|cause| io::Error::other(format!("{}: {cause}", program.display())))?;
+        let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        let agent = Self { channel, child, process };
+        let reply = agent.slot(Request::Start).post().wait(|| agent.is_gone());
+        let outcome = reply.map_or(Err("the agent ended".into()), |letter| letter.outcome());
+        outcome.map(|_| agent).map_err(io::Error::other)
+    }
+
+    /// Makes a request and waits for its end.
+    pub fn call(&self, request: Request) -> Result<(), String> {
+        self.wait(self.slot(request).post()).outcome().map(drop)
+    }
+
+    /// Waits for a free slot. A caller that holds others could wait for ever.
+    pub fn slot(&self, request: Request) -> Slot<'_> {
+        loop {
+            if let Some(slot) = self.channel.slot(request) {
+                return slot;
+            }
+            self.crash_if_gone();
+            thread::sleep(BACKOFF);
+        }
+    }
+
+    pub fn wait<'a>(&self, posted: Posted<'a>) -> Slot<'a> {
+        posted.wait(|| self.is_gone()).unwrap_or_else(|| crash())
+    }
+
+    pub fn lease_is_live(&self) -> bool {
+        let is_live = self.channel.lease_is_live();
+        if !is_live {
+            self.crash_if_gone();
+        }
+        is_live
+    }
+
+    fn crash_if_gone(&self) {
+        if self.is_gone() {
+            crash();
+        }
+    }
+
+    fn is_gone(&self) -> bool {
+        let mut process = [PollFd::new(&self.process, PollFlags::IN)];
+        poll(&mut process, Some(&Timespec::default())) == Ok(1)
+    }
+}
+
+impl Drop for Agent {
+    /// Nothing is lost: a clean shutdown's checkpoint has waited for its writes, and any other is
+    /// followed by recovery. The volume stays attached, which keeps other programs out of it.
+    fn drop(&mut self) {
+        // Both fail if the postmaster has already reaped it.
+        let _ = pidfd_send_signal(&self.process, Signal::KILL);
+        let _ = self.child.wait();
+    }
+}
+
+/// Writes that the agent had accepted may be lost, so only crash recovery can follow.
+fn crash() -> ! {
+    eprintln!("onecopy: the agent is gone, so process {} stops", std::process::id());
+    // SAFETY: it ends the process. PostgreSQL's exit handlers must not run, or this would pass for
+    // a clean exit.
+    unsafe { libc::_exit(2) }
+}

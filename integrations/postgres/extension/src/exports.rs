@@ -1,0 +1,126 @@
+//! The functions that `onecopy.c` declares and calls. A `buffer` below zero means none.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+use std::{ptr, slice};
+
+use onecopy_postgres_channel::{Fork, PageId, Request};
+use onecopy_wire::Block;
+
+use crate::agent::Agent;
+use crate::pages::Destination;
+
+/// Null, or a message that lasts until the next failure.
+type Failure = *const c_char;
+
+fn report(outcome: Result<(), impl ToString>) -> Failure {
+    thread_local!(static MESSAGE: RefCell<CString> = RefCell::default());
+    let Err(error) = outcome else { return ptr::null() };
+    MESSAGE.with_borrow_mut(|message| {
+        *message = CString::new(error.to_string()).unwrap_or_default();
+        message.as_ptr()
+    })
+}
+
+/// # Safety
+/// The three strings end in a zero.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn onecopy_start(
+    agent: &mut Option<Box<Agent>>,
+    program: *const c_char,
+    cluster: *const c_char,
+    volume: *const c_char,
+    buffers: u32,
+) -> Failure {
+    let [program, cluster, volume] = [program, cluster, volume]
+        // SAFETY: the caller's promise.
+        .map(|text| OsStr::from_bytes(unsafe { CStr::from_ptr(text) }.to_bytes()));
+    let started = Agent::start(program.as_ref(), cluster, volume, buffers);
+    report(started.map(|started| *agent = Some(Box::new(started))))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_stop(agent: &mut Option<Box<Agent>>) {
+    *agent = None;
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_lease_is_live(agent: &Agent) -> bool {
+    agent.lease_is_live()
+}
+
+/// # Safety
+/// `pages` points to `count` pointers to pages, which nobody else uses meanwhile.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn onecopy_read(
+    agent: &Agent,
+    first: PageId,
+    pages: *const *mut Block,
+    count: u32,
+    shared_buffers: *const Block,
+) -> Failure {
+    // SAFETY: the caller's promise.
+    let pages = unsafe { slice::from_raw_parts(pages, count as usize) };
+    let destinations = pages.iter().map(|&page| {
+        let index = page.addr().wrapping_sub(shared_buffers.addr()) / size_of::<Block>();
+        let buffer = (index < agent.channel.buffers().len()).then_some(index as u32);
+        // SAFETY: the caller's promise.
+        Destination { bytes: unsafe { &mut *page }, buffer }
+    });
+    report(agent.read(first, destinations))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_write(agent: &Agent, page: PageId, bytes: &Block, buffer: i32) {
+    agent.write(page, bytes, buffer.try_into().ok());
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_claim(agent: &Agent, page: PageId, buffer: u32) {
+    agent.claim(page, buffer);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_forget(agent: &Agent, buffer: u32) -> bool {
+    agent.forget(buffer)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_evict(agent: &Agent, buffer: u32, bytes: &Block, from_ring: bool) {
+    agent.evict(buffer, bytes, from_ring);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_resize(agent: &Agent, fork: Fork, keep: u32, size: u32) -> Failure {
+    report(agent.call(Request::Resize { fork, keep, size }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_recover(agent: &Agent, fork: Fork, size: u32) -> Failure {
+    report(agent.call(Request::Recover { fork, size }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_drop_database(agent: &Agent, tablespace: u32, database: u32) -> Failure {
+    report(agent.call(Request::DropDatabase { tablespace, database }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_sync(agent: &Agent) -> Failure {
+    report(agent.call(Request::Sync))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_checkpoint(agent: &Agent) -> Failure {
+    report(agent.call(Request::Sync).and_then(|()| agent.call(Request::Stamp)))
+}
+
+/// Gives the row's name and sets its value, or gives null after the last row.
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_counter(agent: &Agent, row: u32, value: &mut u64) -> *const c_char {
+    agent.channel.counters().row(row as usize).map_or(ptr::null(), |(name, found)| {
+        *value = found;
+        name.as_ptr()
+    })
+}
