@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_pool::Page;
-use onecopy_protocol::node::{Frames, OpId, Operation, Outcome};
+use onecopy_protocol::node::{OpId, Operation, Outcome};
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
 
@@ -24,6 +24,8 @@ pub enum Op {
     Read,
     /// Reads, and leaves the copy where it is.
     Scan,
+    /// Takes a grant without the bytes. Only for an engine.
+    Claim,
     /// Writes bytes that no other write has.
     Write(Placement),
     /// Writes if the block is at this version.
@@ -37,6 +39,7 @@ pub enum Op {
 #[allow(missing_docs, reason = "the variants are those of the node's `Outcome`")]
 pub enum Done {
     Read(Version, Source),
+    Claimed(Version),
     Written(Version),
     Conflict(Version),
     Failed(Failure),
@@ -51,6 +54,8 @@ struct Call {
     /// The latest version that any caller had seen when it began.
     floor: Version,
     began: Time,
+    /// The newest attachment that had started by then.
+    started: Option<u64>,
 }
 
 #[derive(Default)]
@@ -70,6 +75,10 @@ impl Callers {
         self.ends.len() as u64
     }
 
+    pub fn is_loaded(&self) -> bool {
+        self.load.is_some()
+    }
+
     /// Forgets the calls of a node that has died. Its writes may still apply.
     pub fn orphan(&mut self, node: usize) {
         self.open.retain(|&(of, _), _| of != node);
@@ -81,14 +90,20 @@ impl Sim {
     pub fn call(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<OpId> {
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
-            Op::Read | Op::Scan => (None, None, Placement::Keep),
+            Op::Read | Op::Scan | Op::Claim => (None, None, Placement::Keep),
             Op::Write(placement) => (Some(Stamp(id.0 + 1)), None, placement),
             Op::WriteIf(version) => (Some(Stamp(id.0 + 1)), Some(version), Placement::Keep),
             Op::Discard => (Some(Stamp::ZEROS), None, Placement::Uncached),
         };
         let floor = self.world.history.latest(addr);
         self.callers.ends.push(None);
-        self.callers.open.insert((node, id), Call { addr, op, stamp, floor, began: self.now() });
+        self.callers.open.insert(
+            (node, id),
+            Call { addr, op, stamp, floor, began: self.now(), started: self.last_started },
+        );
+        if let Some(engine) = self.nodes[node].engine_mut() {
+            engine.note_call(addr, op);
+        }
         self.world.trace(Host::Node(node), format_args!("calls {} {op:?} {addr:?}", id.0));
         if let Some(stamp) = stamp {
             self.world.history.write_called(addr, stamp, if_version);
@@ -96,6 +111,7 @@ impl Sim {
         self.nodes[node].drive(&mut self.world, |node, io| {
             let operation = match (op, stamp) {
                 (Op::Scan, _) => Operation::Scan,
+                (Op::Claim, _) => Operation::Claim,
                 (_, None) => Operation::Read,
                 (_, Some(stamp)) => {
                     let page = (op != Op::Discard).then(|| node.page(&stamp.block()));
@@ -177,6 +193,7 @@ impl Sim {
         let dice = &mut self.world.dice;
         let index = (dice.fraction().powi(load.skew) * load.blocks as f64) as usize;
         let addr = load.addr(index, self.world.config.volumes.len());
+        let is_engine = self.nodes[node].engine().is_some();
         let op = match dice.weighted(&load.mix) {
             0 => Op::Read,
             1 => Op::Scan,
@@ -187,8 +204,12 @@ impl Sim {
                 self.nodes[node].repeat_notice(&mut self.world);
                 return Ok(());
             }
+            _ if is_engine => return self.call_as_engine(node, addr, None),
             _ => return self.evict(node, addr),
         };
+        if is_engine {
+            return self.call_as_engine(node, addr, Some(op));
+        }
         self.call(node, addr, op).map(drop)
     }
 
@@ -202,16 +223,26 @@ impl Sim {
         let call = call.ok_or_else(|| Promise::Contract.broken(format!("{id:?} ends twice")))?;
         let done = match outcome {
             Outcome::Read { version, source, .. } => Done::Read(version, source),
-            Outcome::Claimed(version) | Outcome::Written(version) => Done::Written(version),
+            Outcome::Claimed(version) => Done::Claimed(version),
+            Outcome::Written(version) => Done::Written(version),
             Outcome::Conflict(version) => Done::Conflict(version),
             Outcome::Failed(failure) => Done::Failed(failure),
         };
         self.world.trace(Host::Node(node), format_args!("ends {} {:?} {done:?}", id.0, call.addr));
         self.callers.ends[id.0 as usize] = Some(done);
+        self.check_access(node, call.addr, call.started, done)?;
+        if let Some(engine) = self.nodes[node].engine_mut() {
+            let stamp = match &outcome {
+                Outcome::Read { page, .. } => Stamp::of(page),
+                _ => call.stamp,
+            };
+            engine.note_end(id, (call.addr, call.op), done, stamp.unwrap_or(Stamp::DIRTY));
+        }
         self.record(&call, outcome)?;
 
         let (waited, excused) = (self.now() - call.began, &self.callers.excused);
         let acceptable = match done {
+            Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
             Done::Failed(failure) => excused.contains(&failure),
             _ => waited <= FAILOVER || !excused.is_empty(),
         };
@@ -232,6 +263,7 @@ impl Sim {
                 let torn = || Promise::Fresh.broken(format!("{addr:?} is torn"));
                 history.seen(addr, floor, version, Some(Stamp::of(&page).ok_or_else(torn)?))
             }
+            (Outcome::Claimed(version), None) => history.seen(addr, floor, version, None),
             (Outcome::Written(version), stamp @ Some(_)) => {
                 history.seen(addr, floor, version, stamp)
             }

@@ -19,6 +19,8 @@ pub struct Config {
     pub servers: usize,
     /// Database nodes.
     pub nodes: usize,
+    /// How many of the first nodes are engines that attach the first volume.
+    pub engines: usize,
     /// Each shard's two servers.
     pub homes: Vec<[ServerId; 2]>,
     /// For each volume, whether its victim cache is on.
@@ -59,6 +61,7 @@ impl Default for Config {
             seed: 0,
             servers: 2,
             nodes: 3,
+            engines: 0,
             homes: vec![[ServerId(0), ServerId(1)]],
             volumes: vec![true],
             cache_blocks: 4,
@@ -98,6 +101,7 @@ impl Config {
             seed: dice.any(),
             servers,
             nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),
+            engines: 0,
             homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| home(dice)).collect(),
             volumes: dice.pick(&[&[true][..], &[true], &[true, false], &[false]]).to_vec(),
             cache_blocks: dice.pick(&[0, 1, 1, 2, 2, 4, 16, 64]),

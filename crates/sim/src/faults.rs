@@ -239,7 +239,7 @@ impl Sim {
         self.ruined.retain(|shard| !at_risk.contains(shard));
     }
 
-    fn order(&mut self, action: Action) -> Verdict {
+    pub(crate) fn order(&mut self, action: Action) -> Verdict {
         let update = self.world.coordinators.execute(action);
         self.publish(update)
     }

@@ -26,6 +26,9 @@ pub struct Sim {
     pub(crate) damaged: Vec<BlockAddr>,
     /// Shards that have lost their last current disk, until an operator accepts that.
     pub(crate) ruined: Vec<ShardId>,
+    /// The newest generations that have started, and that have detached.
+    pub(crate) last_started: Option<u64>,
+    pub(crate) last_detached: Option<u64>,
     pub(crate) steps: u64,
     pub(crate) faults: u64,
 }
@@ -40,6 +43,8 @@ impl Sim {
             callers: Callers::default(),
             damaged: Vec::new(),
             ruined: Vec::new(),
+            last_started: None,
+            last_detached: None,
             steps: 0,
             faults: 0,
         };
@@ -145,6 +150,7 @@ impl Sim {
             }
             (Host::Node(node), Input::Tick) => {
                 self.nodes[node].drive(&mut self.world, |node, io| node.tick(io));
+                return self.after_step(host).and_then(|()| self.tend_engine(node));
             }
             _ => unreachable!("only servers have disks"),
         }
@@ -163,6 +169,7 @@ impl Sim {
             }
             Host::Coordinators => return Ok(()),
         }
+        self.check_engines()?;
         if self.world.dice.chance(self.world.config.inspections) {
             self.check_ledger(host)?;
         }

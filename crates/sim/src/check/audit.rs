@@ -40,7 +40,9 @@ impl Sim {
         let rows = self.frames_of(host)?;
         self.world.ledger.compare(host, &rows, self.now())?;
         match host {
-            Host::Node(_) => self.world.ledger.check_hidden(host, self.now(), TIDY_WITHIN),
+            Host::Node(node) if self.nodes[node].engine().is_none() => {
+                self.world.ledger.check_hidden(host, self.now(), TIDY_WITHIN)
+            }
             _ => Ok(()),
         }
     }

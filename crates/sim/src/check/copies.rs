@@ -129,6 +129,12 @@ impl Ledger {
         })
     }
 
+    /// The processes that have a readable copy of a block.
+    pub fn holders_of(&self, addr: BlockAddr, now: Time) -> impl Iterator<Item = Host> {
+        let copies = self.copies.get(&addr).into_iter().flatten();
+        copies.filter(move |copy| self.is_live(copy.host, copy.lease, now)).map(|copy| copy.host)
+    }
+
     /// Every readable frame or slot of a process was reported, and every reported one exists.
     pub fn compare(&self, host: Host, rows: &[FrameRow], now: Time) -> Verdict {
         let reported = &self.holders[&host].copies;

@@ -1,6 +1,7 @@
 //! The checks. They judge by what callers, disks and copy events show, and share no logic with the
 //! state machines.
 
+mod attachments;
 pub mod audit;
 pub mod copies;
 pub mod durability;
@@ -17,6 +18,8 @@ pub enum Promise {
     Once,
     /// A block has one readable copy at most.
     OneCopy,
+    /// Once an attachment has started, no other node reads, writes or trusts its buffers.
+    Exclusive,
     /// The directory, the counters and the copy events agree with the frames and slots.
     Counted,
     /// Operations succeed in time, and the cluster heals.

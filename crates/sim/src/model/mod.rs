@@ -4,6 +4,7 @@ pub mod card;
 pub mod clock;
 pub mod coordinators;
 pub mod disk;
+pub mod engine;
 pub mod links;
 pub mod network;
 pub mod node;

@@ -6,19 +6,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_pool::{Page, Pool};
+use onecopy_pool::{Page, Pool, Register};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{Grant, Node, NodeIo, NodeNet, OpId, Outcome};
+use onecopy_protocol::node::{Frames, Grant, Node, NodeIo, NodeNet, OpId, Outcome, Standing};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::inspect::{FramePage, Scope};
 use onecopy_wire::session::{Notice, Reason, ToServer};
 use onecopy_wire::{Bytes, NodeId, ServerId, Time};
 
+use super::engine::Engine;
 use super::network::{End, Packet, decode};
 use crate::dice::ms;
 use crate::stamp::Stamp;
 use crate::timeline::Host;
 use crate::world::World;
+
+type AnyFrames = dyn Frames<Page = Page>;
 
 const LAZIEST_SEND: Duration = ms(3);
 
@@ -33,12 +36,13 @@ struct Outputs {
     id: NodeId,
     connections: BTreeMap<ServerId, Connection>,
     completed: Vec<(OpId, Outcome<Page>)>,
+    engine: Option<Engine>,
     kept_notice: Option<(ServerId, Notice<'static>, Option<Stamp>)>,
 }
 
 pub struct NodeHost {
     host: Host,
-    node: Option<Node<Pool>>,
+    node: Option<Node<AnyFrames>>,
     outputs: Outputs,
 }
 
@@ -51,11 +55,29 @@ impl NodeHost {
         self.node.as_ref().map(|_| self.outputs.id)
     }
 
+    pub fn engine(&self) -> Option<&Engine> {
+        self.outputs.engine.as_ref()
+    }
+
+    pub fn engine_mut(&mut self) -> Option<&mut Engine> {
+        self.outputs.engine.as_mut()
+    }
+
+    pub fn standing(&self) -> Option<Standing> {
+        self.node.as_ref()?.standing()
+    }
+
     pub fn start(&mut self, world: &mut World) {
         let map = world.coordinators.map().clone();
-        let pool = Pool::new(world.config.cache_blocks, map.shards.len());
-        self.node =
-            Some(Node::new(map, world.config.node, Box::new(pool.expect("a small pool fits"))));
+        let (blocks, shards) = (world.config.cache_blocks, map.shards.len());
+        let frames: Box<AnyFrames> = if self.host < Host::Node(world.config.engines) {
+            self.outputs.engine = Some(Engine::default());
+            let register = Register::new(blocks.max(1), shards, 0, |_, _| {});
+            Box::new(register.expect("a small register fits"))
+        } else {
+            Box::new(Pool::new(blocks, shards).expect("a small pool fits"))
+        };
+        self.node = Some(Node::new(map, world.config.node, frames));
         self.outputs.id = NodeId(world.dice.any());
     }
 
@@ -110,7 +132,7 @@ impl NodeHost {
     pub fn drive(
         &mut self,
         world: &mut World,
-        event: impl FnOnce(&mut Node<Pool>, &mut NodeIo<'_, Page>),
+        event: impl FnOnce(&mut Node<AnyFrames>, &mut NodeIo<'_, Page>),
     ) {
         if let Some(node) = &mut self.node {
             let now = world.clock(self.host);
@@ -176,7 +198,14 @@ impl NodeNet<Page> for NodeWires<'_> {
         self.outputs.completed.push((op, outcome));
     }
 
-    fn granted(&mut self, _: OpId, _: Grant) {}
+    fn granted(&mut self, op: OpId, grant: Grant) {
+        self.outputs
+            .engine
+            .as_mut()
+            .expect("only an engine's frames have grants")
+            .granted
+            .insert(op, grant);
+    }
 
     fn observe(&mut self, event: CopyEvent) {
         self.world.observe(self.host, event);

@@ -1,5 +1,6 @@
 //! What a seed does: it draws a cluster, a load and a plan of faults, and ends with a full audit.
 
+mod attachments;
 mod lost_disks;
 pub mod scale;
 mod single;
@@ -27,12 +28,18 @@ pub enum Plan {
     Storm,
     /// Shards lose their last current disk, and an operator accepts that.
     LostDisks,
+    /// A storm in which engines attach a volume, supersede each other and detach.
+    Attachments,
 }
 
 impl Plan {
+    /// Seeds from here on have engines.
+    pub const FIRST_WITH_ENGINES: u64 = 1_000_000_000;
+
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_ENGINES => Self::Attachments,
             0 => Self::Quiet,
             1 | 2 => Self::Single,
             3 => Self::LostDisks,
@@ -79,7 +86,11 @@ impl Add for Totals {
 /// Runs one seed. With `trace` it prints every step.
 pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
     let dice = &mut Dice::new(seed);
-    let config = Config { trace, ..Config::draw(dice) };
+    let mut config = Config { trace, ..Config::draw(dice) };
+    if Plan::of(seed) == Plan::Attachments {
+        config.engines = dice.pick(&[1, 2, 2, 3]);
+        config.nodes = config.nodes.max(config.engines);
+    }
     let load = Load::draw(dice, &config);
     if trace {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
@@ -90,6 +101,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
             Plan::Quiet => quiet(&mut sim, &load)?,
             Plan::Single => single::run(&mut sim, dice, &load)?,
             Plan::Storm => storm::run(&mut sim, dice, &load)?,
+            Plan::Attachments => attachments::run(&mut sim, dice, &load)?,
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())

@@ -19,9 +19,10 @@ pub fn needs(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
     assert_eq!(violation.promise, promise, "{violation}");
 }
 
-fn some_seed_needs(guard: Guard, promise: Promise) {
+pub fn some_seed_needs(guard: Guard, promise: Promise, first: u64) {
     let breaks = |&seed: &u64| run_seed(seed, false).is_err_and(|it| it.promise == promise);
-    let seed = guard.without(|| (0..SEEDS).find(breaks)).expect("no check missed the guard");
+    let seed =
+        guard.without(|| (first..first + SEEDS).find(breaks)).expect("no check missed the guard");
     run_seed(seed, false).unwrap();
 }
 
@@ -29,7 +30,7 @@ macro_rules! found_by_seeds {
     ($($name:ident: $guard:ident breaks $promise:ident;)*) => {$(
         #[test]
         fn $name() {
-            some_seed_needs(Guard::$guard, $promise);
+            some_seed_needs(Guard::$guard, $promise, 0);
         }
     )*};
 }

@@ -1,5 +1,7 @@
 //! Scripted scenarios and random seeds, on the simulator.
 
+#[cfg(debug_assertions)]
+mod attachments;
 mod caches;
 mod disks;
 #[cfg(debug_assertions)]

@@ -24,6 +24,11 @@ fn random_runs_keep_every_promise() {
 }
 
 #[test]
+fn random_runs_with_engines_keep_every_promise() {
+    run_all((0..1000).into_par_iter().map(|seed| Plan::FIRST_WITH_ENGINES + seed));
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     run_all(REGRESSIONS.par_iter().copied());
 }

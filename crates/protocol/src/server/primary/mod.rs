@@ -155,6 +155,8 @@ impl Primary {
         }
         let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
         match (request.action, refusal) {
+            // Not even a receipt answers a write that has to wait.
+            (_, Some(Reply::Busy)) => cx.turn_away(caller, Reply::Busy),
             (Action::Write(write), refusal) => self.write(cx, caller, write, refusal),
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
             (Action::Read, None) => self.read(cx, caller, true),

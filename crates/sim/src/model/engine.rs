@@ -1,0 +1,170 @@
+//! A database engine with buffers of its own, which attaches the first volume exclusively.
+//!
+//! It keeps every block that it reads or writes, granted or not, for as long as it lives. Its
+//! notices may be late or lost, and it goes on calling until its node learns that it is superseded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_protocol::map_rules::VolumeEdit;
+use onecopy_protocol::node::{Grant, OpId, Standing};
+use onecopy_wire::attachment::Attachment;
+use onecopy_wire::session::{Placement, Reason};
+use onecopy_wire::{BlockAddr, Version, VolumeId};
+
+use super::coordinators::volume_action;
+use crate::check::Verdict;
+use crate::dice::ms;
+use crate::stamp::Stamp;
+use crate::{Done, Fault, Host, Op, Sim};
+
+pub const VOLUME: VolumeId = VolumeId(1);
+/// The chance in each tick that an engine moves to attach, or to detach. That is every 3 s or so.
+const WHIM: f64 = 0.008;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Buffer {
+    pub version: Version,
+    stamp: Stamp,
+    grant: Option<Grant>,
+}
+
+#[derive(Default)]
+pub struct Engine {
+    pub attachment: Option<Attachment>,
+    pub buffers: BTreeMap<BlockAddr, Buffer>,
+    /// The grants of calls that are about to end.
+    pub granted: BTreeMap<OpId, Grant>,
+    /// Blocks with a call in flight.
+    busy: BTreeSet<BlockAddr>,
+    /// Evicted buffers whose notices have yet to be sent.
+    late: Vec<Buffer>,
+}
+
+impl Engine {
+    pub fn note_call(&mut self, addr: BlockAddr, op: Op) {
+        self.busy.insert(addr);
+        if op != Op::Scan {
+            self.buffers.remove(&addr);
+        }
+    }
+
+    /// `stamp` is what the call read or wrote.
+    pub fn note_end(&mut self, id: OpId, (addr, op): (BlockAddr, Op), done: Done, stamp: Stamp) {
+        self.busy.remove(&addr);
+        let grant = self.granted.remove(&id);
+        if let Done::Read(version, _) | Done::Written(version) | Done::Claimed(version) = done
+            && matches!(op, Op::Read | Op::Claim | Op::Write(Placement::Keep) | Op::WriteIf(_))
+        {
+            self.buffers.insert(addr, Buffer { version, stamp, grant });
+        }
+    }
+}
+
+impl Sim {
+    /// How far an engine has got with its attachment.
+    pub fn standing(&self, node: usize) -> Option<Standing> {
+        self.nodes[node].standing()
+    }
+
+    /// Has the coordinators name an engine as the volume's attachment, whoever has it now.
+    pub fn attach(&mut self, node: usize) -> Verdict {
+        let id = self.nodes[node].id().expect("it runs");
+        let replacing = self.map().volumes.attachment(VOLUME);
+        self.order(volume_action(VOLUME.0, VolumeEdit::Attach { node: id, replacing }))?;
+        let map = self.map().clone();
+        let attachment = map.volumes.attachment(VOLUME).expect("it was just made");
+        self.engine(node).attachment = Some(attachment);
+        self.nodes[node]
+            .drive(&mut self.world, |it, io| it.attach(io, VOLUME, attachment.generation, map));
+        self.after_step(Host::Node(node))
+    }
+
+    /// Shuts an engine that has started down, and opens the volume if it is still its own.
+    pub fn detach(&mut self, node: usize) -> Verdict {
+        let attachment = self.engine(node).attachment.expect("it has started");
+        self.retire(node)?;
+        self.order(volume_action(VOLUME.0, VolumeEdit::Detach(attachment)))?;
+        if self.map().volumes.attachment(VOLUME).is_none() {
+            self.last_detached = self.last_detached.max(Some(attachment.generation));
+        }
+        Ok(())
+    }
+
+    /// An engine's tick. It acts only while the load runs, so that scripts decide for themselves.
+    pub(crate) fn tend_engine(&mut self, node: usize) -> Verdict {
+        if self.nodes[node].engine().is_none() || !self.callers.is_loaded() {
+            return Ok(());
+        }
+        let (has_whim, hears_map) =
+            (self.world.dice.chance(WHIM), self.world.reaches_map(Host::Node(node)));
+        match self.standing(node) {
+            None if has_whim => {
+                self.nodes[node].drive(&mut self.world, |it, io| it.look_at(io, VOLUME))
+            }
+            Some(Standing::Vacant) if hears_map => return self.attach(node),
+            Some(Standing::Looking | Standing::Occupied) if has_whim && hears_map => {
+                return self.attach(node);
+            }
+            Some(Standing::Started(_)) if has_whim && hears_map && self.world.dice.chance(0.3) => {
+                return self.detach(node);
+            }
+            Some(Standing::Superseded) => return self.retire(node),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Does what a pool's caller would have done as `op`, or evicts if there is none.
+    pub(crate) fn call_as_engine(
+        &mut self,
+        node: usize,
+        addr: BlockAddr,
+        op: Option<Op>,
+    ) -> Verdict {
+        let addr = BlockAddr::new(VOLUME, addr.block());
+        let has_started = matches!(self.standing(node), Some(Standing::Started(_)));
+        let claims = self.world.dice.chance(0.2);
+        let engine = self.engine(node);
+        match op {
+            _ if !has_started || engine.busy.contains(&addr) => Ok(()),
+            // The checks treat every trusted buffer as read at every step.
+            Some(Op::Read) if engine.buffers.contains_key(&addr) => Ok(()),
+            Some(Op::Read) if claims => self.call(node, addr, Op::Claim).map(drop),
+            Some(Op::WriteIf(_)) => {
+                self.call(node, addr, Op::WriteIf(self.world.history.latest(addr))).map(drop)
+            }
+            Some(op) => self.call(node, addr, op).map(drop),
+            None => self.evict_buffer(node, addr),
+        }
+    }
+
+    /// Drops a buffer, and sends its notice, an earlier one, or none.
+    fn evict_buffer(&mut self, node: usize, addr: BlockAddr) -> Verdict {
+        let engine = self.nodes[node].engine_mut().expect("it is an engine");
+        let dice = &mut self.world.dice;
+        engine.late.extend(engine.buffers.remove(&addr).filter(|_| dice.chance(0.9)));
+        if engine.late.is_empty() || dice.chance(0.2) {
+            return Ok(());
+        }
+        let newest = engine.late.len() - 1;
+        let chosen = if dice.chance(0.7) { newest } else { dice.below(newest + 1) };
+        let Buffer { grant: Some(grant), stamp, .. } = engine.late.swap_remove(chosen) else {
+            return Ok(());
+        };
+        let reason =
+            dice.pick(&[Reason::Evicted, Reason::Evicted, Reason::Scanned, Reason::Unwanted]);
+        let bytes = (reason != Reason::Unwanted).then(|| stamp.block());
+        self.nodes[node]
+            .drive(&mut self.world, |it, io| _ = it.give_up(io, grant, reason, bytes.as_ref()));
+        self.after_step(Host::Node(node))
+    }
+
+    fn retire(&mut self, node: usize) -> Verdict {
+        self.inject_after(ms(100), Fault::Start(Host::Node(node)));
+        self.apply(Fault::Close(node))
+    }
+
+    fn engine(&mut self, node: usize) -> &mut Engine {
+        self.nodes[node].engine_mut().expect("it is an engine")
+    }
+}

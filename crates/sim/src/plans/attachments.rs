@@ -1,0 +1,46 @@
+//! A storm in which engines take the first volume from each other and from the other nodes.
+
+use onecopy_protocol::node::Standing;
+
+use super::storm;
+use crate::check::{Promise, Verdict, ensure};
+use crate::dice::{Dice, ms};
+use crate::{Fault, Host, Load, Sim};
+
+pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+    storm::run(sim, dice, load)?;
+    sim.dismiss_engines()
+}
+
+impl Sim {
+    /// Ends the faults and the load. The last engine must get to start, and to register its buffers
+    /// again. It then detaches, and the engines come back as nodes with pools.
+    pub fn dismiss_engines(&mut self) -> Verdict {
+        self.set_load(None);
+        self.repair()?;
+        self.await_health()?;
+        let holder = self.map().volumes.attachment(crate::model::engine::VOLUME).map(|it| it.node);
+        let engines = 0..self.world.config.engines;
+        let last = engines.clone().find(|&node| self.nodes[node].id() == holder);
+        for host in engines.clone().filter(|&node| Some(node) != last).map(Host::Node) {
+            self.inject(&[Fault::Crash(host), Fault::Start(host)])?;
+        }
+        if last.is_none() {
+            self.attach(0)?;
+        }
+        let last = last.unwrap_or(0);
+        let is_trusted = |sim: &mut Sim| {
+            let now = sim.world.clock(Host::Node(last));
+            matches!(sim.standing(last), Some(Standing::Started(until)) if now < until)
+        };
+        let has_started = self.run_until(ms(10_000), is_trusted)?;
+        ensure(has_started, Promise::Progress, || format!("n{last} never trusts its buffers"))?;
+        self.await_idle()?;
+        self.await_clean_audit()?;
+        self.detach(last)?;
+        engines.into_iter().try_for_each(|node| self.apply(Fault::Close(node)))?;
+        self.world.config.engines = 0;
+        // Every process has heard of the detachment by then.
+        self.run_for(ms(4000))
+    }
+}
