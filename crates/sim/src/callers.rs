@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_pool::Page;
 use onecopy_protocol::node::{OpId, Operation, Outcome};
-use onecopy_wire::session::{Failure, Placement, Source};
+use onecopy_wire::session::{Failure, Placement, Reason, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use crate::Sim;
@@ -150,6 +150,10 @@ impl Sim {
     /// Makes a node evict a block.
     pub fn evict(&mut self, node: usize, addr: BlockAddr) -> Verdict {
         self.world.trace(Host::Node(node), format_args!("evicts {addr:?}"));
+        if let Some(buffer) = self.nodes[node].engine_mut().and_then(|it| it.buffers.remove(&addr))
+        {
+            return self.give_up(node, buffer, Reason::Evicted);
+        }
         self.nodes[node].drive(&mut self.world, |node, io| node.evict(io, addr));
         self.after_step(Host::Node(node))
     }

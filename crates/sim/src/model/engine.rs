@@ -148,11 +148,14 @@ impl Sim {
         }
         let newest = engine.late.len() - 1;
         let chosen = if dice.chance(0.7) { newest } else { dice.below(newest + 1) };
-        let Buffer { grant: Some(grant), stamp, .. } = engine.late.swap_remove(chosen) else {
-            return Ok(());
-        };
+        let buffer = engine.late.swap_remove(chosen);
         let reason =
             dice.pick(&[Reason::Evicted, Reason::Evicted, Reason::Scanned, Reason::Unwanted]);
+        self.give_up(node, buffer, reason)
+    }
+
+    pub(crate) fn give_up(&mut self, node: usize, buffer: Buffer, reason: Reason) -> Verdict {
+        let Buffer { grant: Some(grant), stamp, .. } = buffer else { return Ok(()) };
         let bytes = (reason != Reason::Unwanted).then(|| stamp.block());
         self.nodes[node]
             .drive(&mut self.world, |it, io| _ = it.give_up(io, grant, reason, bytes.as_ref()));

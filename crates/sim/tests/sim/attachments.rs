@@ -1,29 +1,135 @@
-use onecopy_protocol::guard::Guard::*;
-use onecopy_sim::*;
+//! Exclusive attachment: for each of its guards, a check that fails when it is switched off.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::node::Standing;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::{Exclusive, OneCopy};
+use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ms};
+use onecopy_wire::session::{Failure, Placement};
+
+use crate::guards::{needs, some_seed_needs};
+use crate::script::*;
+
+const N0: Host = Host::Node(0);
+/// A node with a pool. Nodes 0 and 1 are engines.
+const POOL: usize = 2;
+
+fn start(sim: &mut Sim, engine: usize) -> Verdict {
+    sim.attach(engine)?;
+    sim.run_to(|sim| matches!(sim.standing(engine), Some(Standing::Started(_))))
+}
+
+/// A healthy cluster whose volume node 0 has attached.
+fn attached() -> Verdict<Sim> {
+    let mut sim = Sim::healthy(Config { engines: 2, ..config() })?;
+    start(&mut sim, 0).map(|()| sim)
+}
+
+fn finish(mut sim: Sim) -> Verdict {
+    sim.dismiss_engines()?;
+    sim.finish()
+}
+
 #[test]
-fn probe() {
-    std::thread::scope(|s| {
-        for g in [
-            AttachedRefusesOthers,
-            PrimaryKnowsAttachments,
-            AttachmentClearsShards,
-            AttachmentWaitsALease,
-            AttachmentLeaseExpires,
-            RenewerIsLeased,
-            AttachedNeverBorrows,
-            AttachedNeverReloaded,
-        ] {
-            s.spawn(move || {
-                let mut m = std::collections::BTreeMap::new();
-                g.without(|| {
-                    for s in 0..2000 {
-                        if let Err(e) = run_seed(Plan::FIRST_WITH_ENGINES + s, false) {
-                            *m.entry(format!("{:?}", e.promise)).or_insert(0) += 1;
-                        }
-                    }
-                });
-                println!("{g:?} {m:?}");
-            });
-        }
+fn an_attached_volume_refuses_other_nodes() {
+    some_seed_needs(Guard::AttachedRefusesOthers, Exclusive, Plan::FIRST_WITH_ENGINES);
+}
+
+#[test]
+fn an_attachment_starts_only_when_other_nodes_hold_nothing() {
+    needs(Guard::AttachmentClearsShards, Exclusive, || {
+        let mut sim = Sim::healthy(Config { engines: 2, ..config() })?;
+        sim.write(POOL, BLOCK, Placement::Keep)?;
+        start(&mut sim, 0)?;
+        assert_eq!(sim.perform(POOL, BLOCK, Op::Read)?, Done::Failed(Failure::Attached));
+        finish(sim)
     });
+}
+
+fn an_engine_that_is_cut_off_is_superseded() -> Verdict {
+    let mut sim = attached()?;
+    sim.inject(&[Isolate(N0)])?;
+    start(&mut sim, 1)?;
+    finish(sim)
+}
+
+#[test]
+fn an_attachments_lease_runs_out() {
+    needs(Guard::AttachmentLeaseExpires, Exclusive, an_engine_that_is_cut_off_is_superseded);
+}
+
+#[test]
+fn a_new_attachment_waits_out_the_old_ones_lease() {
+    needs(Guard::AttachmentWaitsALease, Exclusive, an_engine_that_is_cut_off_is_superseded);
+}
+
+#[test]
+fn a_deposed_primary_keeps_no_attachment_alive() {
+    needs(Guard::RenewerIsLeased, Exclusive, || {
+        let rest = [S1, Host::Node(1), Host::Node(POOL), Host::Coordinators];
+        let apart = [S0, N0].map(|near| rest.map(|far| [Cut(near, far), Cut(far, near)]));
+        let mut sim = attached()?;
+        sim.inject(apart.as_flattened().as_flattened())?;
+        start(&mut sim, 1)?;
+        finish(sim)
+    });
+}
+
+#[test]
+fn a_mirror_that_missed_the_attachment_does_not_serve_when_it_takes_over() {
+    needs(Guard::PrimaryKnowsAttachments, Exclusive, || {
+        for_each_timing(60, |config| {
+            let mut sim = Sim::healthy(Config { engines: 2, ..config })?;
+            sim.excuse(&OUTAGE);
+            // The news is seconds late for about half of those who watch the map.
+            sim.inject(&[MapMishaps(50)])?;
+            sim.attach(0)?;
+            sim.inject(&[MapMishaps(0)])?;
+            sim.run_to(|sim| matches!(sim.standing(0), Some(Standing::Started(_))))?;
+            sim.inject(&[Crash(S0)])?;
+            sim.perform(POOL, BLOCK, Op::Write(Placement::Uncached))?;
+            finish(sim)
+        })
+    });
+}
+
+#[test]
+fn an_engine_borrows_nothing_that_the_old_primary_may_still_hold() {
+    needs(Guard::AttachedNeverBorrows, OneCopy, || {
+        let mut sim = attached()?;
+        sim.write(0, BLOCK, Placement::Evict)?;
+        sim.run_for(ms(300))?;
+        sim.inject(&[Freeze(S0)])?;
+        sim.read(0, BLOCK)?;
+        sim.run_for(ms(1000))?;
+        finish(sim)
+    });
+}
+
+#[test]
+fn a_reload_does_not_double_a_buffer_that_has_lost_its_grant() {
+    needs(Guard::AttachedNeverReloaded, OneCopy, || {
+        let mut sim = attached()?;
+        sim.inject(&[StallReads(0)])?;
+        sim.perform(0, BLOCK, Op::Claim)?;
+        sim.evict(0, BLOCK)?;
+        sim.perform(0, BLOCK, Op::Claim)?;
+        sim.call(0, BLOCK, Op::Scan)?;
+        sim.run_for(ms(10))?;
+        finish(sim)
+    });
+}
+
+#[test]
+fn an_engine_that_slept_through_its_successor_writes_nothing() -> Verdict {
+    let mut sim = attached()?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Cut(Host::Coordinators, N0), Freeze(N0)])?;
+    start(&mut sim, 1)?;
+    sim.detach(1)?;
+    sim.run_for(ms(100))?;
+    sim.inject(&[Thaw(N0)])?;
+    let done = sim.perform(0, BLOCK, Op::Write(Placement::Keep))?;
+    assert_eq!(done, Done::Failed(Failure::Attached));
+    finish(sim)
 }

@@ -5,8 +5,23 @@ use rayon::prelude::*;
 
 /// Seeds that once failed. `journal/simulator.md` says why.
 const REGRESSIONS: &[u64] = &[
-    31, 51, 86, 232, 551, 932, 1288, 5903, 6051, 7711, 10_549, 13_808, 1_032_382, 1_099_054,
+    31,
+    51,
+    86,
+    232,
+    551,
+    932,
+    1288,
+    5903,
+    6051,
+    7711,
+    10_549,
+    13_808,
+    1_032_382,
+    1_099_054,
     1_186_821,
+    1_000_004_527,
+    1_000_018_787,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {
