@@ -40,7 +40,7 @@ fn after_a_degraded_write() -> Rig {
     rig.cli.settle().unwrap();
     rig.kill(&[Server(1)]);
     write_all(&rig, 2);
-    // A lone server reports its position once a second.
+    // A loss goes unseen until the coordinators have heard of the write.
     sleep(Duration::from_secs(3));
     rig.kill(&[Server(0)]);
     rig
