@@ -1,0 +1,68 @@
+# Faults on separate machines
+
+On one machine a kill keeps unsynced writes, all clocks agree, and no link or disk is narrow. These runs remove those
+comforts. They followed only `docs/operations.md` and `docs/chaos.md`. No run lost a write, gave a stale read, held a
+second copy or gave a caller an error. Two broke the 5 s limit, both through something slow rather than dead.
+
+## Set-up
+
+Thirteen virtual machines, about 2 ms of round trip apart: 6 servers (2 cores, `--ram 16MiB`), 3 coordinators (1 core),
+3 database nodes (4 cores), and an observer that served the reference clock and ran `tests/promises`. Their traffic ran
+through tunnels on their own cores, so the rates say little about onecopy. Each run had a new 256 MiB volume.
+
+A power cut killed a machine's processes without closing their connections, and dropped its unsynced cached writes. It
+kept direct writes and tore no block. Since servers use direct I/O, this tests the coordinators' syncs and every
+recovery path, but **not a server's `fdatasync`**. That rests on the store's own power tests.
+
+## Runs
+
+| run | commit | fence | each node's load | operations | copies | `chaos check` |
+|---|---|---|---|--:|--:|---|
+| A | 38cf62d | timed | 8 callers, at most 4,000/s | 7,039,563 | 5,209,051 | passed |
+| B | 44b4eb3, before its rebase | timed | 64 callers, no limit | 9,389,505 | 7,092,240 | P6 broken: narrow network |
+| C | 1f0dbfe | timed | 16 callers, no limit | 6,695,631 | 5,479,448 | P6 broken: crawling disk |
+| D, as B | b8a6d21 | fast | 64 callers, no limit | 10,644,969 | 7,073,136 | passed |
+
+In B the servers' machines were 96% busy, at about 27,000 storage reads and 8,000 writes a second. Every run ended with a
+clean audit. `tests/promises` ran beside B, C and D and found nothing wrong in 2.8 million calls. It had ended before the
+network was narrowed, and in C it judged only values and copies.
+
+Seconds until service resumed, the worst where there were several:
+
+| run | fault | reads | writes |
+|---|---|--:|--:|
+| A | power cut of one server, 5 in turn | 0.76 | 1.26 |
+| A, C | power cut of all 12 machines, 3 times, from the restart | 2.29 | 2.37 |
+| A | a server cut off: alone, with a node, with a coordinator, from servers | 0.78 | 1.37 |
+| A | a server cut off from the nodes | 1.02 | 2.18 |
+| A | a server that cannot send; one that cannot hear | 0.77; 1.03 | 1.24; 1.85 |
+| A | 8 wall clocks set an hour ahead or a day behind, then back | 0.08 | 0.06 |
+| A | a freeze while those clocks were wrong | 0.77 | 1.32 |
+| B; D | a primary frozen for 60 s | 0.78; 0.77 | 1.29; 0.81 |
+| B; D | a primary cut off for 60 s | 0.79; 0.74 | 1.25; 0.79 |
+| B; D | every server capped at 100 Mbit/s, longest wait | | 0.56; 0.55 |
+| B; D | an empty disk refilled under that cap, longest wait | | **5.05**; 0.74 |
+| C | one disk capped at 10 operations a second | 0.05 | **8.92** |
+| C | a server's machine destroyed and replaced | 0.64 | 1.34 |
+| C | the coordinators' leader destroyed and replaced | 0.04 | 0.12 |
+| C | a server cut off with the coordinators' leader | 1.11 | 1.22 |
+
+## What was found
+
+**A resync choked its receiver, which then threw out healthy servers.** Five partners refilled one server through a
+100 Mbit/s link. Once its first shards were in sync, it took six of them from two healthy primaries, whose heartbeats
+were evidently queued behind the other shards' bytes. One write waited 5.05 s. The cap alone had thrown nobody out. After
+e75047f, which slows a resync while heartbeats queue, run D repeated the same faults: no false failover, and a refill in
+21 s instead of 16. `chaos check` reported only the wait; the false failovers showed in `status` and the logs.
+
+**A crawling disk was not taken for a hung one.** At 10 operations a second it stayed in service for 9 s, while
+writes to its shards waited. Its server then reported a hung disk twice more within 9 s. The limit of 2.5 s counted
+the time without any progress, not the age of a write. This was still open when these runs ended.
+
+**On one machine: a lone survivor set back by under a second served old data** and called itself healthy. Since 7982993 the
+same steps end in a refusal. `docs/guarantees.md` states the window that remains.
+
+## Not shown
+
+Each fault ran once or a few times. The load was closed-loop, so even the narrow network shed no population. Clock
+rates were not skewed, only wall clocks.
