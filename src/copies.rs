@@ -16,7 +16,7 @@ use crate::output::{self, or_dash};
 const LISTED: usize = 20;
 
 pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
-    let file = global.cluster_file()?;
+    let file = global.current_cluster_file()?;
     let volume = Control::new(&file).volume(&volume)?;
     let blocks = volume.blocks;
     ensure!(block < blocks, "block {block}: {}", Failure::OutOfRange { blocks });
@@ -27,7 +27,7 @@ pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
 }
 
 pub fn audit(global: &Global) -> Result<()> {
-    let audit = onecopy_inspect::audit(&global.cluster_file()?);
+    let audit = onecopy_inspect::audit(&global.current_cluster_file()?);
     global.print(&audit, describe_audit(&audit)?)?;
     ensure!(
         !audit.found_damage(),

@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, Control};
 use serde::Serialize;
 
 use crate::output::write_out;
@@ -30,6 +31,13 @@ impl Global {
 
     pub fn cluster_file(&self) -> Result<ClusterFile> {
         Ok(ClusterFile::load(self.cluster_path()?)?)
+    }
+
+    /// The cluster file with the servers that the map lists now, if the coordinators answer.
+    pub fn current_cluster_file(&self) -> Result<ClusterFile> {
+        let file = self.cluster_file()?;
+        let map = Control::new(&file).with_timeout(Duration::from_secs(1)).map();
+        Ok(map.map_or_else(|_| file.clone(), |map| file.as_of(&map)))
     }
 
     /// Prints a command's result: `value` for programs, or `text` for people.

@@ -33,7 +33,7 @@ pub struct DeclareOptions {
 
 pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let DeclareOptions { options, accept_data_loss } = declare;
-    let (file, server) = (global.cluster_file()?, ServerId(options.server));
+    let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
     let fate = match accept_data_loss {
@@ -59,7 +59,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
 }
 
 pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
-    let (file, server) = (global.cluster_file()?, ServerId(options.server));
+    let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
     let stakes =

@@ -14,6 +14,7 @@ mod loss;
 mod nbd;
 mod output;
 mod plan;
+mod servers;
 mod status;
 mod stop;
 mod up;
@@ -75,6 +76,12 @@ enum Command {
     Plan(onecopy_plan::Options),
     /// Inject faults into a throwaway cluster under load, and check every promise
     Chaos(onecopy_chaos::Options),
+    /// Give a new server its share of the shards, or take a drained one back
+    AddServer(servers::AddOptions),
+    /// Move every shard off some servers, so that they can be stopped for good
+    Drain(servers::DrainOptions),
+    /// Fail if stopping these servers now would take down a shard's last copy
+    OkToStop(servers::Servers),
     /// Stop waiting for a server that will never return
     ///
     /// A failed server is normally replaced by its mirrors unaided. This is for the rest: shards that
@@ -117,6 +124,9 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::BenchNode => onecopy_bench::serve_node(),
         Command::Plan(options) => plan::run(&options, global),
         Command::Chaos(options) => chaos::run(options, global),
+        Command::AddServer(options) => servers::add(options, global),
+        Command::Drain(options) => servers::drain(options, global),
+        Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
     }

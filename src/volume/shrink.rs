@@ -85,7 +85,8 @@ impl Sweep<'_> {
 
     fn ask_primary(&self, shard: ShardId) -> Result<Vec<BlockAddr>> {
         let primary = self.map.shards[shard.0 as usize].primary.context("it has no primary")?;
-        let address = &self.file.server(primary.server)?.address;
+        let file = self.file.as_of(&self.map);
+        let address = &file.server(primary.server)?.address;
         let query =
             Query::PastEnd { shard, volume: self.volume.id, volumes_revision: self.revision };
         match ServerClient::connect(address.as_str(), self.file.id)?.ask(&query)? {

@@ -110,6 +110,9 @@ pub struct ClusterFile {
     /// How long a server may stay away before its shards are mirrored elsewhere.
     #[serde(default = "default_remirror_after", with = "time_text")]
     pub remirror_after: Duration,
+    /// How often every stored block is read and compared. Zero is never.
+    #[serde(default = "default_scrub_period", with = "time_text")]
+    pub scrub_period: Duration,
     /// The coordinators.
     #[serde(default, rename = "coordinator")]
     pub coordinators: Vec<CoordinatorEntry>,
@@ -134,7 +137,16 @@ fn default_remirror_after() -> Duration {
     ServerSettings::default().remirror_after
 }
 
+fn default_scrub_period() -> Duration {
+    ServerSettings::default().scrub_period
+}
+
 impl ServerEntry {
+    /// Its section of a cluster file.
+    pub fn to_toml(&self) -> String {
+        format!("[[server]]\n{}", toml::to_string(self).expect("every field has a TOML form"))
+    }
+
     /// Its domain as the map has it. "Rack1" and "rack1" taken as two would put both copies in one.
     pub fn plain_domain(&self) -> Option<String> {
         self.domain.as_ref().map(|domain| domain.trim().to_lowercase())
@@ -161,6 +173,7 @@ impl ClusterFile {
             fence: Fence::default(),
             resync_rate: default_resync_rate(),
             remirror_after: default_remirror_after(),
+            scrub_period: default_scrub_period(),
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
         }
@@ -269,6 +282,7 @@ impl ClusterFile {
             fence: self.fence,
             resync_blocks_per_s: u32::try_from(blocks).unwrap_or(u32::MAX),
             remirror_after: self.remirror_after,
+            scrub_period: self.scrub_period,
         }
     }
 

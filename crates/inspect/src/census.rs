@@ -55,7 +55,14 @@ impl Census {
             other => Err(other.into()),
         };
         let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
-        Self::of(file.initial_map().unwrap_or_default(), answers.into_iter().collect())
+        let mut map = file.initial_map().unwrap_or_default();
+        // The file may have more or fewer servers than the cluster was formed with.
+        if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
+            let unknown = |id| ShardEntry::unformed(ShardId(id), Default::default());
+            map.shards.truncate(status.shard_count as usize);
+            map.shards.extend((map.shards.len() as u32..status.shard_count).map(unknown));
+        }
+        Self::of(map, answers.into_iter().collect())
     }
 
     pub fn of(map: ClusterMap, servers: BTreeMap<ServerId, Result<ServerStatus, Silence>>) -> Self {

@@ -8,6 +8,7 @@
 mod audit;
 mod census;
 mod findings;
+mod last_copies;
 mod locate;
 mod parallel;
 mod plan;
@@ -17,6 +18,7 @@ mod status;
 mod warnings;
 
 pub use self::audit::{Audit, audit};
+pub use self::last_copies::last_copies;
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};

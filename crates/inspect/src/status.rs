@@ -15,7 +15,7 @@ use crate::server_report::ServerReport;
 use crate::warnings::{Warning, warnings};
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The cluster at a glance. The field names are those of `status --json`.
 #[derive(Clone, Debug, Serialize)]
@@ -24,8 +24,8 @@ pub struct Status {
     pub verdict: Verdict,
     /// Every shard has both copies in sync, on servers that answered.
     pub healthy: bool,
-    /// It is healthy, every shard is in full service at its usual primary, and the coordinators
-    /// have a leader and none that is catching up.
+    /// It is healthy, every shard is in full service at its usual primary, none is moving, and the
+    /// coordinators have a leader and none that is catching up.
     pub settled: bool,
     /// All that needs attention, the worst first.
     pub warnings: Vec<Warning>,
@@ -33,8 +33,10 @@ pub struct Status {
     pub shards: Shards,
     /// The resyncs under way.
     pub resyncs: Vec<Resync>,
-    /// Every server of the cluster file.
+    /// Every server that has not been drained.
     pub servers: Vec<ServerReport>,
+    /// The servers that are being emptied.
+    pub draining: Vec<ServerId>,
     /// Every coordinator of the cluster file.
     pub coordinators: Vec<CoordinatorStatus>,
     /// How many database nodes the servers know.
@@ -68,6 +70,8 @@ pub struct Shards {
     pub not_serving: Vec<ShardId>,
     /// How many are led by their second server, until the first takes them back.
     pub displaced: usize,
+    /// How many are on their way to another server.
+    pub moving: usize,
 }
 
 /// One server's catching up, summed over the shards that are being copied to it.
@@ -92,7 +96,12 @@ pub fn status(file: &ClusterFile) -> Status {
         let control = Control::new(file).with_timeout(PATIENCE);
         let coordinators = control.coordinators();
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
-        Status::of(file, census.join().expect("the census panicked"), coordinators, map)
+        let mut census = census.join().expect("the census panicked");
+        let current = map.as_ref().map_or_else(|| file.clone(), |map| file.as_of(map));
+        if current != *file {
+            census = Census::take(&current, PATIENCE);
+        }
+        Status::of(&current, census, coordinators, map)
     })
 }
 
@@ -113,6 +122,8 @@ impl Status {
             (false, true) => Verdict::Unavailable,
         };
         let report = |entry: &ServerEntry| ServerReport::of(entry, &census.servers[&entry.id]);
+        let seat = |id: &ServerId| map.as_ref()?.servers.by_id.get(id);
+        let is_draining = |id: &ServerId| seat(id).is_some_and(|seat| seat.is_draining);
         let any = |state| coordinators.iter().any(|coordinator| coordinator.state == state);
         let coordinated = any(CoordinatorState::Leader) && !any(CoordinatorState::Recovering);
         let mut status = Self {
@@ -121,11 +132,12 @@ impl Status {
             settled: healthy
                 && coordinated
                 && shards.not_serving.is_empty()
-                && shards.displaced == 0,
+                && shards.displaced + shards.moving == 0,
             warnings: Vec::new(),
             shards,
             resyncs: resyncs(&census),
             servers: file.servers.iter().map(report).collect(),
+            draining: file.servers.iter().map(|entry| entry.id).filter(is_draining).collect(),
             coordinators,
             database_nodes: census.nodes.len(),
             volumes: map.map(|map| map.volumes.by_id.into_values().collect()),
@@ -163,6 +175,7 @@ impl Shards {
             }
             let displaced = entry.primary.is_some_and(|primary| primary.server != entry.home[0]);
             shards.displaced += usize::from(displaced);
+            shards.moving += usize::from(entry.newcomer.is_some());
         }
         shards.unprotected_since =
             census.map.shards.iter().filter_map(|entry| entry.unprotected_since).min();

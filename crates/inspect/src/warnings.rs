@@ -94,6 +94,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), &SERVER_TROUBLES));
     all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
+    all.extend(moving(status));
     all.extend(shrinking(status));
     all
 }
@@ -134,6 +135,15 @@ fn no_leader(status: &Status) -> Option<Warning> {
         code: "no-leader",
         cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
         remedy: "start the missing coordinators; shards in service go on meanwhile",
+    })
+}
+
+fn moving(Status { shards, draining, .. }: &Status) -> Option<Warning> {
+    let draining = name_some("server", draining).map(|names| format!(", and {names} must empty"));
+    (shards.moving > 0 || draining.is_some()).then(|| Warning {
+        code: "moving",
+        cause: format!("{} shards are moving{}", shards.moving, draining.unwrap_or_default()),
+        remedy: "wait; a move needs its servers running, and room in another failure domain",
     })
 }
 

@@ -100,6 +100,14 @@ impl LocalCluster {
         self.children[index].kill();
     }
 
+    /// Asks a process to stop, as a service manager does, and waits until it has.
+    pub fn terminate(&mut self, role: Role) -> Result<(), LaunchError> {
+        let index = self.index(role);
+        self.children[index].signal(Signal::TERM)?;
+        self.children[index].end_by(Instant::now() + STOP_PATIENCE);
+        Ok(())
+    }
+
     /// Pauses a process, which keeps its memory and its connections.
     pub fn freeze(&self, role: Role) -> Result<(), LaunchError> {
         self.children[self.index(role)].signal(Signal::STOP)

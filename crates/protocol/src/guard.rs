@@ -72,6 +72,8 @@ pub enum Guard {
     CommitAfterNewcomer,
     /// 22: a server stops freeing a shard that is given back to it.
     ReturningShardSpared,
+    /// 24: a scrub never overwrites a live write on the mirror.
+    MendYieldsToWrite,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
     /// 21: a new primary answers nothing until it knows the newest attachment.

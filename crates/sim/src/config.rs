@@ -88,6 +88,14 @@ impl Config {
         (0..self.servers).map(Host::Server).chain((0..self.nodes).map(Host::Node))
     }
 
+    /// Adds spare servers, and makes the slow background work quick.
+    pub(crate) fn with_upkeep(mut self, dice: &mut Dice) -> Self {
+        self.servers += dice.pick(&[1, 1, 2]);
+        self.server.remirror_after = dice.pick(&[ms(2000), ms(2000), ms(600_000)]);
+        self.server.scrub_period = dice.pick(&[ms(100), ms(2000)]);
+        self
+    }
+
     /// Draws a small cluster in which any setting may be at an extreme.
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         use Sharing::{Adaptive, Borrow, Flash, Move, Ram};

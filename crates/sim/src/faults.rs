@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::{Action, LossReport, VolumeEdit};
+use onecopy_protocol::map_rules::{Action, LossReport, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
@@ -24,6 +24,12 @@ pub enum Fault {
     PowerCut(Host),
     /// Shuts a node down cleanly.
     Close(usize),
+    /// Asks a server to stop. It does once it has handed its shards over.
+    Leave(usize),
+    /// An operator empties a server.
+    Drain(usize),
+    /// An operator adds a server that was drained, or is being.
+    Add(usize),
     /// Starts the process, once it can reach the coordinators.
     Start(Host),
     /// Pauses the process. Its clock runs on.
@@ -109,9 +115,14 @@ impl Sim {
         self.apply(Fault::Rejoin(Host::Coordinators))
     }
 
+    /// Whether a proposal of this server is on its way to the coordinators.
+    pub fn is_proposing(&self, server: usize) -> bool {
+        self.world.coordinators.awaits(Host::Server(server))
+    }
+
     /// Whether every shard of a server would keep a current disk without this one.
     pub(crate) fn can_spare_disk(&self, server: usize) -> bool {
-        !self.world.coordinators.awaits(Host::Server(server)) && self.resting_on(server).is_empty()
+        !self.is_proposing(server) && self.resting_on(server).is_empty()
     }
 
     /// The shards of a server that have no current disk elsewhere.
@@ -129,6 +140,16 @@ impl Sim {
             Fault::Crash(host) => self.stop(host, true),
             Fault::PowerCut(host) => self.stop(host, false),
             Fault::Close(node) => self.close(node),
+            Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
+            Fault::Leave(_) => {}
+            Fault::Drain(at) => {
+                self.order(Action::Servers { add: None, drain: vec![ServerId(at as u32)] })?;
+            }
+            Fault::Add(at) => {
+                let new =
+                    NewServer { id: ServerId(at as u32), address: at.to_string(), domain: None };
+                self.order(Action::Servers { add: Some(new), drain: Vec::new() })?;
+            }
             Fault::Start(host) => self.start(host)?,
             Fault::Freeze(host) => world.machine_mut(host).frozen = world.machine(host).running,
             Fault::Thaw(host) => world.thaw(host),
@@ -169,6 +190,9 @@ impl Sim {
     }
 
     fn start(&mut self, host: Host) -> Verdict {
+        if matches!(host, Host::Server(at) if self.servers[at].is_leaving) {
+            self.inject_after(ms(100), Fault::Start(host));
+        }
         if self.world.machine(host).running {
             return Ok(());
         }

@@ -161,6 +161,9 @@ impl Sim {
     pub(crate) fn after_step(&mut self, host: Host) -> Verdict {
         self.world.verdict.clone()?;
         match host {
+            Host::Server(server) if self.servers[server].has_left(&self.world) => {
+                return self.apply(Fault::Crash(host));
+            }
             Host::Server(server) => self.servers[server].start_disk_work(&mut self.world)?,
             Host::Node(node) => {
                 for (id, outcome) in self.nodes[node].take_completed() {

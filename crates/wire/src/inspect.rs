@@ -229,6 +229,8 @@ pub struct Counters {
     pub busy: u64,
     /// Damaged blocks repaired from the mirror.
     pub repairs: u64,
+    /// Stored blocks that the scrub has read.
+    pub scrubbed: u64,
     /// Blocks sent to resync a partner.
     pub resync_copies: u64,
     /// Shards taken over from, or carried on without, a partner that seemed to have failed.

@@ -43,6 +43,8 @@ pub struct Beat {
     pub disk_full: bool,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
+    /// It has been asked to stop.
+    pub is_leaving: bool,
     /// The shards that the two share.
     pub shards: Vec<ShardBeat>,
 }
@@ -152,6 +154,10 @@ pub enum ToMirror<'a> {
     SyncCopy(Record<'a>),
     /// Nothing differs any more, except in the volumes that these show as deleted.
     SyncEnd(Volumes),
+    /// Asks it to check that it has this version of a block, with this checksum.
+    Scrub(BlockAddr, Version, u32),
+    /// Replaces a block that a scrub found damaged.
+    Mend(BlockAddr, Version, #[serde(borrow)] Content<'a>),
 }
 
 /// From a mirror to its primary.
@@ -165,6 +171,8 @@ pub enum ToPrimary<'a> {
     Fetched(BlockAddr, Version, #[serde(borrow)] Option<Content<'a>>),
     /// A step of this attempt at a resync.
     Sync(u64, SyncReply),
+    /// A scrub found other bytes than the primary's.
+    Damaged(BlockAddr),
 }
 
 /// A newcomer's answers in a resync.

@@ -38,6 +38,12 @@ pub(super) enum Purpose {
     Fetch,
     /// For this attempt at a resync.
     Resync(u64),
+    /// To see that it is intact, and have the mirror compare its own.
+    Scrub,
+    /// To compare it with the primary's, which has this checksum.
+    Compare(u32),
+    /// For the mirror, whose own copy is damaged.
+    Mend,
 }
 
 /// A read of the disk.
@@ -94,6 +100,11 @@ impl Device {
         self.loads.len() >= MAX_LOADS
     }
 
+    /// Whether work that nobody waits for would not queue ahead of a caller for long.
+    pub fn has_time(&self) -> bool {
+        self.loads.len() < RELOAD_BELOW
+    }
+
     /// How many more blocks the population queue takes.
     pub fn reload_room(&self) -> usize {
         MAX_RELOADS - self.reloads.len()
@@ -107,7 +118,7 @@ impl Device {
     }
 
     pub fn next_reload(&mut self) -> Option<BlockAddr> {
-        self.reloads.pop_front_if(|_| self.loads.len() < RELOAD_BELOW)
+        self.has_time().then(|| self.reloads.pop_front())?
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.

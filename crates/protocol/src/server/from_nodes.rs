@@ -31,8 +31,7 @@ impl Server {
             }
             cx.host.nodes.connect(cx.now, conn, node, dial, label);
             // The node cannot be answered until the mirrors have it on the roster.
-            cx.host.partners.values_mut().for_each(|partner| partner.beat_due = true);
-            cx.host.review_due = true;
+            cx.host.beat_all_now();
             true
         })
     }

@@ -80,9 +80,10 @@ impl Shards {
         let partner = cx.host.partner_mut(id);
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
-        let disk_full = cx.disk.is_full();
+        let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
         // A new process may not yet have met the partners that it must catch up with.
         let fit_to_lead = !disk_full
+            && !is_leaving
             && cx.now - cx.host.started > SUSPECT
             && !self.all().any(|shard| shard.is_catching_up(cx));
         let shards =
@@ -96,6 +97,7 @@ impl Shards {
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
             fit_to_lead,
+            is_leaving,
         }
     }
 
@@ -103,6 +105,7 @@ impl Shards {
         let Some(partner) = cx.host.partners.get_mut(&id) else { return };
         (partner.link, partner.link_changed) = (link, cx.now);
         (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
+        partner.leaving_since = None;
         cx.host.beat_now(id);
         for shard in self.shared_with(id) {
             shard.on_link_changed(cx, id);

@@ -23,6 +23,8 @@ pub(super) struct Host {
     pub me: Member,
     pub settings: ServerSettings,
     pub started: Time,
+    /// When it was asked to stop.
+    pub leaving_since: Option<Time>,
     pub shard_count: usize,
     pub volumes: Volumes,
     pub presence: Presence,
@@ -52,6 +54,7 @@ impl Host {
             me,
             settings,
             started: now,
+            leaving_since: None,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(me.server, &map.servers),
@@ -99,6 +102,11 @@ impl Host {
     /// Has a heartbeat sent to a partner as soon as this event is over.
     pub fn beat_now(&mut self, partner: ServerId) {
         self.partner_mut(partner).beat_due = true;
+        self.review_due = true;
+    }
+
+    pub fn beat_all_now(&mut self) {
+        self.partners.values_mut().for_each(|partner| partner.beat_due = true);
         self.review_due = true;
     }
 

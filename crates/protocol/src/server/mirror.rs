@@ -14,6 +14,7 @@ use super::device::{Load, Purpose, spoiled, stored_content};
 use super::fence::Legacy;
 use super::host::Cx;
 use crate::disk::{Loaded, Ticket};
+use crate::known_map::is_deleted;
 
 /// What the primary is told once a record is durable.
 enum Ack {
@@ -69,7 +70,7 @@ impl Mirror {
             cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
         (has_failed || primary_stance == Some(Stance::Yielded)).then(|| Change::Members {
             primary: cx.host.me,
-            mirror: (!has_failed).then_some(primary),
+            mirror: (!has_failed && !cx.is_left_by(self.primary)).then_some(primary),
             position: cx.disk.state(self.shard).position,
         })
     }
@@ -121,6 +122,13 @@ impl Mirror {
             ToMirror::SyncCopy(record) => {
                 self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
             }
+            ToMirror::Scrub(addr, version, checksum) => self.scrub(cx, addr, version, checksum),
+            ToMirror::Mend(addr, version, content) if content.is_intact() => {
+                tracing::warn!(block = ?addr, "repaired a damaged block from the primary");
+                cx.apply(self.shard, &Record::Copy { addr, version, content: Some(content) });
+                cx.host.counters.repairs += 1;
+            }
+            ToMirror::Mend(..) => {}
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete));
@@ -157,6 +165,26 @@ impl Mirror {
     pub fn on_fetched(&self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
         let content = stored_content(loaded).ok().flatten();
         self.tell(cx, ToPrimary::Fetched(load.addr, load.version, content));
+    }
+
+    pub fn on_compared(&self, cx: &mut Cx<'_>, load: Load, checksum: u32, loaded: Loaded<'_>) {
+        cx.host.counters.scrubbed += 1;
+        if !matches!(loaded, Loaded::Data(content) if content.checksum == checksum) {
+            self.tell(cx, ToPrimary::Damaged(load.addr));
+        }
+    }
+
+    fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, checksum: u32) {
+        if is_deleted(&cx.host.volumes, addr) || cx.host.device.is_swamped() {
+            return;
+        }
+        // The primary has no write of the block under way, so the versions must be equal.
+        if cx.disk.version(self.shard, addr) != version {
+            tracing::warn!(block = ?addr, "the scrub found another version than the primary's");
+            return self.tell(cx, ToPrimary::Diverged);
+        }
+        let purpose = Purpose::Compare(checksum);
+        cx.load(self.shard, Load { addr, version, term: self.term, purpose });
     }
 
     fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {

@@ -14,6 +14,7 @@ mod from_peers;
 mod host;
 mod inspect;
 mod io;
+mod leaving;
 mod leftovers;
 mod mirror;
 mod nodes;

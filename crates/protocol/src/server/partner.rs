@@ -38,6 +38,8 @@ pub(super) struct Partner {
     pub missed_since: Option<Time>,
     pub disk_full: bool,
     pub fit_to_lead: bool,
+    /// Since when it has said that it is stopping.
+    pub leaving_since: Option<Time>,
     pub pace: Pace,
     /// The nodes that cannot reach it, and when each last said so.
     complaints: FxHashMap<NodeId, Time>,
@@ -48,9 +50,14 @@ impl Partner {
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         self.fit_to_lead = beat.fit_to_lead;
+        self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();
         }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving_since.is_some()
     }
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {

@@ -59,6 +59,8 @@ pub struct ServerSettings {
     pub resync_blocks_per_s: u32,
     /// How long a partner may stay away before its shards are mirrored elsewhere.
     pub remirror_after: Duration,
+    /// How often every stored block is read and compared. Zero is never.
+    pub scrub_period: Duration,
 }
 
 impl Default for ServerSettings {
@@ -69,6 +71,7 @@ impl Default for ServerSettings {
             fence: Fence::default(),
             resync_blocks_per_s: 8192,
             remirror_after: Duration::from_secs(600),
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
         }
     }
 }

@@ -100,7 +100,8 @@ impl Shard {
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
         }
-        if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() {
+        let is_planned = cx.host.partners[&old.partner_of(self.me)].is_leaving();
+        if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() && !is_planned {
             cx.host.counters.failovers += u64::from(old.in_sync().any(|it| Some(it) == me));
         }
         let [primary, mirror] = [entry.primary, entry.mirror].map(|it| Some(it?.server.0));
@@ -143,6 +144,9 @@ impl Shard {
             Role::Mirror(mirror) => mirror.review(cx, entry, stance),
             Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
         }?;
+        if cx.host.leaving_since.is_some() && !matches!(change, Change::Floor(_)) {
+            return None;
+        }
         // A primary paces its own reports, which must not hold up a failover.
         if self.primary().is_none() || matches!(change, Change::Members { .. }) {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
@@ -235,6 +239,12 @@ impl Shard {
             (Role::Mirror(mirror), Purpose::Fetch) => mirror.on_fetched(cx, load, loaded),
             (Role::Primary(primary), Purpose::Read | Purpose::Reload) => {
                 primary.on_loaded(cx, load, loaded);
+            }
+            (Role::Mirror(mirror), Purpose::Compare(checksum)) => {
+                mirror.on_compared(cx, load, checksum, loaded);
+            }
+            (Role::Primary(primary), Purpose::Scrub | Purpose::Mend) => {
+                primary.on_scrubbed(cx, load, loaded);
             }
             (Role::Primary(primary), Purpose::Resync(attempt)) => {
                 primary.on_copy_loaded(cx, attempt, load, loaded);

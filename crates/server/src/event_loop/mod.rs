@@ -79,10 +79,11 @@ impl EventLoop {
         })
     }
 
-    /// Serves until it is stopped or the store fails.
+    /// Serves until it has been stopped and has handed its shards over, or the store fails.
     pub fn run(mut self) -> Result<(), ServerError> {
         let mut inbox = Inbox::default();
-        while self.wait()? {
+        while !self.machine.server.has_left(self.next_tick) {
+            self.wait()?;
             self.round(&mut inbox)?;
         }
         drop((self.gate, self.machine.net));
@@ -91,8 +92,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Waits for something to do. False once the server should stop.
-    fn wait(&mut self) -> io::Result<bool> {
+    /// Waits for something to do.
+    fn wait(&mut self) -> io::Result<()> {
         let Machine { net, store, .. } = &mut self.machine;
         let roughly = if self.gate.knocked { Time::ZERO } else { self.next_tick };
         let roughly = roughly.min(net.links.deadline());
@@ -100,7 +101,11 @@ impl EventLoop {
         let is_ready = |key: u16| ready.iter().any(|ready| ready.key == u64::from(key));
         self.gate.knocked |= is_ready(GATE_KEY);
         net.links.begin_round(ready);
-        Ok(!is_ready(STOP_KEY))
+        if is_ready(STOP_KEY) {
+            tracing::info!("server {} hands its shards over", self.me.server);
+            self.machine.apply(Server::leave);
+        }
+        Ok(())
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {

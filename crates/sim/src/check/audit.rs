@@ -51,9 +51,13 @@ impl Sim {
     pub fn is_healthy(&mut self) -> bool {
         let member = |server: ServerId| self.servers[server.0 as usize].member();
         let at_home = |entry: &ShardEntry| {
-            entry.in_sync().count() == 2 && [entry.primary, entry.mirror] == entry.home.map(member)
+            entry.newcomer.is_none()
+                && entry.in_sync().count() == 2
+                && [entry.primary, entry.mirror] == entry.home.map(member)
         };
         self.map().shards.iter().all(at_home)
+            && self.map().servers.by_id.values().all(|seat| !seat.is_absent)
+            && self.servers.iter().all(|server| !server.is_leaving)
             && (0..self.servers.len()).all(|server| {
                 self.status(server).is_some_and(|status| {
                     status.shards.iter().all(|shard| {
@@ -139,6 +143,20 @@ impl Sim {
 
     fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {
         let shard = entry.shard;
+        for (id, server) in (0..).map(ServerId).zip(&self.servers) {
+            let is_free = || {
+                server
+                    .disk
+                    .durable
+                    .shard(shard)
+                    .blocks
+                    .keys()
+                    .all(|it| self.map().volumes.is_deleted(it.volume()))
+            };
+            ensure(entry.involves(id) || is_free(), Promise::Progress, || {
+                format!("s{id} has not freed the space of shard {shard}")
+            })?;
+        }
         let disks = entry.home.map(|server| &self.servers[server.0 as usize].disk);
         let unsettled = disks.map(|disk| disk.unsynced() + disk.unpublished());
         ensure(unsettled == [0, 0], Promise::Progress, || {

@@ -25,6 +25,7 @@ pub struct ServerHost {
     pub disk_users: Vec<Incarnation>,
     /// An older state of the disk, to put back later.
     pub backup: Image,
+    pub is_leaving: bool,
     pub reads_stall: bool,
     pub syncs_stall: bool,
     /// What the disk would have finished, but for a stall.
@@ -41,6 +42,7 @@ impl ServerHost {
             disk: SimDisk::default(),
             disk_users: Vec::new(),
             backup: Image::default(),
+            is_leaving: false,
             reads_stall: false,
             syncs_stall: false,
             stalled: Vec::new(),
@@ -65,9 +67,18 @@ impl ServerHost {
         self.running = Some((me, server));
     }
 
+    pub fn leave(&mut self, world: &mut World) {
+        self.is_leaving = self.drive(world, Server::leave).is_some();
+    }
+
+    pub fn has_left(&self, world: &World) -> bool {
+        self.running.as_ref().is_some_and(|(_, it)| it.has_left(world.clock(self.id.into())))
+    }
+
     /// Loses the process, and any tail of what it had not synced.
     pub fn stop(&mut self, world: &mut World) {
         (self.running, self.links, self.syncing) = (None, Links::default(), false);
+        self.is_leaving = false;
         self.stalled.clear();
         self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
     }

@@ -8,7 +8,7 @@ use crate::dice::{Dice, ms};
 use crate::{Fault, Host, Load, Sim};
 
 pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
-    storm::run(sim, dice, load)?;
+    storm::run(sim, dice, load, &[])?;
     sim.dismiss_engines()
 }
 

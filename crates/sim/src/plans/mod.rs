@@ -5,6 +5,7 @@ mod lost_disks;
 pub mod scale;
 mod single;
 mod storm;
+mod upkeep;
 
 use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
@@ -30,15 +31,23 @@ pub enum Plan {
     LostDisks,
     /// A storm in which engines attach a volume, supersede each other and detach.
     Attachments,
+    /// Servers drain, join and restart in good order. No call may fail, and no drain cost a mirror.
+    Upkeep,
+    /// A storm in which shards also move, servers leave or stay away, and the scrub runs.
+    MovingStorm,
 }
 
 impl Plan {
     /// Seeds from here on have engines.
     pub const FIRST_WITH_ENGINES: u64 = 1_000_000_000;
+    /// Seeds from here on change the set of servers instead.
+    pub const FIRST_WITH_MOVES: u64 = 2_000_000_000;
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            0 | 1 if seed >= Self::FIRST_WITH_MOVES => Self::Upkeep,
+            _ if seed >= Self::FIRST_WITH_MOVES => Self::MovingStorm,
             _ if seed >= Self::FIRST_WITH_ENGINES => Self::Attachments,
             0 => Self::Quiet,
             1 | 2 => Self::Single,
@@ -91,6 +100,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         config.engines = dice.pick(&[1, 2, 2, 3]);
         config.nodes = config.nodes.max(config.engines);
     }
+    if seed >= Plan::FIRST_WITH_MOVES {
+        config = config.with_upkeep(dice);
+    }
     let load = Load::draw(dice, &config);
     if trace {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
@@ -100,8 +112,10 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
             Plan::Single => single::run(&mut sim, dice, &load)?,
-            Plan::Storm => storm::run(&mut sim, dice, &load)?,
             Plan::Attachments => attachments::run(&mut sim, dice, &load)?,
+            Plan::Storm => storm::run(&mut sim, dice, &load, &[])?,
+            Plan::MovingStorm => storm::run(&mut sim, dice, &load, &storm::MOVES)?,
+            Plan::Upkeep => upkeep::run(&mut sim, dice, &load)?,
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())

@@ -7,7 +7,7 @@ use crate::dice::{Dice, ms};
 use crate::{Fault, Host, Load, Sim};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
+pub enum Kind {
     Restart,
     Blackout,
     Pause,
@@ -24,6 +24,8 @@ enum Kind {
     MapTrouble,
     VolumeDeletion,
     CacheSwitch,
+    Drain,
+    Leave,
     Garbling,
 }
 
@@ -48,9 +50,19 @@ const KINDS: [(Kind, u32, Option<Failure>); 17] = [
     (Kind::Garbling, 3, Some(Failure::DamagedInTransit)),
 ];
 
-pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
+/// What a storm with moves always has.
+pub const MOVES: [(Kind, u32, Option<Failure>); 2] =
+    [(Kind::Drain, 20, None), (Kind::Leave, 6, None)];
+
+pub fn run(
+    sim: &mut Sim,
+    dice: &mut Dice,
+    load: &Load,
+    extra: &[(Kind, u32, Option<Failure>)],
+) -> Verdict {
     let always = dice.pick(&[Kind::Restart, Kind::Pause, Kind::OneWayCut]);
-    let kinds: Vec<_> = KINDS.iter().filter(|it| it.0 == always || dice.chance(0.4)).collect();
+    let kinds: Vec<_> =
+        KINDS.iter().filter(|it| it.0 == always || dice.chance(0.4)).chain(extra).collect();
     let weights: Vec<_> = kinds.iter().map(|it| it.1).collect();
     let mut excused = vec![Failure::Unavailable, Failure::OutcomeUnknown];
     sim.excuse(&excused);
@@ -124,6 +136,8 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),
+        Kind::Drain => one(Drain(at), Add(at)),
+        Kind::Leave => one(Leave(at), Start(server)),
         Kind::VolumeDeletion => (vec![DeleteVolume(2)], vec![]),
     }
 }

@@ -119,3 +119,67 @@ fn after_both_restart_the_disk_that_is_further_ahead_leads() {
         sim.finish()
     });
 }
+
+#[test]
+fn the_old_mirrors_lease_is_not_enough_once_the_newcomer_may_have_its_place() {
+    needs(Guard::LeaseFromEveryFollower, Fresh, || {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Drain(1)])?;
+        let before = sim.totals().map_changes;
+        sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+        // The swap is on its way, and these three will never hear of it.
+        sim.run_to(|sim| sim.is_proposing(0))?;
+        let deaf = [S0, S1, Host::Node(0)];
+        sim.inject(&deaf.map(|host| Cut(Host::Coordinators, host)))?;
+        sim.inject(&[Cut(S2, S0), Cut(S0, S2), Cut(S2, Host::Node(0))])?;
+        sim.run_to(|sim| sim.totals().map_changes == before + 2)?;
+        assert_eq!(sim.in_sync(), [S2]);
+        sim.run_for(ms(100))?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_commit_waits_for_the_newcomers_disk() {
+    needs(Guard::CommitAfterNewcomer, Saved, || {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        sim.inject(&[Drain(1)])?;
+        sim.run_to(|sim| sim.is_proposing(0))?;
+        sim.inject(&[StallSyncs(2)])?;
+        sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.run_for(ms(100))?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_shard_that_comes_back_is_no_longer_freed() {
+    needs(Guard::ReturningShardSpared, Saved, || {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        // So many that freeing them takes several ticks.
+        (0..3000).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
+        sim.inject(&[Drain(1)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0, S2])?;
+        sim.inject(&[Add(1), Drain(2)])?;
+        sim.run_for(ms(2000))?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_mend_yields_to_a_write() {
+    needs(Guard::MendYieldsToWrite, Saved, || {
+        let mut config = config();
+        (config.server.scrub_period, config.read_delay) = (ms(1000), ms(20));
+        let mut sim = Sim::healthy(config)?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Damage(1, BLOCK)])?;
+        sim.run_to(|sim| sim.counters(1).scrubbed > 0)?;
+        sim.run_for(ms(1))?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(200))?;
+        sim.finish()
+    });
+}

@@ -6,9 +6,11 @@ mod caches;
 mod disks;
 #[cfg(debug_assertions)]
 mod guards;
+mod moves;
 mod outages;
 #[cfg(debug_assertions)]
 mod races;
 mod resync;
 mod script;
+mod scrub;
 mod seeds;

@@ -13,6 +13,8 @@ use onecopy_wire::{BlockAddr, Version, VolumeId};
 pub const S0: Host = Host::Server(0);
 /// Its mirror.
 pub const S1: Host = Host::Server(1);
+/// The spare server of [`config_with_spare`].
+pub const S2: Host = Host::Server(2);
 pub const BLOCK: BlockAddr = block(0);
 /// What callers may be told when more than one thing has failed.
 pub const OUTAGE: [Failure; 2] = [Failure::Unavailable, Failure::OutcomeUnknown];
@@ -24,6 +26,10 @@ pub const fn block(number: u64) -> BlockAddr {
 /// The default cluster. `TRACE=1` prints every step.
 pub fn config() -> Config {
     Config { trace: std::env::var_os("TRACE").is_some(), ..Config::default() }
+}
+
+pub fn config_with_spare() -> Config {
+    Config { servers: 3, ..config() }
 }
 
 pub fn config_with(sharing: Sharing, population: Population) -> Config {

@@ -44,6 +44,11 @@ fn random_runs_with_engines_keep_every_promise() {
 }
 
 #[test]
+fn random_runs_with_moving_shards_keep_every_promise() {
+    run_all((Plan::FIRST_WITH_MOVES..Plan::FIRST_WITH_MOVES + 1000).into_par_iter());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     run_all(REGRESSIONS.par_iter().copied());
 }

@@ -57,7 +57,7 @@ impl Follower {
     }
 
     fn has_failed(&self, cx: &Cx<'_>) -> bool {
-        self.has_diverged || cx.host.has_failed(self.member)
+        self.has_diverged || cx.host.has_failed(self.member) || cx.is_left_by(self.member.server)
     }
 }
 
@@ -109,6 +109,7 @@ impl Primary {
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Fetched(addr, version, content) => self.repair(cx, addr, version, content),
+            ToPrimary::Damaged(addr) => self.on_mirror_damaged(cx, addr),
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
         }
     }
@@ -126,6 +127,8 @@ impl Primary {
                 && self.may_cache(cx.now)
                 && cx.now >= self.next_resync
                 && !cx.host.partners[&peer].disk_full
+                && !cx.host.partners[&peer].is_leaving()
+                && cx.host.leaving_since.is_none()
                 && let Some(member) = cx.host.live_partner(peer)
             {
                 self.begin_resync(cx, entry, member);

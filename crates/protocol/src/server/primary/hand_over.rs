@@ -1,4 +1,4 @@
-//! Gives a shard back to the server that should lead it, leaving nothing to fence.
+//! Gives a shard to the mirror, if that should lead it or this server leaves, leaving nothing to fence.
 //!
 //! The primary ends every session, finishes every write, empties its RAM and gives up its lease. The
 //! mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
@@ -12,6 +12,8 @@ use onecopy_wire::peer::ToMirror;
 use super::Primary;
 use crate::guard::Guard;
 use crate::server::host::Cx;
+use crate::server::ram::Ram;
+use crate::timing::TICK;
 
 /// How long the primary stays silent for the mirror's proposal.
 const YIELD_PATIENCE: Duration = Duration::from_millis(500);
@@ -20,6 +22,11 @@ const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 4;
 /// How many slots of RAM are listed in a tick.
 const LIST_STEP: usize = 32_768;
+
+/// How long it takes to list what RAM holds.
+pub(in crate::server) fn listing_time(ram: &Ram) -> Duration {
+    TICK * ram.high_water().div_ceil(LIST_STEP) as u32
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Step {
@@ -64,8 +71,8 @@ impl HandOver {
 impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = &cx.host.partners[&self.partner];
-        let is_wanted = entry.home[0] == self.partner
-            && partner.fit_to_lead
+        let is_wanted = (entry.home[0] == self.partner && partner.fit_to_lead
+            || cx.leaves_to(self.partner))
             && !partner.is_shunned()
             && self.has_mirror(cx)
             && self.may_cache(cx.now);
@@ -80,6 +87,7 @@ impl Primary {
             }
             Step::Draining if self.log.is_empty() => {
                 self.set_lease(cx, Time::ZERO);
+                self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
                 self.empty_ram(cx);
                 cx.host.beat_now(self.partner);
                 Step::Yielded(cx.now)

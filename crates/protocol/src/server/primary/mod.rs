@@ -16,6 +16,7 @@ mod notices;
 mod reads;
 mod repair;
 mod resync;
+mod scrub;
 mod sessions;
 mod sharing;
 mod writes;
@@ -32,8 +33,10 @@ pub(super) use self::directory::Holdings;
 use self::directory::Transits;
 use self::follower::{Follower, Standing};
 use self::hand_over::HandOver;
+pub(super) use self::hand_over::listing_time;
 use self::log::Log;
 use self::repair::Damage;
+use self::scrub::Scrub;
 use self::sessions::Session;
 pub use self::sharing::{Readership, Rivalry};
 use super::fence::{Legacy, Witnesses};
@@ -79,6 +82,7 @@ pub(super) struct Primary {
     log: Log,
     hand_over: HandOver,
     damage: Damage,
+    scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
     floor_reported: Option<Time>,
@@ -111,6 +115,7 @@ impl Primary {
             log: Log::after(Version::start_of(entry.term)),
             hand_over: HandOver::default(),
             damage: Damage::default(),
+            scrub: Scrub::new(cx, entry.term.0.into()),
             warm,
             floor_reported: None,
         };
@@ -174,6 +179,7 @@ impl Primary {
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
+        self.scrub(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
             self.warm_up(cx);

@@ -1,0 +1,26 @@
+//! What would be left if some servers stopped now.
+
+use onecopy_cluster::{ClusterFile, Control, ControlError};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{Member, ServerId, ShardId};
+
+use crate::census::Census;
+use crate::status::PATIENCE;
+
+/// The shards that rest on `stopping`: no other server that answers has them in sync.
+///
+/// It fails without a majority of the coordinators, as then no shard could be handed over.
+pub fn last_copies(
+    file: &ClusterFile,
+    stopping: &[ServerId],
+) -> Result<Vec<ShardId>, ControlError> {
+    let map = Control::new(file).map()?;
+    let mut census = Census::take(&file.as_of(&map), PATIENCE);
+    census.learn(map.shards);
+    let is_stopping = |member: Member| stopping.contains(&member.server);
+    let rests_on_them = |entry: &&ShardEntry| {
+        let remains = |it| !is_stopping(it) && census.account(Some(it), entry.shard).is_some();
+        entry.in_sync().any(is_stopping) && !entry.in_sync().any(remains)
+    };
+    Ok(census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect())
+}

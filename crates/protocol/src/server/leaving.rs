@@ -1,0 +1,56 @@
+//! A server that was asked to stop gives its shards to its partners first.
+//!
+//! It hands over what it leads and is dropped from what it mirrors, and serves in full until then.
+//! Two partners that are both leaving change nothing, so a cluster that stops keeps its mirrors.
+
+use std::time::Duration;
+
+use onecopy_wire::{ServerId, Time};
+
+use super::host::Cx;
+use super::primary::listing_time;
+use super::{Server, ServerIo};
+use crate::timing::HEARTBEAT;
+
+/// Enough for a frozen node's lease to run out. Without coordinators no wait would be enough.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Server {
+    /// Begins to leave. Go on with events until [`Self::has_left`].
+    pub fn leave(&mut self, io: &mut ServerIo<'_>) {
+        self.handle(io, |_, cx| {
+            cx.host.leaving_since.get_or_insert(cx.now);
+            cx.host.beat_all_now();
+        });
+    }
+
+    /// Whether it was asked to leave, and nothing more is gained by running on.
+    pub fn has_left(&self, now: Time) -> bool {
+        let host = &self.host;
+        let Some(since) = host.leaving_since else { return false };
+        let mut paired = self.shards.by_id.values().filter(|shard| {
+            shard.entry.mirror.is_some() && shard.entry.in_sync().any(|member| member == host.me)
+        });
+        let can_relieve = |id| host.live_partner(id).is_some() && !host.partners[&id].is_leaving();
+        host.device.is_hung
+            || now - since > PATIENCE + listing_time(&host.ram)
+            || !paired.any(|shard| can_relieve(shard.partner()))
+    }
+}
+
+impl Cx<'_> {
+    /// Whether this server leaves while `partner` stays.
+    pub fn leaves_to(&self, partner: ServerId) -> bool {
+        self.leaves_first(self.host.leaving_since, self.host.partners[&partner].leaving_since)
+    }
+
+    /// Whether `partner` leaves while this server stays.
+    pub fn is_left_by(&self, partner: ServerId) -> bool {
+        self.leaves_first(self.host.partners[&partner].leaving_since, self.host.leaving_since)
+    }
+
+    /// Servers that are stopped together get a heartbeat's time to learn that.
+    fn leaves_first(&self, one: Option<Time>, other: Option<Time>) -> bool {
+        one.is_some_and(|since| self.now - since >= HEARTBEAT) && other.is_none()
+    }
+}

@@ -1,0 +1,39 @@
+//! Damage that no reader meets.
+
+use onecopy_sim::Fault::*;
+use onecopy_sim::{Host, Sim, Verdict, ms};
+use onecopy_wire::session::Placement;
+
+use crate::script::*;
+
+#[test]
+fn the_scrub_mends_either_copy_before_the_other_is_lost() -> Verdict {
+    for damaged in [0, 1] {
+        let mut config = config();
+        config.server.scrub_period = ms(5000);
+        let mut sim = Sim::healthy(config)?;
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Damage(damaged, BLOCK)])?;
+        sim.run_for(ms(5200))?;
+        assert_eq!(sim.counters(damaged).repairs, 1);
+        sim.inject(&[Crash(Host::Server(1 - damaged))])?;
+        assert_eq!(sim.read(1, BLOCK)?.0, version);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_scrub_reads_each_block_once_a_period() -> Verdict {
+    let mut config = config();
+    config.server.scrub_period = ms(20_000);
+    let mut sim = Sim::healthy(config)?;
+    (0..100).try_for_each(|at| sim.write(0, block(at * 5), Placement::Uncached).map(drop))?;
+    let before = [0, 1].map(|server| sim.counters(server).scrubbed);
+    sim.run_for(ms(40_000))?;
+    for (server, before) in before.into_iter().enumerate() {
+        let scrubbed = sim.counters(server).scrubbed - before;
+        assert!((190..=210).contains(&scrubbed), "{scrubbed}");
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! `add-server`, `drain` and `ok-to-stop`: changing the set of servers while the cluster serves.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use onecopy_cluster::{Address, Control, ServerEntry, replace_file};
+use onecopy_inspect::name_some;
+use onecopy_wire::ServerId;
+use serde_json::json;
+
+use crate::global::Global;
+use crate::output::remark;
+
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct AddOptions {
+    /// Where it will listen, as HOST:PORT
+    address: Address,
+    /// Its failure domain, if the other servers have one
+    #[arg(long, value_name = "NAME")]
+    domain: Option<String>,
+    /// Drain this server in the same step, so that its shards go to the new one
+    #[arg(long, value_name = "K")]
+    replaces: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct Servers {
+    /// The servers' ids
+    #[arg(required = true, value_name = "K")]
+    ids: Vec<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct DrainOptions {
+    #[command(flatten)]
+    servers: Servers,
+    /// Return only when they are empty
+    #[arg(long)]
+    wait: bool,
+}
+
+pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global) -> Result<()> {
+    let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
+    let (control, listed) = (Control::new(&file), file.servers.len());
+    file.learn_servers(&control.map()?.servers);
+    let known = file.servers.iter().position(|entry| entry.address == address);
+    let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
+    let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
+    let entry = ServerEntry { id, address, domain };
+    if known.is_none() {
+        file.servers.push(entry.clone());
+        file.validate()?;
+    }
+    let moving = control.change_servers(Some(&entry), replaces.map(ServerId).as_slice())?;
+    if known.is_none_or(|index| index >= listed) {
+        // Saving the file afresh would drop its comments.
+        let append = |old| replace_file(path, format!("{old}\n{}", entry.to_toml()).as_bytes());
+        fs::read_to_string(path).and_then(append).with_context(|| {
+            format!(
+                "server {id} was added, but not to {}; add\n{}",
+                path.display(),
+                entry.to_toml()
+            )
+        })?;
+    }
+    let text = format!(
+        "added server {id}; {} shards are moving\n\
+         next: copy the cluster file to its host, and run `onecopy server --id {id} --data DIR`",
+        moving.len()
+    );
+    global.print(&json!({ "id": id, "moving": moving }), text)
+}
+
+pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
+    let (control, (ids, names)) = (Control::new(&global.cluster_file()?), servers.named());
+    let moving = control.change_servers(None, &ids)?;
+    let mut text = format!("draining {names}; {} shards are moving", moving.len());
+    if wait {
+        remark(&text);
+        while !control.map().map(|map| ids.iter().all(|&id| map.has_retired(id)))? {
+            thread::sleep(POLL);
+        }
+        text = format!("drained {names}; the cluster no longer needs any process or disk there");
+    }
+    global.print(&json!({ "moving": moving, "drained": wait }), text)
+}
+
+pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {
+    let (mut file, (ids, names)) = (global.cluster_file()?, servers.named());
+    file.learn_servers(&Control::new(&file).map()?.servers);
+    ids.iter().try_for_each(|&id| file.server(id).map(drop))?;
+    let last = onecopy_inspect::last_copies(&file, &ids)?;
+    let text = match name_some("shard", &last) {
+        Some(shards) => format!("NO: no other server that answers has a current copy of {shards}"),
+        None => format!("yes: every shard has a current copy without {names}"),
+    };
+    global.print(&json!({ "ok": last.is_empty(), "last_copies": last }), text)?;
+    ensure!(
+        last.is_empty(),
+        "do not stop {names} now; see `onecopy status`, or stop fewer at once"
+    );
+    Ok(())
+}
+
+impl Servers {
+    fn named(self) -> (Vec<ServerId>, String) {
+        let names = name_some("server", &self.ids).unwrap_or_default();
+        (self.ids.into_iter().map(ServerId).collect(), names)
+    }
+}
