@@ -87,24 +87,23 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Moves one shard to the emptiest server that can take one from a server with two more.
+    /// Gives the emptiest server that can take one a shard that a server with two more would store.
+    /// A shard that is moving anyway comes first, as it costs no further copy.
     fn narrow_a_gap(&mut self) -> bool {
         let mut takers: Vec<_> = self.partners.iter().map(|(&id, it)| (it.len(), id)).collect();
         takers.sort_unstable();
         let most = takers.last().map_or(0, |&(load, _)| load);
-        let found =
-            takers.iter().take_while(|(load, _)| load + 2 <= most).find_map(|&(load, id)| {
-                let resting = self.shards.iter().filter(|entry| is_at_rest(entry));
-                let moves = resting.flat_map(|entry| entry.home.map(|leaver| (entry, leaver)));
-                let helpful = moves.filter(|&(entry, leaver)| {
-                    self.load(leaver) >= Some(load + 2) && self.fits(entry, leaver, id)
-                });
-                let (entry, leaver) = helpful.min_by_key(|&(entry, leaver)| {
-                    let (shared, tie) = self.closeness(entry.partner_of(leaver), id);
-                    (Reverse(self.load(leaver)), shared, entry.home[0] == leaver, tie)
-                })?;
-                Some((entry.shard.0 as usize, leaver, id))
+        let mut takers = takers.iter().take_while(|(load, _)| load + 2 <= most);
+        let found = takers.find_map(|&(load, id)| {
+            let helpful = self.shards.iter().flat_map(offers).filter(|&(entry, leaver, giver)| {
+                self.load(giver) >= Some(load + 2) && self.fits(entry, leaver, id)
             });
+            let (entry, leaver, _) = helpful.min_by_key(|&(entry, leaver, giver)| {
+                let (shared, tie) = self.closeness(entry.partner_of(leaver), id);
+                (giver == leaver, Reverse(self.load(giver)), shared, entry.home[0] == leaver, tie)
+            })?;
+            Some((entry.shard.0 as usize, leaver, id))
+        });
         found.map(|(shard, leaver, id)| self.redirect(shard, leaver, Some(id))).is_some()
     }
 
@@ -165,4 +164,11 @@ impl<'a> Plan<'a> {
 /// Whether it has both copies in sync, and is not moving.
 fn is_at_rest(entry: &ShardEntry) -> bool {
     entry.mirror.is_some() && entry.newcomer.is_none()
+}
+
+/// The ways to move a shard: the server that it would leave, and the one that would store one less.
+fn offers(entry: &ShardEntry) -> impl Iterator<Item = (&ShardEntry, ServerId, ServerId)> {
+    let afresh =
+        entry.home.into_iter().filter(|_| is_at_rest(entry)).map(move |id| (entry, id, id));
+    afresh.chain(entry.newcomer.map(|newcomer| (entry, entry.home[1], newcomer)))
 }
