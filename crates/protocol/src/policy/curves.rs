@@ -26,9 +26,18 @@ fn around(band: usize) -> Range<usize> {
     band.saturating_sub(1)..BANDS.min(band + 2)
 }
 
+/// [`BANDS`] from the horizon on. It is looked up, as each eviction asks this some eighty times.
 pub(super) fn band_of(age: u32) -> usize {
-    let doublings = (age + 4).ilog2() - 2;
-    (doublings * 4 + ((age + 4) >> doublings) - 4) as usize
+    static BAND_AT: [u8; HORIZON as usize + 1] = {
+        let (mut table, mut age) = ([0; _], 1);
+        while age < table.len() {
+            let band = table[age - 1];
+            table[age] = band + (age as u32 == band_start(band as usize + 1)) as u8;
+            age += 1;
+        }
+        table
+    };
+    BAND_AT[age.min(HORIZON) as usize].into()
 }
 
 pub(super) type ByBand<T> = [T; BANDS];

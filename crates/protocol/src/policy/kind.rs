@@ -27,7 +27,7 @@ pub(super) struct Kind {
 
 impl Kind {
     pub fn class(self) -> u16 {
-        let level = LEVEL_STARTS.partition_point(|&start| start <= self.reads);
+        let level = LEVEL_STARTS.iter().filter(|&&start| start <= self.reads).count();
         let within = 2 * self.gap.div_ceil(2) + u8::from(self.was_hit);
         classes_of(level).start as u16 + u16::from(within)
     }

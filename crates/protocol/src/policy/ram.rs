@@ -98,11 +98,13 @@ impl RamPolicy {
     /// the newcomer is worth less than any of them.
     pub fn victim(&mut self, newcomer: Standing, may_go: impl Fn(u32) -> bool) -> Option<u32> {
         let (mut victim, mut least) = (None, self.rank(newcomer));
-        for _ in 0..SAMPLE.min(self.slots.len()) {
-            self.hand = if self.hand + 1 < self.slots.len() { self.hand + 1 } else { 0 };
-            let rank = self.rank(self.slots[self.hand]);
-            if rank < least && may_go(self.hand as u32) {
-                (victim, least) = (Some(self.hand as u32), rank);
+        let end = self.slots.len().min(self.hand + SAMPLE);
+        let start = end.saturating_sub(SAMPLE);
+        self.hand = if end == self.slots.len() { 0 } else { end };
+        for (slot, &standing) in (start as u32..).zip(&self.slots[start..end]) {
+            let rank = self.rank(standing);
+            if rank < least && may_go(slot) {
+                (victim, least) = (Some(slot), rank);
             }
         }
         victim
