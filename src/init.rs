@@ -1,4 +1,4 @@
-//! `init`: a cluster file from a list of hosts.
+//! `init`: a cluster file and its credentials, from a list of hosts.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -49,7 +49,13 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     };
     let mut file = plan(&parse(&list)?, parse(&options.coordinators.join("\n"))?)?;
     options.settings.spec().apply(&mut file);
+    let mut file = file.at(path);
+    if file.credentials.exists() {
+        // Another cluster's file may be in the same directory.
+        file.credentials.set_extension(file.id.to_string());
+    }
     file.save(path)?;
+    file.create_credentials()?;
     let start = |role, id| format!("onecopy {role} --id {id} --data DIR");
     let coordinators = file.coordinators.iter();
     let coordinators =
@@ -59,8 +65,13 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         [it.address.to_string(), domain, start("server", it.id.0)]
     });
     let table = table(["address", "domain", "command"], 3, coordinators.chain(servers));
-    let next = "Copy it to every host, set ONECOPY_CLUSTER to it there, and run:";
-    global.print(&file, format!("Wrote {shown}. {next}\n\n{table}"))
+    let keys = file.credentials.file_name().unwrap_or_default().display();
+    let text = format!(
+        "Wrote {shown}, and {keys}/ beside it. Give each host that file and, in {keys}/, only its \
+         own\nserver-K.pem or coordinator-K.pem. Set ONECOPY_CLUSTER to the file there, and run:\n\n\
+         {table}"
+    );
+    global.print(&file, text)
 }
 
 fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {

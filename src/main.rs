@@ -47,7 +47,7 @@ enum Command {
     Demo,
     /// Run a whole cluster on this machine, until SIGINT or SIGTERM
     Up(up::Options),
-    /// Write the cluster file for a list of hosts
+    /// Write the cluster file and the credentials for a list of hosts
     Init(init::Options),
     /// Run one storage server, until SIGINT or SIGTERM
     Server(Process),

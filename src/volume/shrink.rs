@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use onecopy_client::Request;
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
-use onecopy_net::admin::ServerClient;
+use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::{ClusterMap, Volume};
 use onecopy_wire::{BlockAddr, ShardId};
@@ -89,7 +89,10 @@ impl Sweep<'_> {
         let address = &file.server(primary.server)?.address;
         let query =
             Query::PastEnd { shard, volume: self.volume.id, volumes_revision: self.revision };
-        match ServerClient::connect(address.as_str(), self.file.id)?.ask(&query)? {
+        let credential = self.file.client_credential()?;
+        match ServerClient::connect(address.as_str(), primary.server, &credential, DEFAULT_TIMEOUT)?
+            .ask(&query)?
+        {
             Answer::Blocks(blocks) => Ok(blocks),
             Answer::Unavailable(reason) => bail!(reason),
             _ => bail!("its primary answered another question"),

@@ -1,5 +1,7 @@
 //! Whatever a caller sends wrongly, it is told why, and nobody else notices.
 
+use std::io::{Read, Write};
+
 use onecopy_server::{MAX_STRANGERS, MAX_TOOLS};
 use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
@@ -25,18 +27,30 @@ fn a_wrong_hello_is_refused_by_its_cause() {
         (framed(&(WIRE_VERSION, file.id, 9u8)), "malformed frame"),
         (framed(&(WIRE_VERSION + 1, "anything")), "the caller speaks wire version"),
         (hello(ClusterId(!file.id.0), Caller::Admin), "the caller wants cluster"),
-        (hello(file.id, server(SECOND)), "expects no dial from server 1"),
-        (hello(file.id, server(ServerId(99))), "expects no dial from server 99"),
+        (hello(file.id, server(SECOND)), "does not allow being server 1"),
     ];
     for (bytes, cause) in cases {
-        let mut wire = Wire::dial(file, FIRST);
+        let mut wire = Wire::dial(file, FIRST, &file.client_credential().unwrap());
         wire.send_bytes(&bytes);
         wire.expect_refusal(cause);
     }
 
+    file.authority().unwrap().issue(onecopy_auth::Holder::Server(ServerId(99)), None).unwrap();
+    for id in [SECOND, ServerId(99)] {
+        let cause = format!("expects no dial from server {id}");
+        Wire::greet(file, FIRST, server(id)).expect_refusal(&cause);
+    }
+
     let _newer = Wire::open(file, FIRST, node(1, 2));
     Wire::open(file, FIRST, node(1, 1)).expect_dismissal("has dialled again");
-    assert_eq!(Wire::dial(file, FIRST).last_body(), None, "silence ends a connection");
+    let mut silent = Wire::dial(file, FIRST, &file.client_credential().unwrap());
+    assert_eq!(Wire::knock(file, FIRST).read(&mut [0]).unwrap(), 0, "silence ends a connection");
+    assert_eq!(silent.last_body(), None);
+
+    let (mut without_tls, mut answer) = (Wire::knock(file, FIRST), Vec::new());
+    without_tls.write_all(&hello(file.id, Caller::Admin)).unwrap();
+    without_tls.read_to_end(&mut answer).unwrap();
+    assert!(matches!(answer[..], [21, _, _, 0, 2, _, _]), "not just a TLS alert: {answer:?}");
     assert_serves(&cluster, "after");
 }
 
@@ -110,7 +124,7 @@ fn a_crowd_of_one_kind_keeps_no_other_kind_out() {
     let cluster = TestCluster::start(2);
     let file = cluster.file();
 
-    let strangers: Vec<_> = (0..MAX_STRANGERS + 50).map(|_| Wire::dial(file, FIRST)).collect();
+    let strangers: Vec<_> = (0..MAX_STRANGERS + 50).map(|_| Wire::knock(file, FIRST)).collect();
     let tools: Vec<_> = (0..MAX_TOOLS).map(|_| Wire::open(file, FIRST, Caller::Admin)).collect();
     Wire::greet(file, FIRST, Caller::Admin).expect_refusal("limit of 128 connections from tools");
     assert_serves(&cluster, "during");

@@ -76,7 +76,8 @@ fn a_port_in_use_or_too_much_ram_is_named() {
     let dir = scratch();
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = taken.local_addr().unwrap();
-    let mut file = ClusterFile::new([], [address.into()]);
+    let mut file = ClusterFile::new([], [address.into()]).at(dir.path().join("cluster.toml"));
+    file.create_credentials().unwrap();
     let (stop, _stopper) = UnixStream::pair().unwrap();
     let failure = |file: &_| run_until(file, FIRST, dir.path(), &stop).unwrap_err().to_string();
     assert!(failure(&file).contains(&format!("cannot listen on {address}")));

@@ -21,7 +21,9 @@ const SECOND: ServerId = ServerId(1);
 
 fn status(file: &ClusterFile, server: ServerId) -> Result<ServerStatus, NetError> {
     let address = file.server(server).unwrap().address.as_str();
-    match ServerClient::connect_within(address, file.id, common::PATIENCE)?.ask(&Query::Status)? {
+    match ServerClient::connect(address, server, &file.client_credential()?, common::PATIENCE)?
+        .ask(&Query::Status)?
+    {
         Answer::Status(status) => Ok(*status),
         other => panic!("{other:?}"),
     }

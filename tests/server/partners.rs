@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 
+use onecopy_auth::{Credential, Stream};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{Incarnation, Member};
@@ -11,13 +12,13 @@ use crate::wire::Wire;
 use crate::{FIRST, SECOND};
 
 /// Waits for a dial from the first server, and lets it in.
-fn answer(listener: &TcpListener) -> Wire {
+fn answer(listener: &TcpListener, credential: &Credential) -> Wire {
     let mut accepted = None;
     eventually("the partner dials", || {
         accepted = listener.accept().ok();
         accepted.is_some()
     });
-    let mut wire = Wire::new(accepted.unwrap().0);
+    let mut wire = Wire::new(Stream::accept(accepted.unwrap().0, credential).unwrap());
     let hello: Hello = wire.receive();
     assert!(matches!(hello.caller, Caller::Server(member) if member.server == FIRST));
     wire.send(&Greeting::Welcome(Member { server: SECOND, incarnation: Incarnation(1) }));
@@ -37,13 +38,14 @@ fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
     cluster.kill(server(1));
     let listener = TcpListener::bind(&cluster.file().server(SECOND).unwrap().address).unwrap();
     listener.set_nonblocking(true).unwrap();
+    let credential = cluster.file().credential_of(server(1)).unwrap();
 
-    drop(answer(&listener));
-    let mut wire = answer(&listener);
+    drop(answer(&listener, &credential));
+    let mut wire = answer(&listener, &credential);
     wire.send(&99u8);
     wire.expect_dismissal("malformed frame");
-    let _silent = answer(&listener);
-    answer(&listener);
+    let _silent = answer(&listener, &credential);
+    answer(&listener, &credential);
 
     drop(listener);
     cluster.restart(server(1)).unwrap();
@@ -57,7 +59,7 @@ fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
     let caller = || Caller::Server(Member { server: FIRST, incarnation: Incarnation(1) });
     let file = cluster.file();
 
-    let mut late = Wire::dial(file, SECOND);
+    let mut late = Wire::dial(file, SECOND, &file.credential_of(server(0)).unwrap());
     let mut old = Wire::open(file, SECOND, caller());
     late.send(&Hello { version: frame::WIRE_VERSION, cluster: file.id, caller: caller() });
     late.expect_refusal("has replaced this one");

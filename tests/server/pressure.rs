@@ -1,7 +1,7 @@
 //! A node that floods a server, and reads nothing.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use onecopy_cluster::Control;
@@ -9,7 +9,7 @@ use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
 use onecopy_wire::{BlockAddr, frame};
 
 use crate::assert_serves;
-use crate::common::{PATIENCE, TestCluster, pattern};
+use crate::common::{TestCluster, pattern};
 use crate::wire::{Wire, framed, node};
 
 /// Answered in full, these would take 16 GB.
@@ -42,16 +42,15 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
     let before = peak_memory_kib(pid);
 
     let mut flooder = Wire::open(cluster.file(), primary, node(1, 1));
-    flooder.0.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    flooder.stream.socket().set_write_timeout(Some(Duration::from_secs(1))).unwrap();
     let thousand = framed(&scan).repeat(1000);
-    let pushed_back = (0..MOST_REQUESTS / 1000).find_map(|_| flooder.0.write_all(&thousand).err());
+    let pushed_back = (0..MOST_REQUESTS / 1000).find_map(|_| flooder.stream.send(&thousand).err());
     assert_eq!(pushed_back.map(|error| error.kind()), Some(ErrorKind::WouldBlock));
 
     assert_serves(&cluster, "during");
     let grown = peak_memory_kib(pid) - before;
     assert!(grown < 96 << 10, "the server grew by {grown} KiB");
 
-    flooder.0.set_read_timeout(Some(PATIENCE)).unwrap();
     let (mut blocks, mut busy) = (0, 0);
     while blocks + busy < 10_000 {
         match frame::decode(&flooder.next_body().unwrap()).unwrap() {

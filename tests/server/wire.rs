@@ -1,9 +1,11 @@
-//! A plain socket that speaks the wire format, rightly or wrongly.
+//! A connection that speaks the wire format, rightly or wrongly.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::TcpStream;
+use std::time::Instant;
 
-use onecopy_cluster::ClusterFile;
+use onecopy_auth::{Credential, Holder, Stream};
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
 use onecopy_wire::{NodeId, ServerId};
 use serde::Serialize;
@@ -11,22 +13,36 @@ use serde::de::DeserializeOwned;
 
 use crate::common::PATIENCE;
 
-pub struct Wire(pub TcpStream);
+pub struct Wire {
+    pub stream: Stream,
+    received: Vec<u8>,
+}
 
 impl Wire {
-    pub fn new(socket: TcpStream) -> Self {
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Self(socket)
+    pub fn new(stream: Stream) -> Self {
+        Self { stream, received: Vec::new() }
     }
 
     /// Connects, and says nothing yet.
-    pub fn dial(file: &ClusterFile, server: ServerId) -> Self {
-        Self::new(TcpStream::connect(&file.server(server).unwrap().address).unwrap())
+    pub fn knock(file: &ClusterFile, server: ServerId) -> TcpStream {
+        let socket = TcpStream::connect(&file.server(server).unwrap().address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
     }
 
-    /// Connects, and says hello.
+    /// Connects and shows a credential, but says no hello yet.
+    pub fn dial(file: &ClusterFile, server: ServerId, credential: &Credential) -> Self {
+        let (socket, deadline) = (Self::knock(file, server), Instant::now() + PATIENCE);
+        Self::new(Stream::dial(socket, credential, Holder::Server(server), deadline).unwrap())
+    }
+
+    /// Connects with a credential that fits `caller`, and says hello.
     pub fn greet(file: &ClusterFile, server: ServerId, caller: Caller) -> Self {
-        let mut wire = Self::dial(file, server);
+        let credential = match &caller {
+            Caller::Server(member) => file.credential_of(Role::Server(member.server)),
+            _ => file.client_credential(),
+        };
+        let mut wire = Self::dial(file, server, &credential.unwrap());
         wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, caller });
         wire
     }
@@ -47,15 +63,19 @@ impl Wire {
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
-        self.0.write_all(bytes).unwrap();
+        self.stream.send(bytes).unwrap();
     }
 
     pub fn next_body(&mut self) -> io::Result<Vec<u8>> {
-        let mut prefix = [0; frame::PREFIX];
-        self.0.read_exact(&mut prefix)?;
-        let mut body = vec![0; u32::from_le_bytes(prefix) as usize];
-        self.0.read_exact(&mut body)?;
-        Ok(body)
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            if let Some(body) = frame::body(&self.received, frame::MAX_FRAME).unwrap() {
+                let body = body.to_vec();
+                self.received.drain(..frame::PREFIX + body.len());
+                return Ok(body);
+            }
+            self.stream.receive(&mut self.received, deadline)?;
+        }
     }
 
     #[track_caller]
@@ -86,7 +106,7 @@ impl Wire {
         loop {
             match self.next_body() {
                 Ok(body) => last = Some(body),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => panic!("still open"),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => panic!("still open"),
                 Err(_) => return last,
             }
         }

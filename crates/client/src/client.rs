@@ -55,26 +55,33 @@ impl Client {
         frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
     ) -> Result<Self> {
         options.validate()?;
+        let credential = file.client_credential()?;
+        credential.follow_file().map_err(Error::system("start a thread"))?;
         let poll = options.poll.unwrap_or(file.poll);
         let poller = Poller::new(poll).map_err(Error::system("make a poller"))?;
         let (sender, updates) = mpsc::sync_channel(MAP_BACKLOG);
         let waker = poller.waker();
-        let link = MapLink::start(file, Interest::Everything, move |update| {
+        let link = MapLink::start(file, credential.clone(), Interest::Everything, move |update| {
             // Fails only once the client has closed.
             let _ = sender.send(update);
             waker.wake();
         });
-        let id = NodeId(rand::random());
+        let seed = NodeId(rand::random());
+        let id = credential.holder().node_id(seed);
         let map = link.first_map(options.connect_timeout)?;
         let (doubt, doubts) = mpsc::sync_channel(1);
-        let (engine, pool) = engine(file, options, id, map, doubt, frames)?;
+        let copy_log = CopyLog::from_env(Owner::Node(id)).map_err(Error::system("log copies"))?;
+        let label = options.label.clone();
+        let identity = Identity { credential: credential.clone(), seed, label, copy_log };
+        let (engine, pool) = engine(file, options, identity, map, doubt, frames)?;
         let hub = Hub::new(engine, poller.waker(), options, poll);
         let client = Shared {
             hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
             pool,
             hits: Striped::default(),
             id,
-            control: Control::new(file).with_timeout(options.connect_timeout),
+            control: Control::with_credential(file, credential)
+                .with_timeout(options.connect_timeout),
             threads: Mutex::new(None),
         };
         let control = client.brief_control();
@@ -137,7 +144,7 @@ impl Client {
 fn engine(
     file: &ClusterFile,
     options: &Options,
-    node: NodeId,
+    identity: Identity,
     map: ClusterMap,
     doubt: SyncSender<()>,
     frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
@@ -146,8 +153,6 @@ fn engine(
     let pool = Pool::new(options.frames(), map.shards.len()).map_err(reserving())?;
     let reader = pool.reader();
     let frames = frames(pool, map.shards.len()).map_err(reserving())?;
-    let copy_log = CopyLog::from_env(Owner::Node(node)).map_err(Error::system("log copies"))?;
-    let identity = Identity { node, label: options.label.clone(), copy_log };
     let population = options.population.unwrap_or(file.population);
     let file = &file.as_of(&map);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use onecopy_auth::CredentialError;
 use onecopy_cluster::ControlError;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{BLOCK_SIZE, Version};
@@ -59,6 +60,9 @@ pub enum Error {
         /// What it may be.
         allowed: &'static str,
     },
+    /// The node has no credential that it can use.
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
     /// The coordinators did not answer.
     #[error(transparent)]
     Coordinators(#[from] ControlError),

@@ -1,11 +1,11 @@
 //! A blocking connection to one coordinator, on which no step waits past its deadline.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_wire::ClusterId;
+use onecopy_auth::{AuthError, Credential, Holder, Stream};
 use onecopy_wire::frame::{self, FrameError, PREFIX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,6 +29,8 @@ pub(crate) enum Failure {
     Io(io::Error),
     #[error(transparent)]
     Frame(#[from] FrameError),
+    #[error(transparent)]
+    Auth(AuthError),
     #[error("{0}")]
     Rejected(String),
     #[error("{0}")]
@@ -38,7 +40,7 @@ pub(crate) enum Failure {
 impl Failure {
     /// Whether waiting is of no use, because someone must correct something.
     pub fn needs_operator(&self) -> bool {
-        matches!(self, Self::Frame(_) | Self::Rejected(_))
+        matches!(self, Self::Frame(_) | Self::Auth(_) | Self::Rejected(_))
     }
 }
 
@@ -47,7 +49,8 @@ impl From<io::Error> for Failure {
         match error.kind() {
             ErrorKind::ConnectionRefused => Self::NotRunning,
             ErrorKind::TimedOut | ErrorKind::WouldBlock => Self::Silent,
-            _ => Self::Io(error),
+            ErrorKind::UnexpectedEof => Self::HungUp,
+            _ => error.downcast().map_or_else(Self::Io, Self::Auth),
         }
     }
 }
@@ -63,21 +66,22 @@ pub(crate) fn describe<'a>(
 }
 
 pub(crate) struct Connection {
-    stream: Arc<TcpStream>,
+    stream: Arc<Stream>,
     received: Vec<u8>,
 }
 
 impl Connection {
     pub fn open(
-        cluster: ClusterId,
+        credential: &Credential,
         to: &CoordinatorEntry,
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<Self, Failure> {
         let address = to.address.resolve()?;
-        let stream = TcpStream::connect_timeout(&address, left(deadline)?.min(DIAL_PATIENCE))?;
-        stream.set_nodelay(true)?;
-        stream.set_write_timeout(Some(left(deadline)?))?;
+        let socket = TcpStream::connect_timeout(&address, left(deadline)?.min(DIAL_PATIENCE))?;
+        socket.set_write_timeout(Some(left(deadline)?))?;
+        let stream = Stream::dial(socket, credential, Holder::Coordinator(to.id), deadline)?;
+        let cluster = credential.cluster();
         let mut connection = Self { stream: Arc::new(stream), received: Vec::new() };
         connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
         connection.receive::<()>(deadline)?;
@@ -86,12 +90,12 @@ impl Connection {
 
     /// Makes one call on a connection of its own.
     pub fn call(
-        cluster: ClusterId,
+        credential: &Credential,
         to: &CoordinatorEntry,
         call: &Call,
         deadline: Instant,
     ) -> Result<Answer, Failure> {
-        let mut connection = Self::open(cluster, to, Purpose::Call, deadline)?;
+        let mut connection = Self::open(credential, to, Purpose::Call, deadline)?;
         connection.send(call)?;
         match connection.receive(deadline)? {
             Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
@@ -99,18 +103,17 @@ impl Connection {
         }
     }
 
-    pub fn stream(&self) -> Arc<TcpStream> {
+    pub fn stream(&self) -> Arc<Stream> {
         Arc::clone(&self.stream)
     }
 
     fn send(&self, message: &impl Serialize) -> io::Result<()> {
         let mut bytes = Vec::new();
         frame::encode(message, &mut bytes);
-        (&*self.stream).write_all(&bytes)
+        self.stream.send(&bytes)
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self, deadline: Instant) -> Result<T, Failure> {
-        let mut chunk = [0; 16 << 10];
         loop {
             if let Some(body) = frame::body(&self.received, MAX_REPLY)? {
                 let reply = frame::decode(body)?;
@@ -120,13 +123,7 @@ impl Connection {
                     Reply::Rejected(reason) => Err(Failure::Rejected(reason)),
                 };
             }
-            self.stream.set_read_timeout(Some(left(deadline)?))?;
-            match (&*self.stream).read(&mut chunk) {
-                Ok(0) => return Err(Failure::HungUp),
-                Ok(count) => self.received.extend_from_slice(&chunk[..count]),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error.into()),
-            }
+            self.stream.receive(&mut self.received, deadline)?;
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_auth::Credential;
 use onecopy_protocol::map_rules::{
     Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
 };
@@ -78,9 +79,16 @@ pub struct Control {
 }
 
 impl Control {
-    /// Dials nobody yet. Calls give up after 10 seconds.
+    /// Dials nobody yet. Calls give up after 10 seconds. They show the file's
+    /// [`ClusterFile::client_credential`], and if that cannot be read, each says so.
     pub fn new(file: &ClusterFile) -> Self {
-        Self { racers: Arc::new(Racers::new(file)), timeout: DEFAULT_TIMEOUT }
+        let credential = file.client_credential().map_err(|error| error.to_string());
+        Self { racers: Arc::new(Racers::new(file, credential)), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// The same, with another credential.
+    pub fn with_credential(file: &ClusterFile, credential: Credential) -> Self {
+        Self { racers: Arc::new(Racers::new(file, Ok(credential))), timeout: DEFAULT_TIMEOUT }
     }
 
     /// Sets how long a call may take.
@@ -210,12 +218,14 @@ impl Control {
     fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
-        let (pid, state, problem) =
-            match Connection::call(self.racers.cluster, entry, &Call::Status, deadline) {
-                Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
-                Ok(_) => unreachable(wrong_answer().to_string()),
-                Err(failure) => unreachable(failure.to_string()),
-            };
+        let answer = self.racers.credential().map_err(|error| error.to_string()).and_then(|it| {
+            Connection::call(&it, entry, &Call::Status, deadline).map_err(|error| error.to_string())
+        });
+        let (pid, state, problem) = match answer {
+            Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
+            Ok(_) => unreachable(wrong_answer().to_string()),
+            Err(problem) => unreachable(problem),
+        };
         let leader = state == CoordinatorState::Leader;
         CoordinatorStatus {
             id: entry.id,

@@ -1,7 +1,8 @@
 //! A data directory that belongs to one process of one cluster.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::units::cluster_id_text;
 
 const IDENTITY: &str = "identity.toml";
+const PRIVATE: u32 = 0o700;
 const LOCK: &str = "lock";
 /// A killed process keeps its lock until the kernel has finished its I/O and freed its memory.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
@@ -69,6 +71,7 @@ pub struct DataDir {
 
 impl DataDir {
     /// Locks `path` and checks whose it is. A missing or unclaimed directory becomes `role`'s.
+    /// Other users are shut out of it.
     pub fn open(
         path: impl AsRef<Path>,
         cluster: ClusterId,
@@ -76,7 +79,7 @@ impl DataDir {
     ) -> Result<Self, DataDirError> {
         let path = path.as_ref().to_owned();
         let failed = |cause| DataDirError::Io { path: path.clone(), cause };
-        fs::create_dir_all(&path).map_err(failed)?;
+        DirBuilder::new().recursive(true).mode(PRIVATE).create(&path).map_err(failed)?;
         let lock = File::create(path.join(LOCK)).map_err(failed)?;
         let locked = lock_soon(&lock);
         // A wrong directory is the likelier mistake, so it is named even if it is also in use.
@@ -89,6 +92,9 @@ impl DataDir {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(DataDirError::InUse { path }),
             Err(TryLockError::Error(cause)) => return Err(failed(cause)),
+        }
+        if fs::metadata(&path).map_err(failed)?.mode() & 0o077 != 0 {
+            fs::set_permissions(&path, Permissions::from_mode(PRIVATE)).map_err(failed)?;
         }
         if !claimed {
             let text = toml::to_string(&Identity { cluster, role }).expect("it has a TOML form");

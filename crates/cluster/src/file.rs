@@ -1,10 +1,11 @@
 //! The cluster file: who is where, and the servers' settings.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use onecopy_auth::Encryption;
 use onecopy_protocol::map_rules::{self, PlacementError};
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};
@@ -12,7 +13,7 @@ use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::units::{cluster_id_text, size_text, time_text};
-use crate::{Address, replace_file};
+use crate::{Address, CREDENTIALS_DIR, Role, replace_file};
 
 /// Any less, and a takeover's fence would pass for an absence.
 const LEAST_REMIRROR_AFTER: Duration = Duration::from_secs(2);
@@ -45,6 +46,8 @@ pub enum FileError {
     UnderOneBlock { key: &'static str, bytes: u64 },
     #[error("`remirror_after` must be 2s or more, and should outlast a reboot, like \"10m\"")]
     HastyRemirror,
+    #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
+    NotText(PathBuf),
     #[error("the cluster file has no server {0}; check --id")]
     NoSuchServer(ServerId),
     #[error("the cluster file has no coordinator {0}; check --id")]
@@ -80,6 +83,14 @@ pub struct ClusterFile {
     /// Keeps processes and data directories of different clusters apart.
     #[serde(with = "cluster_id_text")]
     pub id: ClusterId,
+    /// The directory of credentials. In the file, a relative path starts at the file's directory.
+    #[serde(default = "default_credentials")]
+    pub credentials: PathBuf,
+    /// The credential of a tool or a database node. A relative path starts at `credentials`.
+    pub credential: Option<PathBuf>,
+    /// See [`Encryption`].
+    #[serde(default)]
+    pub encryption: Encryption,
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
@@ -119,6 +130,10 @@ pub struct ClusterFile {
     /// The storage servers.
     #[serde(default, rename = "server")]
     pub servers: Vec<ServerEntry>,
+}
+
+fn default_credentials() -> PathBuf {
+    CREDENTIALS_DIR.into()
 }
 
 fn default_ram() -> u64 {
@@ -163,6 +178,9 @@ impl ClusterFile {
         let server = |(id, address)| ServerEntry { id: ServerId(id), address, domain: None };
         Self {
             id: ClusterId(rand::random()),
+            credentials: default_credentials(),
+            credential: None,
+            encryption: Encryption::default(),
             ram: default_ram(),
             flash_latency: Duration::ZERO,
             flash_cache: 0,
@@ -184,7 +202,14 @@ impl ClusterFile {
         let path = path.as_ref();
         let text = fs::read_to_string(path)
             .map_err(|cause| FileError::Read { path: path.into(), cause })?;
-        Self::parse(&text).map_err(|cause| FileError::In { path: path.into(), cause: cause.into() })
+        let file = Self::parse(&text);
+        Ok(file.map_err(|cause| FileError::In { path: path.into(), cause: cause.into() })?.at(path))
+    }
+
+    /// The file as it reads when it is at `path`, with its credentials' place made absolute.
+    #[must_use]
+    pub fn at(self, path: impl AsRef<Path>) -> Self {
+        Self { credentials: directory_of(path.as_ref()).join(&self.credentials), ..self }
     }
 
     /// Reads and validates a file's text.
@@ -199,16 +224,22 @@ impl ClusterFile {
         toml::to_string(self).expect("every field has a TOML form")
     }
 
-    /// Validates it, then replaces the file at `path` in one durable step.
+    /// Validates it, then replaces the file at `path` in one durable step. Credentials beside it
+    /// are named by a relative path, so that the two can be copied together.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
         let path = path.as_ref();
         self.validate()?;
-        replace_file(path, self.to_toml().as_bytes())
+        let beside = self.credentials.strip_prefix(directory_of(path));
+        let credentials = beside.map_or(self.credentials.clone(), Path::to_owned);
+        replace_file(path, Self { credentials, ..self.clone() }.to_toml().as_bytes())
             .map_err(|cause| FileError::Write { path: path.into(), cause })
     }
 
     /// Checks that it describes a cluster that can run.
     pub fn validate(&self) -> Result<(), FileError> {
+        if self.credentials.to_str().is_none() {
+            return Err(FileError::NotText(self.credentials.clone()));
+        }
         if ![1, 3, 5].contains(&self.coordinators.len()) {
             return Err(FileError::CoordinatorCount(self.coordinators.len()));
         }
@@ -262,6 +293,12 @@ impl ClusterFile {
         file
     }
 
+    /// Every process, coordinators first.
+    pub fn roles(&self) -> impl Iterator<Item = Role> {
+        let coordinators = self.coordinators.iter().map(|entry| Role::Coordinator(entry.id));
+        coordinators.chain(self.servers.iter().map(|entry| Role::Server(entry.id)))
+    }
+
     /// The entry of server `id`.
     pub fn server(&self, id: ServerId) -> Result<&ServerEntry, FileError> {
         self.servers.iter().find(|entry| entry.id == id).ok_or(FileError::NoSuchServer(id))
@@ -295,6 +332,12 @@ impl ClusterFile {
         };
         self.servers.iter().map(domain_of).collect()
     }
+}
+
+fn directory_of(file: &Path) -> PathBuf {
+    let mut path = path::absolute(file).unwrap_or_else(|_| file.into());
+    path.pop();
+    path
 }
 
 fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {

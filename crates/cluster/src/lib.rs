@@ -7,6 +7,7 @@
 mod address;
 mod connection;
 mod control;
+mod credentials;
 mod data_dir;
 mod file;
 mod link;
@@ -18,6 +19,7 @@ pub use onecopy_protocol::map_rules::{LossReport, Refusal};
 
 pub use self::address::Address;
 pub use self::control::{Control, ControlError, CoordinatorState, CoordinatorStatus};
+pub use self::credentials::CREDENTIALS_DIR;
 pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
 pub use self::file::{ClusterFile, CoordinatorEntry, FileError, ServerEntry};
 pub use self::link::{Interest, MapLink};

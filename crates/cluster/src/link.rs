@@ -4,15 +4,15 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 use std::collections::BTreeMap;
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_auth::{Credential, Stream};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ClusterId, ServerId, ShardId, frame};
+use onecopy_wire::{ServerId, ShardId, frame};
 use parking_lot::{Condvar, Mutex};
-use rustix::net::SendFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::{Connection, Failure, after};
@@ -49,7 +49,7 @@ impl Interest {
 pub struct MapLink(Arc<Shared>);
 
 struct Shared {
-    cluster: ClusterId,
+    credential: Credential,
     coordinators: Vec<CoordinatorEntry>,
     interest: Interest,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
@@ -63,7 +63,7 @@ struct State {
     first_map: Option<ClusterMap>,
     mark: Option<Mark>,
     /// For each coordinator, its connection, and its reign if it says that it leads.
-    lines: Vec<Option<(Arc<TcpStream>, Option<Reign>)>>,
+    lines: Vec<Option<(Arc<Stream>, Option<Reign>)>>,
     /// For each coordinator, why the first map has not come from it.
     failures: Vec<Failure>,
     /// Each shard's latest proposal and when it was made, until the leader is next heard.
@@ -76,12 +76,13 @@ impl MapLink {
     /// the first map, possibly before [`Self::first_map`] has returned. It must not block for long.
     pub fn start(
         file: &ClusterFile,
+        credential: Credential,
         interest: Interest,
         on_update: impl FnMut(MapUpdate) + Send + 'static,
     ) -> Self {
         let count = file.coordinators.len();
         let shared = Arc::new(Shared {
-            cluster: file.id,
+            credential,
             coordinators: file.coordinators.clone(),
             interest,
             on_update: Mutex::new(Box::new(on_update)),
@@ -136,13 +137,13 @@ impl MapLink {
 }
 
 impl State {
-    fn leader(&self) -> Option<&Arc<TcpStream>> {
+    fn leader(&self) -> Option<&Arc<Stream>> {
         let (stream, reign) = self.lines.iter().flatten().max_by_key(|(_, reign)| reign)?;
         reign.map(|_| stream)
     }
 
     /// Sends the held proposals, if `heard` is the leader's connection.
-    fn release_proposals(&mut self, heard: &Arc<TcpStream>) {
+    fn release_proposals(&mut self, heard: &Arc<Stream>) {
         if self.leader().is_some_and(|leader| Arc::ptr_eq(leader, heard)) {
             let held = std::mem::take(&mut self.held).into_values();
             let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
@@ -158,7 +159,7 @@ impl Drop for MapLink {
         let mut state = self.0.state.lock();
         state.dropped = true;
         for (stream, _) in state.lines.iter().flatten() {
-            let _ = stream.shutdown(Shutdown::Both);
+            let _ = stream.socket().shutdown(Shutdown::Both);
         }
         self.0.changed.notify_all();
     }
@@ -196,7 +197,7 @@ impl Shared {
     /// Serves one connection until it fails, or the link is dropped.
     fn listen(&self, index: usize) -> Result<(), Failure> {
         let to = &self.coordinators[index];
-        let mut connection = Connection::open(self.cluster, to, Purpose::Link, after(SILENCE))?;
+        let mut connection = Connection::open(&self.credential, to, Purpose::Link, after(SILENCE))?;
         let stream = connection.stream();
         self.state.lock().lines[index] = Some((Arc::clone(&stream), None));
         while !self.state.lock().dropped {
@@ -237,11 +238,10 @@ impl Shared {
 
 /// The socket's buffer is the only queue. If it is full the coordinator has stopped reading, and
 /// the connection is made afresh. Callers hold the state's lock, so frames never interleave.
-fn send_or_hang_up(stream: &TcpStream, message: &FromLink) {
+fn send_or_hang_up(stream: &Stream, message: &FromLink) {
     let mut bytes = Vec::new();
     frame::encode(message, &mut bytes);
-    let sent = rustix::net::send(stream, &bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-    if sent != Ok(bytes.len()) {
-        let _ = stream.shutdown(Shutdown::Both);
+    if !stream.send_at_once(&bytes) {
+        let _ = stream.socket().shutdown(Shutdown::Both);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_wire::ClusterId;
+use onecopy_auth::Credential;
 
 use crate::connection::{Connection, Failure, describe};
 use crate::messages::{Answer, Call};
@@ -24,18 +24,23 @@ type Report = (usize, Result<Answer, Failure>);
 
 #[derive(Debug)]
 pub(crate) struct Racers {
-    pub cluster: ClusterId,
+    /// Or why there is none.
+    credential: Result<Credential, String>,
     pub coordinators: Vec<CoordinatorEntry>,
     last_winner: AtomicUsize,
 }
 
 impl Racers {
-    pub fn new(file: &ClusterFile) -> Self {
+    pub fn new(file: &ClusterFile, credential: Result<Credential, String>) -> Self {
         Self {
-            cluster: file.id,
+            credential,
             coordinators: file.coordinators.clone(),
             last_winner: AtomicUsize::new(usize::MAX),
         }
+    }
+
+    pub fn credential(&self) -> Result<Credential, ControlError> {
+        self.credential.clone().map_err(ControlError::Rejected)
     }
 
     pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
@@ -45,12 +50,13 @@ impl Racers {
         let (reports, inbox) = mpsc::sync_channel(count);
         let favourite = self.last_winner.load(Ordering::Relaxed);
         for (index, to) in self.coordinators.iter().cloned().enumerate() {
-            let (cluster, call, reports) = (self.cluster, Arc::downgrade(&call), reports.clone());
+            let credential = self.credential()?;
+            let (call, reports) = (Arc::downgrade(&call), reports.clone());
             thread::spawn(move || {
                 if favourite < count && index != favourite {
                     thread::sleep(HEAD_START);
                 }
-                run(cluster, index, &to, &call, &reports);
+                run(&credential, index, &to, &call, &reports);
             });
         }
         let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
@@ -73,14 +79,14 @@ impl Racers {
 }
 
 fn run(
-    cluster: ClusterId,
+    credential: &Credential,
     index: usize,
     to: &CoordinatorEntry,
     call: &Weak<Call>,
     reports: &SyncSender<Report>,
 ) {
     while let Some(call) = call.upgrade().as_deref().cloned() {
-        let result = Connection::call(cluster, to, &call, Instant::now() + ATTEMPT);
+        let result = Connection::call(credential, to, &call, Instant::now() + ATTEMPT);
         let answered = result.is_ok();
         if reports.send((index, result)).is_err() || answered {
             return;

@@ -37,10 +37,10 @@ fn it_reads_the_same_however_it_was_saved() {
     let untidy = PLAIN.replace('\n', "  # a note\n\n\t").replace("\"db1:7400\"", "' db1:7400 '");
     for text in [&windows, &untidy, PLAIN.trim_end(), &PLAIN.replace("00000000000000ab", "AB")] {
         std::fs::write(&path, text).unwrap();
-        assert_eq!(ClusterFile::load(&path).unwrap(), plain, "{text}");
+        assert_eq!(ClusterFile::load(&path).unwrap(), plain.clone().at(&path), "{text}");
     }
     plain.save(&path).unwrap();
-    assert_eq!(ClusterFile::load(&path).unwrap(), plain);
+    assert_eq!(ClusterFile::load(&path).unwrap(), plain.at(&path));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 
+use onecopy_auth::CredentialError;
 use onecopy_cluster::{Address, DataDirError, FileError};
 
 /// Why a coordinator cannot start, or cannot go on.
@@ -12,6 +13,8 @@ use onecopy_cluster::{Address, DataDirError, FileError};
 pub enum Error {
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
     #[error(transparent)]
     DataDir(#[from] DataDirError),
     #[error(

@@ -1,13 +1,14 @@
-//! Frames on an asynchronous connection.
+//! Frames on an asynchronous, authenticated connection.
 
 use std::io;
 use std::time::Duration;
 
+use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
 use onecopy_wire::frame::{self, FrameError, PREFIX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -35,21 +36,54 @@ impl From<FrameError> for Ended {
     }
 }
 
+impl From<AuthError> for Ended {
+    fn from(error: AuthError) -> Self {
+        Self::Rejected(error.to_string())
+    }
+}
+
 pub struct Framed {
     stream: TcpStream,
+    channel: Channel,
     received: Vec<u8>,
 }
 
 impl Framed {
-    pub fn new(stream: TcpStream) -> io::Result<Self> {
+    /// For a connection that we made to coordinator `id`. Shake hands next.
+    pub fn dialled(stream: TcpStream, credential: &Credential, id: u32) -> io::Result<Self> {
+        let channel = Channel::dial(credential, stream.peer_addr()?.ip(), Holder::Coordinator(id));
+        Self::new(stream, channel)
+    }
+
+    /// For a connection that we accepted. Shake hands next.
+    pub fn accepted(stream: TcpStream, credential: &Credential) -> io::Result<Self> {
+        let channel = Channel::accept(credential, stream.peer_addr()?.ip());
+        Self::new(stream, channel)
+    }
+
+    fn new(stream: TcpStream, channel: Channel) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, received: Vec::new() })
+        Ok(Self { stream, channel, received: Vec::new() })
+    }
+
+    pub async fn shake_hands(&mut self) -> Result<(), Ended> {
+        while self.channel.peer().is_none() {
+            self.write(Vec::new()).await?;
+            self.fill().await?;
+        }
+        Ok(())
+    }
+
+    /// Who is at the other end.
+    pub fn peer(&self) -> &Pass {
+        self.channel.peer().expect("the handshake comes first")
     }
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
-        let (stream, received) = (self.stream.into_std(), self.received);
-        async { Ok(Self { stream: TcpStream::from_std(stream?)?, received }) }
+        let Self { stream, channel, received } = self;
+        let stream = stream.into_std();
+        async { Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received }) }
     }
 
     /// The next frame's body. Cancelling this loses nothing.
@@ -59,10 +93,7 @@ impl Framed {
                 let rest = self.received.split_off(PREFIX + length);
                 return Ok(std::mem::replace(&mut self.received, rest).split_off(PREFIX));
             }
-            self.received.reserve(512);
-            if self.stream.read_buf(&mut self.received).await? == 0 {
-                return Err(io::Error::other("it hung up").into());
-            }
+            self.fill().await?;
         }
     }
 
@@ -74,11 +105,30 @@ impl Framed {
         let mut bytes = Vec::new();
         frame::encode(&message, &mut bytes);
         drop(message);
-        Ok(timeout(SEND_PATIENCE, self.stream.write_all(&bytes)).await??)
+        self.write(bytes).await
     }
 
     pub async fn reply(&mut self, message: impl Serialize) -> Result<(), Ended> {
         self.send(Reply::Message(message)).await
+    }
+
+    /// Reads from the socket once. Cancelling this loses nothing.
+    async fn fill(&mut self) -> Result<(), Ended> {
+        self.stream.readable().await?;
+        let mut wire = [0; 16 << 10];
+        match self.stream.try_read(&mut wire) {
+            Ok(0) => Err(io::Error::other("it hung up").into()),
+            Ok(count) => Ok(self.channel.open(&wire[..count], &mut self.received)?),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn write(&mut self, bytes: Vec<u8>) -> Result<(), Ended> {
+        let mut wire = Vec::new();
+        self.channel.seal(&bytes, &mut wire);
+        drop(bytes);
+        Ok(timeout(SEND_PATIENCE, self.stream.write_all(&wire)).await??)
     }
 
     /// Closes it. If we rejected the other side, it is first told why.

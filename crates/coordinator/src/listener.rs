@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use onecopy_cluster::messages::{Hello, Purpose, VERSION};
 use onecopy_wire::frame::{self, FrameError};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
-use crate::{Error, calls, links, peers};
+use crate::{Error, calls, links, peers, rights};
 
 const MAX_CALLERS: u64 = 8192;
 /// Connections that callers cannot take, so that a crowd never locks the other coordinators out.
@@ -23,20 +23,21 @@ const MAX_HELLO: usize = 4096;
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 
 pub async fn accept(
-    node: &Arc<Node>,
+    node: Arc<Node>,
     listener: std::net::TcpListener,
-    callers: &Handle,
+    peers: Handle,
+    callers: Handle,
     open_files: u64,
 ) -> Result<(), Error> {
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
     let seats = Arc::new(Semaphore::new(limit));
-    let door = Door { node: Arc::clone(node), callers: callers.clone(), seats, limit };
+    let door = Door { node, peers, callers, seats, limit };
     loop {
         let socket = Arc::clone(&sockets).acquire_owned().await.expect("it is never closed");
-        match listener.accept().await.and_then(|(stream, _)| Framed::new(stream)) {
-            Ok(framed) => drop(tokio::spawn(door.clone().admit(framed, socket))),
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(door.clone().admit(stream, socket))),
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
                 sleep(Duration::from_millis(100)).await;
@@ -48,38 +49,45 @@ pub async fn accept(
 #[derive(Clone)]
 struct Door {
     node: Arc<Node>,
+    /// The runtimes that serve other coordinators, and everyone else.
+    peers: Handle,
     callers: Handle,
     seats: Arc<Semaphore>,
     limit: usize,
 }
 
 impl Door {
-    async fn admit(self, mut framed: Framed, socket: OwnedSemaphorePermit) {
-        let result = match self.greet(&mut framed).await {
-            Ok((Purpose::Peer, _)) => peers::serve(&self.node, &mut framed).await,
-            Ok((purpose, seat)) => {
-                let framed = framed.handed_over();
-                self.callers.spawn(async move {
-                    let _held = (socket, seat);
-                    let Ok(mut framed) = framed.await else { return };
-                    let result = match purpose {
-                        Purpose::Link => links::serve(&self.node, &mut framed).await,
-                        _ => calls::serve(&self.node, &mut framed).await,
-                    };
-                    framed.finish(result).await;
-                });
-                return;
-            }
-            Err(ended) => Err(ended),
+    async fn admit(self, stream: TcpStream, socket: OwnedSemaphorePermit) {
+        let Ok(mut framed) = Framed::accepted(stream, &self.node.credential) else { return };
+        let (purpose, seat) = match self.greet(&mut framed).await {
+            Ok(admitted) => admitted,
+            Err(ended) => return framed.finish(Err(ended)).await,
         };
-        framed.finish(result).await;
+        let runtime = if purpose == Purpose::Peer { self.peers } else { self.callers };
+        let (node, framed) = (self.node, framed.handed_over());
+        runtime.spawn(async move {
+            let _held = (socket, seat);
+            let Ok(mut framed) = framed.await else { return };
+            let result = match purpose {
+                Purpose::Peer => peers::serve(&node, &mut framed).await,
+                Purpose::Link => links::serve(&node, &mut framed).await,
+                Purpose::Call => calls::serve(&node, &mut framed).await,
+            };
+            framed.finish(result).await;
+        });
     }
 
     async fn greet(
         &self,
         framed: &mut Framed,
     ) -> Result<(Purpose, Option<OwnedSemaphorePermit>), Ended> {
-        let purpose = self.check(&timeout(HELLO_PATIENCE, framed.body(MAX_HELLO)).await??)?;
+        let hello = async {
+            framed.shake_hands().await?;
+            framed.body(MAX_HELLO).await
+        };
+        let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
+        self.node.credential.check(framed.peer())?;
+        rights::check_purpose(&framed.peer().holder, purpose)?;
         let full = |_| {
             Ended::Rejected(format!(
                 "it has {} callers already, which is its limit; stop some, or try again",

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
+use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
 use onecopy_cluster::{ClusterFile, CoordinatorState};
 use onecopy_protocol::guard::Guard;
@@ -25,6 +26,7 @@ const NO_MAJORITY: &str = "it has no majority behind it";
 pub struct Node {
     pub file: Arc<ClusterFile>,
     pub id: u32,
+    pub credential: Credential,
     /// Tells this process from an earlier one with the same id.
     pub run: u64,
     pub machine: Machine,
@@ -37,11 +39,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(file: ClusterFile, id: u32, store: Store) -> Self {
+    pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         Self {
             file: Arc::new(file),
             id,
+            credential,
             run: rand::random(),
             machine: Machine { ledger, store },
             obstacle: Mutex::new("it has only just started".into()),
@@ -64,7 +67,7 @@ impl Node {
         store.adopt(image).await.map_err(fatal)?;
 
         let config = Arc::new(consensus::config(self.file.coordinators.len()));
-        let dialler = Dialler(Arc::clone(&self.file));
+        let dialler = Dialler(Arc::clone(&self.file), self.credential.clone());
         let raft = Raft::new(self.id, config, dialler, store, self.machine.clone()).await;
         let raft = raft.map_err(fatal)?;
         let raft = self.raft.get_or_init(|| raft);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use onecopy_auth::Credential;
 use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
 use onecopy_cluster::{ClusterFile, CoordinatorEntry};
-use onecopy_wire::ClusterId;
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -96,14 +96,14 @@ fn rejected(reason: impl ToString) -> Ended {
 
 /// A connection to another coordinator, made when it is needed.
 pub struct Peer {
-    cluster: ClusterId,
+    credential: Credential,
     pub entry: CoordinatorEntry,
     framed: Option<Framed>,
 }
 
 impl Peer {
-    pub fn new(file: &ClusterFile, entry: &CoordinatorEntry) -> Self {
-        Self { cluster: file.id, entry: entry.clone(), framed: None }
+    pub fn new(credential: &Credential, entry: &CoordinatorEntry) -> Self {
+        Self { credential: credential.clone(), entry: entry.clone(), framed: None }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
@@ -123,8 +123,10 @@ impl Peer {
     async fn dial(&self) -> Result<Framed, Ended> {
         let address = self.entry.address.clone();
         let address = spawn_blocking(move || address.resolve()).await.map_err(rejected)??;
-        let mut framed = Framed::new(TcpStream::connect(address).await?)?;
-        let (cluster, coordinator) = (self.cluster, self.entry.id);
+        let (cluster, coordinator) = (self.credential.cluster(), self.entry.id);
+        let stream = TcpStream::connect(address).await?;
+        let mut framed = Framed::dialled(stream, &self.credential, coordinator)?;
+        framed.shake_hands().await?;
         let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
         exchange::<()>(&mut framed, hello).await?;
         Ok(framed)
@@ -149,13 +151,13 @@ async fn exchange<T: DeserializeOwned>(
     }
 }
 
-pub struct Dialler(pub Arc<ClusterFile>);
+pub struct Dialler(pub Arc<ClusterFile>, pub Credential);
 
 impl RaftNetworkFactory<Types> for Dialler {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        Peer::new(&self.0, self.0.coordinator(target).expect("the voters are those of the file"))
+        Peer::new(&self.1, self.0.coordinator(target).expect("the voters are those of the file"))
     }
 }
 

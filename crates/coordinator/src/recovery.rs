@@ -68,7 +68,7 @@ pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
 /// Waits for as long as it takes, and returns the image to start from.
 pub async fn recover(node: &Node) -> Image {
     let others = node.file.coordinators.iter().filter(|entry| entry.id != node.id);
-    let peers = others.map(|entry| Peer::new(&node.file, entry)).collect();
+    let peers = others.map(|entry| Peer::new(&node.credential, entry)).collect();
     let mut recovery = Recovery { node, peers, runs: Vec::new() };
     let started = Instant::now();
     let mut pause = FIRST_PAUSE;

@@ -109,13 +109,11 @@ impl Census {
     }
 }
 
-/// Connects to a server, and makes sure that it is the one meant.
+/// Connects to a server as an administrator.
 pub fn dial(
     file: &ClusterFile,
     server: &ServerEntry,
     patience: Duration,
 ) -> Result<ServerClient, NetError> {
-    let client = ServerClient::connect_within(server.address.as_str(), file.id, patience)?;
-    let (wanted, actual) = (server.id, client.member().server);
-    if wanted == actual { Ok(client) } else { Err(NetError::WrongServer { wanted, actual }) }
+    ServerClient::connect(server.address.as_str(), server.id, &file.client_credential()?, patience)
 }

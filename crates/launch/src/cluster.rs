@@ -10,7 +10,7 @@ use onecopy_inspect::Status;
 use rustix::process::Signal;
 
 use crate::child::Child;
-use crate::directory::{Directory, roles};
+use crate::directory::Directory;
 use crate::{LaunchError, Role, Spec};
 
 const START_PATIENCE: Duration = Duration::from_secs(90);
@@ -43,7 +43,7 @@ impl LocalCluster {
         let directory = Directory::open(dir, spec)?;
         let file_path = directory.file_path();
         let child = |role| Child::new(role, file_path.clone(), directory.data_dir(role));
-        let children = roles(&directory.file).into_iter().map(child).collect();
+        let children = directory.file.roles().map(child).collect();
         Ok(Self { binary: binary.into(), env: Vec::new(), file_path, children, directory })
     }
 
@@ -76,7 +76,7 @@ impl LocalCluster {
 
     /// Every process, running or not, coordinators first.
     pub fn processes(&self) -> Vec<Role> {
-        roles(self.file())
+        self.file().roles().collect()
     }
 
     /// A process's data directory.

@@ -1,11 +1,13 @@
-//! A local cluster's directory: its lock, its cluster file and its ports.
+//! A local cluster's directory: its lock, its cluster file, its credentials and its ports.
 
 use std::fs::{self, File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_cluster::{Address, ClusterFile, DataDir, DataDirError, Role};
+use onecopy_cluster::{
+    Address, CREDENTIALS_DIR, ClusterFile, DataDir, DataDirError, Role, replace_file,
+};
 
 use crate::{LaunchError, Port};
 
@@ -58,9 +60,16 @@ impl Directory {
             None => create(&path, spec)?,
         };
         spec.apply(&mut file);
+        file.credentials = path.join(CREDENTIALS_DIR);
         // Saving would drop the comments of a file that was edited by hand.
         if existing.as_ref() != Some(&file) {
-            file.save(file_path(&path))?;
+            file.validate()?;
+            // With the credentials' full path, so that a copy of the file works from anywhere.
+            let saved = replace_file(&file_path(&path), file.to_toml().as_bytes());
+            saved.map_err(LaunchError::at(&path))?;
+        }
+        if !file.credentials.exists() {
+            file.create_credentials()?;
         }
         Ok(Self { path, file, _ports: ports, _lock: lock })
     }
@@ -72,12 +81,6 @@ impl Directory {
     pub fn data_dir(&self, role: Role) -> PathBuf {
         data_dir(&self.path, role)
     }
-}
-
-/// Every process of a cluster, coordinators first.
-pub fn roles(file: &ClusterFile) -> Vec<Role> {
-    let coordinators = file.coordinators.iter().map(|entry| Role::Coordinator(entry.id));
-    coordinators.chain(file.servers.iter().map(|entry| Role::Server(entry.id))).collect()
 }
 
 fn file_path(dir: &Path) -> PathBuf {
@@ -103,7 +106,7 @@ fn create(dir: &Path, spec: &Spec) -> Result<(ClusterFile, Vec<Port>), LaunchErr
     let ports = Port::claim_any(COORDINATORS + servers).map_err(LaunchError::Ports)?;
     let addresses = ports.iter().map(|port| Address::from(port.address()));
     let file = ClusterFile::new(addresses.clone().take(COORDINATORS), addresses.skip(COORDINATORS));
-    if roles(&file).into_iter().any(|role| data_dir(dir, role).exists()) {
+    if file.roles().any(|role| data_dir(dir, role).exists()) {
         return Err(LaunchError::NoClusterFile(dir.into()));
     }
     Ok((file, ports))
@@ -119,7 +122,7 @@ fn reopen(
     if let Some(wanted) = spec.servers.filter(|&wanted| wanted as usize != found) {
         return Err(LaunchError::OtherSize { dir: dir.into(), found, wanted });
     }
-    let (cluster, roles) = (file.id, roles(&file));
+    let (cluster, roles) = (file.id, Vec::from_iter(file.roles()));
     let addresses = file.coordinators.iter_mut().map(|entry| &mut entry.address);
     let addresses = addresses.chain(file.servers.iter_mut().map(|entry| &mut entry.address));
     let (mut ports, mut taken) = (Vec::new(), Vec::new());

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use onecopy_auth::CredentialError;
 pub use onecopy_cluster::Role;
 use onecopy_cluster::{DataDirError, FileError};
 
@@ -59,6 +60,8 @@ pub enum LaunchError {
     Exited { role: Role, status: ExitStatus, log: PathBuf, last_words: String },
     #[error("the cluster was not ready after {waited:?}: {problems}")]
     NotReady { waited: Duration, problems: String },
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

@@ -2,15 +2,22 @@
 
 use std::io;
 
+use onecopy_auth::{AuthError, CredentialError};
+use onecopy_wire::ClusterId;
 use onecopy_wire::frame::{FrameError, WIRE_VERSION};
-use onecopy_wire::{ClusterId, ServerId};
 
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
     /// The socket failed.
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+    /// We have no credential to dial with.
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    /// One side does not accept the other's credential.
+    #[error(transparent)]
+    Auth(#[from] AuthError),
     /// The host name gave no address.
     #[error("cannot resolve {address}: {cause}; check the cluster file")]
     Unresolved {
@@ -51,14 +58,6 @@ pub enum NetError {
         /// The server's cluster.
         actual: ClusterId,
     },
-    /// Another server of the cluster answered.
-    #[error("server {actual} answers at the address of server {wanted}; check the cluster file")]
-    WrongServer {
-        /// The server dialled.
-        wanted: ServerId,
-        /// The server that answered.
-        actual: ServerId,
-    },
     /// The other side does not read what it is sent.
     #[error("the other side has stopped reading, with {0} bytes waiting for it")]
     Stalled(usize),
@@ -71,11 +70,22 @@ impl NetError {
         matches!(
             self,
             Self::Frame(_)
+                | Self::Credential(_)
+                | Self::Auth(_)
                 | Self::Refused(_)
                 | Self::WrongVersion(_)
                 | Self::WrongCluster { .. }
-                | Self::WrongServer { .. }
         )
+    }
+}
+
+impl From<io::Error> for NetError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::TimedOut => Self::TimedOut,
+            io::ErrorKind::UnexpectedEof => Self::HungUp,
+            _ => error.downcast().map_or_else(Self::Io, Self::Auth),
+        }
     }
 }
 

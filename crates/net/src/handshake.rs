@@ -1,8 +1,9 @@
 //! Both sides of the exchange that opens a connection to a storage server, and the refusal that
 //! may end it later.
 
+use onecopy_auth::{AuthError, Holder};
 use onecopy_wire::frame::{self, Caller, FrameError, Greeting, Hello, WIRE_VERSION};
-use onecopy_wire::{ClusterId, Member};
+use onecopy_wire::{ClusterId, Member, ServerId};
 
 use crate::NetError;
 
@@ -29,8 +30,8 @@ pub fn hello(cluster: ClusterId, caller: Caller) -> Hello {
     Hello { version: WIRE_VERSION, cluster, caller }
 }
 
-/// Who calls, if it speaks our version and means our cluster.
-pub fn read_hello(body: &[u8], cluster: ClusterId) -> Result<Caller, NetError> {
+/// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
+pub fn read_hello(body: &[u8], cluster: ClusterId, holder: &Holder) -> Result<Caller, NetError> {
     // The rest of another version's hello may not decode.
     let (version, _) = postcard::take_from_bytes(body).map_err(FrameError::from)?;
     if version != WIRE_VERSION {
@@ -40,13 +41,29 @@ pub fn read_hello(body: &[u8], cluster: ClusterId) -> Result<Caller, NetError> {
     if hello.cluster != cluster {
         return Err(NetError::WrongCluster { wanted: hello.cluster, actual: cluster });
     }
-    Ok(hello.caller)
+    let what = match (hello.caller, holder) {
+        (Caller::Node { node, dial, label }, Holder::Node(..) | Holder::Admin(_)) => {
+            return Ok(Caller::Node { node: holder.node_id(node), dial, label });
+        }
+        (Caller::Server(member), Holder::Server(id)) if member.server == *id => {
+            return Ok(Caller::Server(member));
+        }
+        (Caller::Admin, Holder::Admin(_)) => return Ok(Caller::Admin),
+        (Caller::Node { .. }, _) => "being a database node".to_owned(),
+        (Caller::Server(member), _) => format!("being server {}", member.server),
+        (Caller::Admin, _) => "inspecting servers; use an administrator's".to_owned(),
+    };
+    Err(AuthError::Forbidden { holder: holder.clone(), what }.into())
 }
 
 /// Who answered, if it let us in.
-pub fn read_greeting(body: &[u8]) -> Result<Member, NetError> {
+pub fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, NetError> {
     match frame::decode(body)? {
-        Greeting::Welcome(member) => Ok(member),
+        Greeting::Welcome(member) if member.server == wanted => Ok(member),
+        Greeting::Welcome(member) => {
+            let [wanted, actual] = [wanted, member.server].map(Holder::Server);
+            Err(AuthError::WrongPeer { wanted, actual }.into())
+        }
         Greeting::Refused(reason) => Err(NetError::Refused(reason)),
     }
 }

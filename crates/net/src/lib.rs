@@ -5,9 +5,9 @@
 //!
 //! ```no_run
 //! # use onecopy_net::{Inbox, LinkEvent, Links, Poller, clock};
-//! # fn main() -> std::io::Result<()> {
+//! # fn run(credential: onecopy_auth::Credential) -> std::io::Result<()> {
 //! let mut poller = Poller::new(std::time::Duration::from_micros(200))?;
-//! let mut links = Links::<()>::new(&poller);
+//! let mut links = Links::<()>::new(&poller, credential);
 //! let mut inbox = Inbox::default();
 //! loop {
 //!     links.begin_round(poller.wait(links.deadline())?);

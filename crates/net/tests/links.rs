@@ -2,8 +2,10 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
+use onecopy_auth::{AuthError, Authority, Credential, Encryption, Holder, Stream};
 use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller, clock};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
 use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId, Time};
@@ -25,6 +27,8 @@ struct Loop {
     links: Links<()>,
     inbox: Inbox,
     listener: TcpListener,
+    credential: Credential,
+    admin: Credential,
     seen: Vec<(LinkId, Event)>,
     /// What it answers to each frame.
     answer: Option<Vec<u8>>,
@@ -32,9 +36,30 @@ struct Loop {
 
 impl Loop {
     fn new() -> Self {
+        Self::with(Encryption::Remote)
+    }
+
+    fn with(encryption: Encryption) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&dir.path().join("keys"), CLUSTER).unwrap();
+        let [credential, admin] =
+            [Holder::Server(SERVER.server), Holder::first_admin()].map(|holder| {
+                Credential::load(&authority.issue(holder, None).unwrap().0, CLUSTER, encryption)
+                    .unwrap()
+            });
         let poller = Poller::new(Duration::ZERO).unwrap();
-        let (links, listener) = (Links::new(&poller), TcpListener::bind("127.0.0.1:0").unwrap());
-        Self { poller, links, inbox: Inbox::default(), listener, seen: Vec::new(), answer: None }
+        let links = Links::new(&poller, credential.clone());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        Self {
+            poller,
+            links,
+            inbox: Inbox::default(),
+            listener,
+            credential,
+            admin,
+            seen: Vec::new(),
+            answer: None,
+        }
     }
 
     fn round(&mut self) {
@@ -81,32 +106,38 @@ impl Loop {
     }
 
     fn accept(&mut self) -> LinkId {
-        self.links.accept(self.listener.accept().unwrap().0, CLUSTER, ())
+        self.links.accept(self.listener.accept().unwrap().0, ())
     }
 
     /// A plain socket whose hello has been answered, and its link.
     fn caller(&mut self) -> (TcpStream, LinkId) {
-        let mut socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
-        socket.set_nodelay(true).unwrap();
-        let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
-        let hello = Hello { version: WIRE_VERSION, cluster: CLUSTER, caller };
-        socket.write_all(&framed(&hello)).unwrap();
+        let socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
+        let (admin, deadline) = (self.admin.clone(), Instant::now() + PATIENCE);
+        let greeted = thread::spawn(move || {
+            let stream = Stream::dial(socket, &admin, Holder::Server(SERVER.server), deadline)?;
+            let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
+            stream.send(&framed(&Hello { version: WIRE_VERSION, cluster: CLUSTER, caller }))?;
+            let mut greeting = Vec::new();
+            while greeting != framed(&Greeting::Welcome(SERVER)) {
+                stream.receive(&mut greeting, deadline)?;
+            }
+            stream.socket().try_clone()
+        });
         let link = self.accept();
         assert!(matches!(self.next(), (_, Event::Open)));
-        socket.read_exact(&mut framed(&Greeting::Welcome(SERVER))).unwrap();
-        (socket, link)
+        (greeted.join().unwrap().unwrap(), link)
     }
 
     /// Dials its own listener by `host`, and gives the dialled and the accepted link.
-    fn dial_self(&mut self, host: &str, cluster: ClusterId, server: ServerId) -> [LinkId; 2] {
+    fn dial_self(&mut self, host: &str, server: ServerId) -> [LinkId; 2] {
         let address = format!("{host}:{}", self.listener.local_addr().unwrap().port());
-        let dialled = self.links.dial(&address, cluster, server, Caller::Server(SERVER), ());
+        let dialled = self.links.dial(&address, server, Caller::Server(SERVER), ());
         self.run_until(|this| this.links.remote_address(dialled).is_some());
         [dialled, self.accept()]
     }
 
     fn open_pair(&mut self) -> [LinkId; 2] {
-        let pair = self.dial_self("localhost", CLUSTER, SERVER.server);
+        let pair = self.dial_self("localhost", SERVER.server);
         assert!(matches!([self.next().1, self.next().1], [Event::Open, Event::Open]));
         pair
     }
@@ -241,7 +272,7 @@ fn a_dial_to_a_closed_port_fails_without_a_timeout() {
     let address = node.listener.local_addr().unwrap();
     node.listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let _closed = onecopy_net::socket::Port::claim(address).unwrap();
-    node.links.dial(&address.to_string(), CLUSTER, SERVER.server, Caller::Admin, ());
+    node.links.dial(&address.to_string(), SERVER.server, Caller::Admin, ());
     let error = node.next_error();
     assert!(matches!(&error, NetError::Io(io) if io.kind() == ErrorKind::ConnectionRefused));
 }
@@ -250,24 +281,52 @@ fn a_dial_to_a_closed_port_fails_without_a_timeout() {
 fn a_dial_that_gets_no_greeting_times_out() {
     let mut node = Loop::new();
     let address = node.listener.local_addr().unwrap().to_string();
-    node.links.dial(&address, CLUSTER, SERVER.server, Caller::Admin, ());
+    node.links.dial(&address, SERVER.server, Caller::Admin, ());
     assert!(matches!(node.next_error(), NetError::TimedOut));
 }
 
 #[test]
 fn both_ends_learn_of_another_cluster() {
-    let mut both = Loop::new();
-    both.dial_self("127.0.0.1", ClusterId(8), SERVER.server);
-    assert!(matches!(both.next_error(), NetError::WrongCluster { .. }));
-    assert!(matches!(both.next_error(), NetError::Refused(why) if why.contains("wants cluster")));
+    let (mut node, mut server) = (Loop::new(), Loop::new());
+    let address = server.listener.local_addr().unwrap().to_string();
+    node.links.dial(&address, SERVER.server, Caller::Server(SERVER), ());
+    server.accept();
+    node.run_until(|node| {
+        server.round();
+        !node.seen.is_empty()
+    });
+    assert!(matches!(node.next_error(), NetError::Auth(AuthError::Foreign)));
+    assert!(matches!(server.next_error(), NetError::Auth(AuthError::Foreign)));
+}
+
+#[test]
+fn an_encrypted_link_carries_frames_of_every_size_both_ways() {
+    let mut both = Loop::with(Encryption::Always);
+    let sizes = [0, 1, 8192, 16_380, 300_000, MAX_FRAME - 4].repeat(8);
+    let messages = Vec::from_iter(sizes.iter().map(|&size| vec![size as u8; size]));
+    for link in both.open_pair() {
+        messages.iter().for_each(|bytes| both.links.send(link, &Some(bytes)));
+        both.run_until(|this| this.seen.len() == messages.len());
+        assert!(both.frames() == messages);
+        both.seen.clear();
+    }
+}
+
+#[test]
+fn an_open_link_ends_when_the_other_end_is_revoked() {
+    let mut server = Loop::new();
+    let (_socket, link) = server.caller();
+    server.credential.note_revoked([server.links.peer(link).unwrap().serial]);
+    server.links.check_credentials(clock::now());
+    assert!(matches!(server.next_error(), NetError::Auth(AuthError::Revoked { .. })));
 }
 
 #[test]
 fn a_dialler_notices_another_server() {
     let mut both = Loop::new();
-    both.dial_self("127.0.0.1", CLUSTER, ServerId(5));
-    assert!(matches!(both.next().1, Event::Open));
-    assert!(matches!(both.next_error(), NetError::WrongServer { wanted: ServerId(5), .. }));
+    both.dial_self("127.0.0.1", ServerId(5));
+    let wrong = "server 1 answers at the address of server 5";
+    assert!(both.next_error().to_string().contains(wrong));
 }
 
 #[test]

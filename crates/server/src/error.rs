@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use onecopy_auth::CredentialError;
 use onecopy_cluster::{DataDirError, FileError, format_size};
 use onecopy_store::StoreError;
 
@@ -12,6 +13,8 @@ use onecopy_store::StoreError;
 pub enum ServerError {
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
     #[error(transparent)]
     DataDir(#[from] DataDirError),
     #[error(

@@ -5,7 +5,6 @@ use std::net::TcpListener;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use onecopy_net::Links;
-use onecopy_wire::ClusterId;
 
 use crate::network::Remote;
 
@@ -31,7 +30,6 @@ pub struct Full {
 /// The listening socket.
 pub struct Gate {
     listener: TcpListener,
-    cluster: ClusterId,
     max_nodes: usize,
     /// Connections may be waiting to be accepted.
     pub knocked: bool,
@@ -41,13 +39,13 @@ pub struct Gate {
 
 impl Gate {
     /// A gate for a process that may have `open_files` open.
-    pub fn new(listener: TcpListener, cluster: ClusterId, open_files: u64) -> Self {
+    pub fn new(listener: TcpListener, open_files: u64) -> Self {
         let spare = (open_files as usize).saturating_sub(OWN_FILES + MAX_TOOLS + MAX_STRANGERS);
         let max_nodes = spare.clamp(1, MAX_NODES);
         if max_nodes < MAX_NODES {
             tracing::info!("the limit on open files leaves room for {max_nodes} database nodes");
         }
-        Self { listener, cluster, max_nodes, knocked: false, jammed: false }
+        Self { listener, max_nodes, knocked: false, jammed: false }
     }
 
     /// Accepts some of the waiting connections. After an error, the rest wait for a retry.
@@ -56,7 +54,7 @@ impl Gate {
             match self.listener.accept() {
                 Ok((socket, _)) => {
                     make_room_for_stranger(links);
-                    links.accept(socket, self.cluster, Remote::Stranger);
+                    links.accept(socket, Remote::Stranger);
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {

@@ -130,7 +130,7 @@ impl Partners {
                 && let Ok(entry) = self.file.server(server)
             {
                 let (caller, tag) = (Caller::Server(self.me), Remote::Partner(server));
-                let link = links.dial(entry.address.as_str(), self.file.id, server, caller, tag);
+                let link = links.dial(entry.address.as_str(), server, caller, tag);
                 partner.state = State::Dialling(link);
             }
         }

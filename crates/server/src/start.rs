@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use onecopy_cluster::{ClusterFile, Interest, MapLink};
+use onecopy_auth::Credential;
+use onecopy_cluster::{ClusterFile, Interest, MapLink, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, clock, socket};
 use onecopy_protocol::server::{Server, ServerIo};
@@ -39,6 +40,8 @@ pub fn start(
     dir: &Path,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<EventLoop>, ServerError> {
+    let credential = file.credential_of(Role::Server(id))?;
+    credential.follow_file()?;
     let cannot_listen = |cause| ServerError::Listen { address, cause };
     let port = socket::Port::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
@@ -49,19 +52,19 @@ pub fn start(
     let mut store = Tiers::open(dir, tier_options(file))?;
 
     let poller = Poller::new(file.poll)?;
-    let (map_link, map_updates) = follow_map(file, id, poller.waker());
+    let (map_link, map_updates) = follow_map(file, credential.clone(), id, poller.waker());
     let Some(map) = wait_for_map(&map_link, stop)? else {
         drop(map_updates);
         store.close()?;
         return Ok(None);
     };
 
-    let (links, partners) = (Links::new(&poller), Partners::new(me, file.clone()));
+    let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
     net.partners.file.learn_servers(&map.servers);
     let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
-    let gate = Gate::new(port.listen().map_err(cannot_listen)?, file.id, open_files);
+    let gate = Gate::new(port.listen().map_err(cannot_listen)?, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     Ok(Some(EventLoop::new(me, Machine { server, net, store }, gate, poller, stop)?))
 }
@@ -74,9 +77,14 @@ fn tier_options(file: &ClusterFile) -> TierOptions {
     }
 }
 
-fn follow_map(file: &ClusterFile, id: ServerId, waker: Waker) -> (MapLink, Receiver<MapUpdate>) {
+fn follow_map(
+    file: &ClusterFile,
+    credential: Credential,
+    id: ServerId,
+    waker: Waker,
+) -> (MapLink, Receiver<MapUpdate>) {
     let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
-    let link = MapLink::start(file, Interest::Server(id), move |update| {
+    let link = MapLink::start(file, credential, Interest::Server(id), move |update| {
         if sender.send(update).is_ok() {
             waker.wake();
         }

@@ -57,6 +57,11 @@ id!(
     Token(u64), "{:016x}"
 );
 
+id!(
+    /// One credential, drawn at random when it is issued.
+    Serial(u64), "{:016x}"
+);
+
 impl VolumeId {
     /// The highest id that fits a block address.
     pub const MAX: Self = Self((1 << 24) - 1);

@@ -17,7 +17,7 @@ pub mod time;
 
 pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, UNREAD, ZERO_BLOCK, checksum};
 pub use ids::{
-    ClusterId, Incarnation, Member, NodeId, ServerId, SessionId, ShardId, Term, Token, Version,
-    VolumeId,
+    ClusterId, Incarnation, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term, Token,
+    Version, VolumeId,
 };
 pub use time::Time;

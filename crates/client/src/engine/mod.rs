@@ -129,6 +129,7 @@ impl Engine {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.tick();
+            self.world.links.check_credentials(now);
         }
         self.world.links.flush(now);
     }

@@ -1,5 +1,6 @@
 //! The node machine's outputs: connections to servers, callers' results and the copy log.
 
+use onecopy_auth::Credential;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError, Poller, clock};
@@ -16,7 +17,9 @@ use crate::Counters;
 
 /// Who this node is, to servers and to the checker of copies.
 pub(crate) struct Identity {
-    pub node: NodeId,
+    pub credential: Credential,
+    /// See [`onecopy_auth::Holder::node_id`].
+    pub seed: NodeId,
     pub label: String,
     pub copy_log: Option<CopyLog>,
 }
@@ -39,7 +42,7 @@ pub(super) struct World {
 impl World {
     pub fn new(file: &ClusterFile, identity: Identity, poller: &Poller) -> Self {
         Self {
-            links: Links::new(poller),
+            links: Links::new(poller, identity.credential.clone()),
             calls: Calls::default(),
             counters: Counters::default(),
             closed: false,
@@ -103,10 +106,9 @@ impl NodeNet<Page> for World {
     fn connect(&mut self, server: ServerId, dial: u64) {
         self.disconnect(server);
         if let Ok(entry) = self.file.server(server) {
-            let Identity { node, label, .. } = &self.identity;
-            let caller = Caller::Node { node: *node, dial, label: label.clone() };
-            let link =
-                self.links.dial(entry.address.as_str(), self.file.id, server, caller, server);
+            let Identity { seed, label, .. } = &self.identity;
+            let caller = Caller::Node { node: *seed, dial, label: label.clone() };
+            let link = self.links.dial(entry.address.as_str(), server, caller, server);
             self.link_to.insert(server, link);
         } else {
             self.undialled.push(server);

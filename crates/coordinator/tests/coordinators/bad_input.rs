@@ -1,15 +1,16 @@
 //! Wrong callers, wrong frames and wrong directories.
 
 use std::fs;
-use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
+use onecopy_auth::{Holder, Stream};
 use onecopy_cluster::messages::{FromLink, Hello, MAX_REPLY, Purpose, Reply, VERSION};
-use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, MapLink};
+use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, Role};
 use onecopy_wire::{ClusterId, ShardId, frame};
 use serde::Serialize;
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, takeover};
+use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
 
 fn framed(message: impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -19,11 +20,13 @@ fn framed(message: impl Serialize) -> Vec<u8> {
 
 /// Sends `bytes` to coordinator 0, and returns the reason in its last frame.
 fn rejection(cluster: &Cluster, bytes: &[u8]) -> String {
-    let mut stream = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
-    stream.set_read_timeout(Some(EVENTUALLY)).unwrap();
-    stream.write_all(bytes).unwrap();
-    let mut received = Vec::new();
-    stream.read_to_end(&mut received).unwrap();
+    let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
+    let credential = cluster.file.credential_of(Role::Coordinator(0)).unwrap();
+    let (mut received, deadline) = (Vec::new(), Instant::now() + EVENTUALLY);
+    let stream = Stream::dial(socket, &credential, Holder::Coordinator(0), deadline).unwrap();
+    stream.send(bytes).unwrap();
+    while stream.receive(&mut received, deadline).is_ok() {}
+    assert!(Instant::now() < deadline, "it did not hang up");
     let (mut rest, mut last) = (&received[..], &[][..]);
     while let Some(body) = frame::body(rest, MAX_REPLY).unwrap() {
         (rest, last) = (&rest[frame::PREFIX + body.len()..], body);
@@ -48,6 +51,7 @@ fn bad_frames_are_told_why_and_harm_nothing() {
         (framed(()), "malformed"),
         (framed((VERSION + 1, "a later release's hello")), "same onecopy release"),
         (framed(Hello { coordinator: 4, ..hello }), "coordinator 0 answers there"),
+        (framed(Hello { cluster: ClusterId(7), ..hello }), "belongs to cluster"),
         (after_hello(Purpose::Call, &framed([200u8; 9])), "malformed"),
         (after_hello(Purpose::Call, &framed(vec![0u8; 100_000])), "over the limit"),
         (after_hello(Purpose::Link, &framed(FromLink::Propose(vec![proposal; 513]))), "at most"),
@@ -64,13 +68,16 @@ fn bad_frames_are_told_why_and_harm_nothing() {
 #[test]
 fn a_caller_of_another_cluster_is_told_so_without_a_wait() {
     let cluster = Cluster::running(3, 2);
-    let other = ClusterFile { id: ClusterId(!cluster.file.id.0), ..cluster.file.clone() };
+    let credentials = cluster.file.credentials.join("other");
+    let other =
+        ClusterFile { id: ClusterId(!cluster.file.id.0), credentials, ..cluster.file.clone() };
+    other.create_credentials().unwrap();
     let forever = std::time::Duration::MAX;
     let call = Control::new(&other).with_timeout(forever).create_volume("v", 1).unwrap_err();
-    let link = MapLink::start(&other, Interest::Everything, drop).first_map(forever).unwrap_err();
+    let link = start_link(&other, Interest::Everything, drop).first_map(forever).unwrap_err();
     for error in [call, link] {
         let ControlError::Rejected(reason) = error else { panic!("{error}") };
-        assert!(reason.contains(&format!("belongs to cluster {}", cluster.file.id)), "{reason}");
+        assert!(reason.contains("credentials of different clusters"), "{reason}");
     }
 }
 
@@ -115,7 +122,7 @@ fn a_crowd_is_turned_away_and_the_coordinators_still_reach_each_other() {
     cluster.ids().for_each(|id| cluster.start(id));
     let leader = cluster.settle()[0];
     let server = Watcher::new(&cluster.file, Interest::Everything);
-    let link = |_| MapLink::start(&cluster.file, Interest::Everything, drop);
+    let link = |_| start_link(&cluster.file, Interest::Everything, drop);
     let crowd: Vec<_> = (0..24).map(link).collect();
     let full = || {
         let mut problems = cluster.control.coordinators().into_iter().map(|it| it.problem);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest, MapLink};
+use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest, MapLink, Role};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{Incarnation, Member, ShardId, Version};
+use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use tempfile::TempDir;
@@ -64,7 +64,9 @@ impl Cluster {
         let file =
             ClusterFile::new((7400..).take(coordinators).map(address), (1..=servers).map(address));
         let dir = TempDir::new().unwrap();
+        let file = file.at(dir.path().join("cluster.toml"));
         file.save(dir.path().join("cluster.toml")).unwrap();
+        file.create_credentials().unwrap();
         let control = Control::new(&file).with_timeout(EVENTUALLY);
         let children = (0..coordinators).map(|_| None).collect();
         Self { file, control, trust_disk: false, open_files: None, dir, children }
@@ -166,6 +168,16 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// A link with the credential of the server of interest, or else of the first.
+pub fn start_link(
+    file: &ClusterFile,
+    interest: Interest,
+    on_update: impl FnMut(MapUpdate) + Send + 'static,
+) -> MapLink {
+    let server = if let Interest::Server(id) = interest { id } else { ServerId(0) };
+    MapLink::start(file, file.credential_of(Role::Server(server)).unwrap(), interest, on_update)
+}
+
 /// A link, with a record of all that it has delivered.
 pub struct Watcher {
     pub link: MapLink,
@@ -177,7 +189,7 @@ impl Watcher {
     pub fn new(file: &ClusterFile, interest: Interest) -> Self {
         let heard = Arc::new((Mutex::new(Vec::new()), Condvar::new()));
         let record = Arc::clone(&heard);
-        let link = MapLink::start(file, interest, move |update| {
+        let link = start_link(file, interest, move |update| {
             record.0.lock().push(update);
             record.1.notify_all();
         });

@@ -3,11 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use onecopy_cluster::{Interest, MapLink};
+use onecopy_cluster::Interest;
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ServerId, ShardId, Version};
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, takeover};
+use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
 
 #[test]
 fn a_change_reaches_only_those_interested_and_only_as_a_delta() {
@@ -68,7 +68,7 @@ fn nothing_leaves_a_leader_without_a_majority() {
     let proposal = takeover(&server.first_entry(ShardId(0)), 1);
     // Far more than the queues hold. It must neither block nor break anything.
     server.link.propose(&vec![proposal; 1_000_000]);
-    let late = MapLink::start(&cluster.file, Interest::Everything, drop);
+    let late = start_link(&cluster.file, Interest::Everything, drop);
     assert!(late.first_map(Duration::from_secs(3)).is_err());
     assert_eq!(server.updates(), []);
 

@@ -5,10 +5,10 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use onecopy_cluster::{Interest, MapLink};
+use onecopy_cluster::Interest;
 use onecopy_wire::{ServerId, ShardId};
 
-use crate::harness::{Cluster, EVENTUALLY, Watcher, takeover};
+use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
 
 fn timed(work: impl FnOnce()) -> Duration {
     let started = Instant::now();
@@ -95,10 +95,10 @@ fn a_thousand_links() {
     let (heard, hearings) = mpsc::channel();
     let started = Instant::now();
     let servers: Vec<_> = (0..750)
-        .map(|id| MapLink::start(&cluster.file, Interest::Server(ServerId(id)), drop))
+        .map(|id| start_link(&cluster.file, Interest::Server(ServerId(id)), drop))
         .collect();
     let node = |heard: mpsc::Sender<_>| {
-        MapLink::start(&cluster.file, Interest::Everything, move |update| {
+        start_link(&cluster.file, Interest::Everything, move |update| {
             let _ = heard.send(update.shards.len());
         })
     };

@@ -1,12 +1,14 @@
 //! Servers that answer a tool's questions over real sockets, from a state that a test makes up.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::io::{self};
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use onecopy_cluster::{Address, ClusterFile};
+use onecopy_auth::Stream;
+use onecopy_cluster::{Address, ClusterFile, Role};
 use onecopy_wire::frame::{self, Greeting};
 use onecopy_wire::inspect::*;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
@@ -39,6 +41,7 @@ pub struct World {
 }
 
 pub struct Fake {
+    _dir: tempfile::TempDir,
     pub file: ClusterFile,
     pub world: Arc<Mutex<World>>,
 }
@@ -59,7 +62,9 @@ impl Fake {
         let listen = |_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let listeners = Vec::from_iter((0..servers).map(listen));
         let addresses = listeners.iter().map(|it| Address::from(it.local_addr().unwrap()));
-        let file = ClusterFile::new([], addresses);
+        let dir = tempfile::tempdir().unwrap();
+        let file = ClusterFile::new([], addresses).at(dir.path().join("cluster.toml"));
+        file.create_credentials().unwrap();
         let mut world = World { map: file.initial_map().unwrap(), nodes, ..World::default() };
         for entry in &mut world.map.shards {
             let [primary, mirror] = entry.home.map(|server| Some(member(server)));
@@ -68,15 +73,16 @@ impl Fake {
         (0..blocks).for_each(|number| world.put(block(number), number % 2 == 0));
         let world = Arc::new(Mutex::new(world));
         for (server, listener) in (0..).map(ServerId).zip(listeners) {
-            let world = world.clone();
+            let (world, credential) = (world.clone(), file.credential_of(Role::Server(server)));
             thread::spawn(move || {
-                for stream in listener.incoming().flatten() {
+                for socket in listener.incoming().flatten() {
+                    let stream = Stream::accept(socket, credential.as_ref().unwrap()).unwrap();
                     let world = world.clone();
                     thread::spawn(move || serve(stream, server, &world));
                 }
             });
         }
-        Self { file, world }
+        Self { file, world, _dir: dir }
     }
 
     pub fn change<T>(&self, change: impl FnOnce(&mut World) -> T) -> T {
@@ -84,16 +90,16 @@ impl Fake {
     }
 }
 
-fn serve(mut stream: TcpStream, server: ServerId, world: &Mutex<World>) -> io::Result<()> {
+fn serve(stream: Stream, server: ServerId, world: &Mutex<World>) -> io::Result<()> {
     let mut reply = Vec::new();
-    read_frame(&mut stream)?;
+    read_frame(&stream)?;
     if world.lock().unwrap().frozen.contains(&Place::Ram(server)) {
-        return read_frame(&mut stream).map(drop);
+        return read_frame(&stream).map(drop);
     }
     frame::encode(&Greeting::Welcome(member(server)), &mut reply);
     loop {
-        stream.write_all(&std::mem::take(&mut reply))?;
-        let query = frame::decode(&read_frame(&mut stream)?).unwrap();
+        stream.send(&std::mem::take(&mut reply))?;
+        let query = frame::decode(&read_frame(&stream)?).unwrap();
         let mut world = world.lock().unwrap();
         frame::encode(&world.answer(server, query), &mut reply);
         for addr in world.restless.clone() {
@@ -104,11 +110,13 @@ fn serve(mut stream: TcpStream, server: ServerId, world: &Mutex<World>) -> io::R
     }
 }
 
-fn read_frame(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
-    let mut prefix = [0; frame::PREFIX];
-    stream.read_exact(&mut prefix)?;
-    let mut body = vec![0; u32::from_le_bytes(prefix) as usize];
-    stream.read_exact(&mut body).map(|()| body)
+/// A tool sends one frame at a time.
+fn read_frame(stream: &Stream) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    while frame::body(&bytes, frame::MAX_FRAME).unwrap().is_none() {
+        stream.receive(&mut bytes, Instant::now() + Duration::from_secs(60))?;
+    }
+    Ok(bytes.split_off(frame::PREFIX))
 }
 
 impl World {

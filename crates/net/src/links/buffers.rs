@@ -5,6 +5,7 @@ use std::mem;
 use std::net::TcpStream;
 use std::ops::Range;
 
+use onecopy_auth::{Channel, MAX_RECORD};
 use onecopy_wire::frame::{self, FrameError, MAX_FRAME, PREFIX};
 use rustix::io::Errno;
 use rustix::net::{self, RecvFlags, SendFlags};
@@ -51,21 +52,40 @@ impl Spares {
 pub(super) struct Outbox {
     bytes: Vec<u8>,
     sent: usize,
+    /// The frames that have yet to pass through the link's channel, while it has one.
+    unsealed: Vec<u8>,
 }
 
 impl Outbox {
     pub fn len(&self) -> usize {
+        self.ready() + self.unsealed.len()
+    }
+
+    /// How many bytes wait only for the socket.
+    pub fn ready(&self) -> usize {
         self.bytes.len() - self.sent
     }
 
-    pub fn push(&mut self, message: &impl Serialize, spares: &mut Spares) {
+    pub fn push(&mut self, message: &impl Serialize, to_seal: bool, spares: &mut Spares) {
+        let bytes = if to_seal { &mut self.unsealed } else { &mut self.bytes };
+        spares.lend(bytes);
+        frame::encode(message, bytes);
+    }
+
+    /// Readies what the channel has to say and, if it takes them yet, the frames.
+    pub fn seal(&mut self, channel: &mut Channel, spares: &mut Spares) {
         spares.lend(&mut self.bytes);
-        frame::encode(message, &mut self.bytes);
+        if channel.seal(&self.unsealed, &mut self.bytes) {
+            spares.take_back(&mut self.unsealed);
+        }
+        if self.bytes.is_empty() {
+            spares.take_back(&mut self.bytes);
+        }
     }
 
     /// Makes one send, of as much as the socket takes.
     pub fn send(&mut self, socket: &TcpStream, spares: &mut Spares) -> Result<(), Errno> {
-        if self.len() == 0 {
+        if self.ready() == 0 {
             return Ok(());
         }
         match net::send(socket, &self.bytes[self.sent..], SendFlags::NOSIGNAL) {
@@ -73,10 +93,10 @@ impl Outbox {
             Err(Errno::AGAIN | Errno::INTR) => {}
             Err(errno) => return Err(errno),
         }
-        if self.len() == 0 {
+        if self.ready() == 0 {
             spares.take_back(&mut self.bytes);
             self.sent = 0;
-        } else if self.sent >= self.len() {
+        } else if self.sent >= self.ready() {
             self.bytes.drain(..mem::take(&mut self.sent));
         }
         Ok(())
@@ -89,6 +109,8 @@ impl Outbox {
 pub struct Inbox {
     bytes: Box<[u8]>,
     unread: Range<usize>,
+    /// What a socket gave, on its way through a channel.
+    sealed: Box<[u8]>,
     /// Whose bytes these are, and how many more frames it may deliver.
     pub(super) turn: Option<(LinkId, usize)>,
 }
@@ -96,7 +118,8 @@ pub struct Inbox {
 impl Default for Inbox {
     fn default() -> Self {
         let bytes = vec![0; PREFIX + MAX_FRAME + RECEIVE_BYTES].into();
-        Self { bytes, unread: 0..0, turn: None }
+        let sealed = vec![0; RECEIVE_BYTES - MAX_RECORD].into();
+        Self { bytes, unread: 0..0, sealed, turn: None }
     }
 }
 
@@ -105,6 +128,7 @@ impl Inbox {
     pub(super) fn fill(
         &mut self,
         socket: &TcpStream,
+        channel: Option<&mut Channel>,
         left: &mut Vec<u8>,
         limit: usize,
         spares: &mut Spares,
@@ -112,13 +136,21 @@ impl Inbox {
         self.unread = 0..0;
         let (start, mut end) = (left.len(), left.len());
         if frame::body(left, limit)?.is_none() {
-            let room = &mut self.bytes[start..start + RECEIVE_BYTES];
-            match net::recv(socket, room, RecvFlags::empty()) {
+            let mut room = &mut self.bytes[start..start + RECEIVE_BYTES];
+            let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
+            let count = match net::recv(socket, into, RecvFlags::empty()) {
                 Ok((0, _)) => return Err(NetError::HungUp),
-                Ok((count, _)) => end += count,
+                Ok((count, _)) => count,
                 Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
                 Err(errno) => return Err(errno.into()),
-            }
+            };
+            end += match channel {
+                Some(channel) => {
+                    channel.open(&self.sealed[..count], &mut room)?;
+                    RECEIVE_BYTES - room.len()
+                }
+                None => count,
+            };
         }
         if let Some(prefix) = left.first_chunk::<PREFIX>() {
             // A long frame gathers in `left`, or a trickle would be copied to and fro for each byte.

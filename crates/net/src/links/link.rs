@@ -3,8 +3,9 @@
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 
+use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
-use onecopy_wire::{ClusterId, ServerId, Time};
+use onecopy_wire::{ServerId, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
@@ -26,8 +27,8 @@ pub(super) enum Phase {
     Resolving(String, ServerId),
     /// Dialled, with the hello queued or sent.
     AwaitingGreeting(ServerId),
-    /// Accepted by a server of this cluster.
-    AwaitingHello(ClusterId),
+    /// Accepted by a server.
+    AwaitingHello,
     Open,
     /// Ended, and its owner has yet to hear of it.
     Failed(NetError),
@@ -38,6 +39,10 @@ pub(super) struct Link<T> {
     pub tag: T,
     pub phase: Phase,
     pub socket: Option<TcpStream>,
+    /// Its TLS. A link that goes on in the clear drops it once it is open.
+    pub channel: Option<Box<Channel>>,
+    /// Who is at the other end, once it is open.
+    pub peer: Option<Box<Pass>>,
     /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
     /// other end never is, so two processes cannot wait for each other.
     pub is_caller: bool,
@@ -61,10 +66,12 @@ impl<T> Link<T> {
         Self {
             id,
             tag,
-            awaits_greeting: matches!(phase, Phase::AwaitingHello(_)),
+            awaits_greeting: matches!(phase, Phase::AwaitingHello),
             turn_frames: TURN_FRAMES,
             phase,
             socket: None,
+            channel: None,
+            peer: None,
             is_caller: false,
             outbox: Outbox::default(),
             left: Vec::new(),
@@ -89,8 +96,12 @@ impl<T> Link<T> {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
     pub fn frame_limit(&self) -> usize {
-        if matches!(self.phase, Phase::Open) { MAX_FRAME } else { handshake::MAX_FRAME }
+        if self.is_open() { MAX_FRAME } else { handshake::MAX_FRAME }
     }
 
     pub fn is_paused(&self) -> bool {

@@ -18,6 +18,7 @@ use std::time::Duration;
 pub use buffers::Inbox;
 use buffers::Spares;
 use link::{Link, Phase};
+use onecopy_auth::{Credential, Pass};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, Time};
 use resolver::Resolver;
@@ -45,7 +46,8 @@ impl LinkId {
 pub enum LinkEvent<'a> {
     /// The server that was dialled let us in. Messages may be sent from now.
     Connected(Member),
-    /// An accepted link said a valid hello. Answer with [`Links::welcome`] or [`Links::refuse`].
+    /// An accepted link said a hello that its credential allows. Answer with
+    /// [`Links::welcome`] or [`Links::refuse`].
     Hello(Caller),
     /// The body of a frame, for [`onecopy_wire::frame::decode`].
     Frame(&'a [u8]),
@@ -56,6 +58,11 @@ pub enum LinkEvent<'a> {
 /// The links of one loop, each with a tag that tells its owner what it is for.
 pub struct Links<T> {
     table: Table<T>,
+    credential: Credential,
+    /// When the open links' credentials are next checked.
+    next_check: Time,
+    /// How many more turns of this round may go to handshakes.
+    handshake_turns: usize,
     opened: u64,
     waker: Waker,
     resolver: Resolver,
@@ -92,10 +99,13 @@ impl<T> Table<T> {
 }
 
 impl<T: Copy> Links<T> {
-    /// No links yet. `poller` will wait for them.
-    pub fn new(poller: &Poller) -> Self {
+    /// No links yet. `poller` will wait for them, and each will show `credential`.
+    pub fn new(poller: &Poller, credential: Credential) -> Self {
         Self {
             table: Table(Slab::new()),
+            credential,
+            next_check: Time::ZERO,
+            handshake_turns: 0,
             opened: 0,
             waker: poller.waker(),
             resolver: Resolver::new(),
@@ -120,6 +130,11 @@ impl<T: Copy> Links<T> {
     /// The address of a link's other end.
     pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
         self.table.get(id)?.socket.as_ref()?.peer_addr().ok()
+    }
+
+    /// Who is at an open link's other end.
+    pub fn peer(&self, id: LinkId) -> Option<&Pass> {
+        self.table.get(id)?.peer.as_deref()
     }
 
     /// When the next round must start even if no socket is ready.

@@ -1,27 +1,26 @@
 //! Dials, accepts and handshakes.
 
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
+use onecopy_auth::{Channel, Credential, Holder};
 use onecopy_wire::frame::{Caller, Greeting};
-use onecopy_wire::{ClusterId, Member, ServerId};
+use onecopy_wire::{Member, ServerId, Time};
 
 use super::link::{Link, Phase};
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
 use crate::{NetError, clock, handshake, socket};
 
+/// How often the credentials of open links are checked.
+const CHECK_GAP: Duration = Duration::from_millis(250);
+
 impl<T: Copy> Links<T> {
     /// Dials `server` at `host:port` and says hello. The outcome is [`LinkEvent::Connected`] or
     /// [`LinkEvent::Closed`], within [`HANDSHAKE_TIMEOUT`].
-    pub fn dial(
-        &mut self,
-        address: &str,
-        cluster: ClusterId,
-        server: ServerId,
-        caller: Caller,
-        tag: T,
-    ) -> LinkId {
+    pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
-        self.send(id, &handshake::hello(cluster, caller));
+        let hello = handshake::hello(self.credential.cluster(), caller);
+        self.table.0[id.slot()].outbox.push(&hello, true, &mut self.spares);
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
             Err(_) => self.resolver.look_up(address, &self.waker).map_err(NetError::from),
@@ -32,12 +31,13 @@ impl<T: Copy> Links<T> {
         id
     }
 
-    /// Takes a socket accepted by a server of `cluster`. The outcome is [`LinkEvent::Hello`] or
-    /// [`LinkEvent::Closed`]. A caller whose hello is wrong is told why.
-    pub fn accept(&mut self, socket: TcpStream, cluster: ClusterId, tag: T) -> LinkId {
-        let id = self.add(tag, Phase::AwaitingHello(cluster));
-        let attached = socket.set_nonblocking(true).map_err(NetError::from);
-        if let Err(error) = attached.and_then(|()| self.attach(id, socket)) {
+    /// Takes a socket that a server accepted. The outcome is [`LinkEvent::Hello`] or
+    /// [`LinkEvent::Closed`]. A caller whose credential or hello is wrong is told why.
+    pub fn accept(&mut self, socket: TcpStream, tag: T) -> LinkId {
+        let id = self.add(tag, Phase::AwaitingHello);
+        let remote = socket.set_nonblocking(true).and_then(|()| socket.peer_addr());
+        let channel = remote.map(|remote| Channel::accept(&self.credential, remote.ip()));
+        if let Err(error) = channel.map_err(Into::into).and_then(|it| self.attach(id, socket, it)) {
             self.fail(id, error);
         }
         id
@@ -75,12 +75,15 @@ impl<T: Copy> Links<T> {
         id
     }
 
-    fn attach(&mut self, id: LinkId, socket: TcpStream) -> Result<(), NetError> {
-        Ok(self.table.0[id.slot()].attach(socket, self.waker.epoll())?)
+    fn attach(&mut self, id: LinkId, socket: TcpStream, channel: Channel) -> Result<(), NetError> {
+        let link = &mut self.table.0[id.slot()];
+        link.channel = Some(channel.into());
+        Ok(link.attach(socket, self.waker.epoll())?)
     }
 
     fn connect(&mut self, id: LinkId, server: ServerId, to: SocketAddr) -> Result<(), NetError> {
-        self.attach(id, socket::dial(to)?)?;
+        let channel = Channel::dial(&self.credential, to.ip(), Holder::Server(server));
+        self.attach(id, socket::dial(to)?, channel)?;
         self.table.0[id.slot()].phase = Phase::AwaitingGreeting(server);
         self.transmit(id);
         Ok(())
@@ -109,11 +112,15 @@ impl<T: Copy> Links<T> {
     /// Reads a link's first frame.
     pub(super) fn shake_hands(
         link: &mut Link<T>,
+        credential: &Credential,
         body: &[u8],
     ) -> Result<LinkEvent<'static>, NetError> {
+        let peer = link.channel.as_ref().and_then(|channel| channel.peer());
+        let peer = peer.expect("a channel yields no frame before it knows its peer");
+        credential.check(peer)?;
         let event = match link.phase {
-            Phase::AwaitingHello(cluster) => {
-                let caller = handshake::read_hello(body, cluster)?;
+            Phase::AwaitingHello => {
+                let caller = handshake::read_hello(body, credential.cluster(), &peer.holder)?;
                 link.is_caller = !matches!(caller, Caller::Server(_));
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.
@@ -121,29 +128,44 @@ impl<T: Copy> Links<T> {
                 }
                 LinkEvent::Hello(caller)
             }
-            Phase::AwaitingGreeting(wanted) => match handshake::read_greeting(body)? {
-                member if member.server == wanted => LinkEvent::Connected(member),
-                member => return Err(NetError::WrongServer { wanted, actual: member.server }),
-            },
+            Phase::AwaitingGreeting(wanted) => {
+                LinkEvent::Connected(handshake::read_greeting(body, wanted)?)
+            }
             _ => unreachable!("only a link in its handshake has a socket and is not open"),
         };
-        link.phase = Phase::Open;
+        (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
         Ok(event)
     }
 
     /// Fails a link over what it sent. If that was wrong, the other side is told why.
     pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
-        use NetError::{Frame, WrongCluster, WrongVersion};
-        if matches!(error, Frame(_) | WrongVersion(_) | WrongCluster { .. }) {
+        use NetError::{Auth, Frame, WrongCluster, WrongVersion};
+        if matches!(error, Auth(_) | Frame(_) | WrongVersion(_) | WrongCluster { .. }) {
             self.explain(id, &error.to_string());
             self.transmit(id);
         }
         self.fail(id, error);
     }
 
+    /// Ends the links whose other end's credential has since been revoked, or has expired. Call it
+    /// at every tick.
+    pub fn check_credentials(&mut self, now: Time) {
+        if now < self.next_check {
+            return;
+        }
+        self.next_check = now + CHECK_GAP;
+        let links = self.table.0.iter().filter(|(_, link)| link.is_open());
+        let invalid = links.filter_map(|(_, link)| {
+            Some((link.id, self.credential.check(link.peer.as_ref()?).err()?))
+        });
+        for (id, error) in Vec::from_iter(invalid) {
+            self.reject(id, error.into());
+        }
+    }
+
     pub(super) fn expire_handshakes(&mut self) {
         while let Some(&(deadline, id)) = self.handshakes.front() {
-            if self.table.live(id).is_some_and(|link| !matches!(link.phase, Phase::Open)) {
+            if self.table.live(id).is_some_and(|link| !link.is_open()) {
                 if clock::now() < deadline {
                     break;
                 }

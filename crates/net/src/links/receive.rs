@@ -6,6 +6,10 @@ use super::link::Phase;
 use super::{Inbox, LinkEvent, LinkId, Links};
 use crate::{NetError, Ready, handshake};
 
+/// The most turns in a round that go to handshakes. Each takes about 0.1 ms, and a crowd of them
+/// must not hold up the links that are open.
+const HANDSHAKE_TURNS: usize = 4;
+
 /// An event that does not borrow the inbox yet.
 enum Step {
     Frame(Range<usize>),
@@ -15,6 +19,7 @@ enum Step {
 impl<T: Copy> Links<T> {
     /// Starts a round with what the poller found. Keys that are no link's are ignored.
     pub fn begin_round(&mut self, ready: &[Ready]) {
+        self.handshake_turns = HANDSHAKE_TURNS;
         self.connect_resolved();
         for ready in ready {
             let id = LinkId(ready.key);
@@ -59,10 +64,18 @@ impl<T: Copy> Links<T> {
 
     fn begin_turn(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<(), NetError> {
         let Some(link) = self.table.live(id) else { return Ok(()) };
+        if !link.is_open() {
+            let Some(left) = self.handshake_turns.checked_sub(1) else {
+                self.next_turns.push(id);
+                return Ok(());
+            };
+            self.handshake_turns = left;
+        }
         link.queued = false;
         let limit = link.frame_limit();
         if let Some(socket) = &link.socket {
-            inbox.fill(socket, &mut link.left, limit, &mut self.spares)?;
+            let channel = link.channel.as_deref_mut();
+            inbox.fill(socket, channel, &mut link.left, limit, &mut self.spares)?;
             inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
@@ -81,7 +94,7 @@ impl<T: Copy> Links<T> {
                 handshake::check_not_dismissed(inbox.body(at.clone()))?;
                 Step::Frame(at)
             }
-            _ => Step::Handshake(Self::shake_hands(link, inbox.body(at))?),
+            _ => Step::Handshake(Self::shake_hands(link, &self.credential, inbox.body(at))?),
         };
         Ok(Some((link.tag, step)))
     }
@@ -90,8 +103,8 @@ impl<T: Copy> Links<T> {
         inbox.turn = None;
         let Some(link) = self.table.live(id) else { return };
         inbox.leave(&mut link.left, &mut self.spares);
-        if link.is_caller && link.outbox.len() > 0 {
-            // Other links' turns rarely add to a caller's answers, so these need not wait for them.
+        // Other links' turns rarely add to a caller's answers, so these need not wait for them.
+        if link.is_caller && link.outbox.len() > 0 || !link.is_open() {
             self.transmit(id);
         } else {
             self.queue_if_frames_left(id);

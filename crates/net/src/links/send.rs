@@ -53,7 +53,7 @@ impl<T: Copy> Links<T> {
 
     fn queue(&mut self, id: LinkId, message: &impl Serialize, lazily: bool) {
         let Some(link) = self.table.live(id) else { return };
-        link.outbox.push(message, &mut self.spares);
+        link.outbox.push(message, link.channel.is_some(), &mut self.spares);
         if link.is_stalled() {
             let waiting = link.outbox.len();
             self.fail(id, NetError::Stalled(waiting));
@@ -75,8 +75,14 @@ impl<T: Copy> Links<T> {
         let Some(link) = self.table.live(id) else { return };
         link.send_by = Time::NEVER;
         let Some(socket) = &link.socket else { return };
+        if let Some(channel) = &mut link.channel {
+            link.outbox.seal(channel, &mut self.spares);
+            if channel.is_spent() && link.is_open() {
+                link.channel = None;
+            }
+        }
         let sent = link.outbox.send(socket, &mut self.spares);
-        link.blocked = link.outbox.len() > 0;
+        link.blocked = link.outbox.ready() > 0;
         match sent.and_then(|()| link.update_watch(self.waker.epoll())) {
             Ok(()) => self.queue_if_frames_left(id),
             Err(errno) => self.fail(id, errno.into()),

@@ -169,6 +169,7 @@ impl EventLoop {
         }
         let Network { partners, links, .. } = &mut self.machine.net;
         partners.dial(now, links);
+        links.check_credentials(now);
         self.relays.expire(now, links);
     }
 

@@ -1,0 +1,180 @@
+//! A process's own credential, and what it knows of revoked ones.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use onecopy_wire::{ClusterId, Serial};
+use parking_lot::RwLock;
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::tls::Settings;
+use crate::{AuthError, CredentialError, Holder, Pass};
+
+/// How often a running process looks whether its credential's file was replaced.
+const RELOAD: Duration = Duration::from_secs(1);
+const MAX_FILE: u64 = 64 << 10;
+
+/// Which connections stay encrypted after their handshake. One does if either end says so.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Encryption {
+    /// All but those on loopback.
+    #[default]
+    Remote,
+    /// All.
+    Always,
+    /// None, for a network on which nobody can read or change packets.
+    Never,
+}
+
+/// What a process proves itself with. Clones share it.
+#[derive(Clone)]
+pub struct Credential(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    cluster: ClusterId,
+    encryption: Encryption,
+    settings: RwLock<Settings>,
+    revoked: RwLock<BTreeSet<Serial>>,
+}
+
+impl Credential {
+    /// Reads the file at `path`, which must hold a current credential of `cluster`.
+    pub fn load(
+        path: &Path,
+        cluster: ClusterId,
+        encryption: Encryption,
+    ) -> Result<Self, CredentialError> {
+        let (settings, revoked) = (read_current(path, cluster)?.into(), RwLock::default());
+        Ok(Self(Arc::new(Shared { path: path.into(), cluster, encryption, settings, revoked })))
+    }
+
+    /// From now on, new connections use whatever credential of the same name the file holds.
+    pub fn follow_file(&self) -> io::Result<()> {
+        let (shared, mut seen) = (Arc::downgrade(&self.0), None);
+        let follow = move || {
+            while let Some(shared) = shared.upgrade() {
+                let stamp = fs::metadata(&shared.path).ok();
+                let stamp = stamp.map(|it| (it.ino(), it.ctime(), it.ctime_nsec()));
+                if std::mem::replace(&mut seen, stamp) != stamp
+                    && let Err(error) = shared.reload()
+                {
+                    tracing::warn!("the old credential stays in use: {error}");
+                }
+                drop(shared);
+                thread::sleep(RELOAD);
+            }
+        };
+        thread::Builder::new().name("credential".into()).spawn(follow).map(drop)
+    }
+
+    /// The cluster that issued it.
+    pub fn cluster(&self) -> ClusterId {
+        self.0.cluster
+    }
+
+    /// Whose it is.
+    pub fn holder(&self) -> Holder {
+        self.0.settings.read().pass.holder.clone()
+    }
+
+    /// Takes these credentials as revoked from now on.
+    pub fn note_revoked(&self, serials: impl IntoIterator<Item = Serial>) {
+        self.0.revoked.write().extend(serials);
+    }
+
+    /// Whether a pass that was shown in a handshake still holds.
+    pub fn check(&self, pass: &Pass) -> Result<(), AuthError> {
+        if self.0.revoked.read().contains(&pass.serial) {
+            return Err(AuthError::Revoked { serial: pass.serial, holder: pass.holder.clone() });
+        }
+        if pass.has_expired() { Err(AuthError::Expired) } else { Ok(()) }
+    }
+
+    pub(crate) fn dialling(&self, remote: IpAddr) -> Arc<ClientConfig> {
+        self.0.settings.read().dialling[usize::from(self.allows_clear(remote))].clone()
+    }
+
+    pub(crate) fn accepting(&self, remote: IpAddr) -> Arc<ServerConfig> {
+        self.0.settings.read().accepting[usize::from(self.allows_clear(remote))].clone()
+    }
+
+    fn allows_clear(&self, remote: IpAddr) -> bool {
+        match self.0.encryption {
+            Encryption::Remote => remote.to_canonical().is_loopback(),
+            Encryption::Always => false,
+            Encryption::Never => true,
+        }
+    }
+}
+
+impl Shared {
+    fn reload(&self) -> Result<(), CredentialError> {
+        let new = read_current(&self.path, self.cluster)?;
+        let old = self.settings.read().pass.clone();
+        let wanted = old.holder.to_string();
+        if new.pass.holder.to_string() != wanted {
+            let (path, found) = (self.path.clone(), new.pass.holder);
+            return Err(CredentialError::OtherHolder { path, found, wanted });
+        }
+        if new.pass != old {
+            tracing::info!("new connections use credential {}", new.pass.serial);
+        }
+        *self.settings.write() = new;
+        Ok(())
+    }
+}
+
+impl Pass {
+    /// That of the credential in a file, whether or not it still holds.
+    pub fn read(path: &Path) -> Result<Self, CredentialError> {
+        Ok(read_settings(path)?.pass)
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credential({})", self.0.path.display())
+    }
+}
+
+fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialError> {
+    let settings = read_settings(path)?;
+    let found = settings.pass.cluster;
+    if found != wanted {
+        return Err(CredentialError::OtherCluster { path: path.into(), found, wanted });
+    }
+    if settings.pass.has_expired() {
+        return Err(CredentialError::Expired(path.into()));
+    }
+    Ok(settings)
+}
+
+fn read_settings(path: &Path) -> Result<Settings, CredentialError> {
+    let text = read_private(path)?;
+    Settings::parse(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text))
+        .map_err(|cause| CredentialError::Damaged { path: path.into(), cause: cause.to_string() })
+}
+
+/// Reads a file that holds a key. Its owner may share it with a group, but not with everyone.
+pub(crate) fn read_private(path: &Path) -> Result<Vec<u8>, CredentialError> {
+    let failed = |cause: io::Error| match cause.kind() {
+        io::ErrorKind::NotFound => CredentialError::Missing(path.into()),
+        _ => CredentialError::Unreadable { path: path.into(), cause },
+    };
+    let (file, mut text) = (File::open(path).map_err(failed)?, Vec::new());
+    (&file).take(MAX_FILE).read_to_end(&mut text).map_err(failed)?;
+    match file.metadata().map_err(failed)?.mode() & 0o006 {
+        0 => Ok(text),
+        _ => Err(CredentialError::Exposed(path.into())),
+    }
+}

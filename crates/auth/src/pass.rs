@@ -1,0 +1,111 @@
+//! What a certificate says about its holder.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use onecopy_wire::{ClusterId, NodeId, Serial, ServerId};
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+use x509_parser::oid_registry::Oid;
+
+use crate::calendar;
+
+/// The certificate extension that holds the claims. The arc 2.25 needs no registration.
+pub(crate) const CLAIMS_OID: &[u64] = &[2, 25, 0x6f6e_6563_6f70_7931];
+
+/// Whom a credential was issued to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holder {
+    /// One storage server.
+    Server(ServerId),
+    /// One coordinator.
+    Coordinator(u32),
+    /// The administrator of this name, who may also be a database node on any volume.
+    Admin(String),
+    /// The database nodes of this name.
+    Node(String, Access),
+}
+
+/// What a database node may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// The names of the volumes that it may use.
+    pub volumes: BTreeSet<String>,
+    /// It may not change them.
+    pub read_only: bool,
+}
+
+impl Holder {
+    /// The administrator that a new cluster has.
+    pub fn first_admin() -> Self {
+        Self::Admin("admin".into())
+    }
+
+    /// The usual name of its credential's file.
+    pub fn file_name(&self) -> String {
+        match self {
+            Self::Server(id) => format!("server-{id}.pem"),
+            Self::Coordinator(id) => format!("coordinator-{id}.pem"),
+            Self::Admin(name) | Self::Node(name, _) => format!("{name}.pem"),
+        }
+    }
+
+    /// The id of a node that says hello with `seed`. A limited node's id depends on its name, so it
+    /// cannot take the place of a node with another name.
+    pub fn node_id(&self, seed: NodeId) -> NodeId {
+        let Self::Node(name, _) = self else { return seed };
+        let mut hash = Context::new(&SHA256);
+        hash.update(&seed.0.to_le_bytes());
+        hash.update(name.as_bytes());
+        NodeId(u64::from_le_bytes(*hash.finish().as_ref().first_chunk().expect("it has 32 bytes")))
+    }
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(id) => write!(f, "server {id}"),
+            Self::Coordinator(id) => write!(f, "coordinator {id}"),
+            Self::Admin(name) => write!(f, "administrator {name:?}"),
+            Self::Node(name, _) => write!(f, "database node {name:?}"),
+        }
+    }
+}
+
+/// The public part of a credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// The cluster whose authority issued it.
+    pub cluster: ClusterId,
+    /// What it is revoked by.
+    pub serial: Serial,
+    /// Who has it.
+    pub holder: Holder,
+    /// When it ends, in Unix seconds.
+    expires: Option<u64>,
+}
+
+impl Pass {
+    pub(crate) fn new(cluster: ClusterId, holder: Holder, valid_for: Option<Duration>) -> Self {
+        let expires = valid_for.map(|life| calendar::now().saturating_add(life).as_secs());
+        Self { cluster, serial: Serial(rand::random()), holder, expires }
+    }
+
+    /// Reads a certificate, without checking who signed it.
+    pub(crate) fn of(certificate: &[u8]) -> Option<Self> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let claims = certificate.get_extension_unique(&Oid::from(CLAIMS_OID).ok()?).ok()??;
+        postcard::from_bytes(claims.value).ok()
+    }
+
+    /// When it ends, if ever.
+    pub fn expires(&self) -> Option<SystemTime> {
+        SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(self.expires?))
+    }
+
+    /// Whether it has ended.
+    pub fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|expires| calendar::now().as_secs() > expires)
+    }
+}

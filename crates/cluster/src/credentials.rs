@@ -1,0 +1,69 @@
+//! Where a cluster file's credentials are.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use onecopy_auth::{Authority, Credential, CredentialError, Holder};
+
+use crate::{ClusterFile, Role};
+
+/// The usual directory of credentials, beside the cluster file.
+pub const CREDENTIALS_DIR: &str = "credentials";
+/// Names the credential of a tool or a database node, unless the cluster file does.
+const CREDENTIAL_VAR: &str = "ONECOPY_CREDENTIAL";
+
+impl From<Role> for Holder {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Server(id) => Self::Server(id),
+            Role::Coordinator(id) => Self::Coordinator(id),
+        }
+    }
+}
+
+impl ClusterFile {
+    /// Makes the directory of credentials, which must not exist, with a new authority and a
+    /// credential for each process and for an administrator.
+    pub fn create_credentials(&self) -> Result<(), CredentialError> {
+        let authority = Authority::create(&self.credentials, self.id)?;
+        let mut holders = self.roles().map(Holder::from).chain([Holder::first_admin()]);
+        holders.try_for_each(|holder| authority.issue(holder, None).map(drop))
+    }
+
+    /// The authority, on the machine that has its key.
+    pub fn authority(&self) -> Result<Authority, CredentialError> {
+        Authority::open(&self.credentials, self.id)
+    }
+
+    /// The credential of a server or a coordinator.
+    pub fn credential_of(&self, role: Role) -> Result<Credential, CredentialError> {
+        let wanted = Holder::from(role);
+        let path = self.credentials.join(wanted.file_name());
+        let credential = self.load_credential(&path)?;
+        match credential.holder() {
+            found if found == wanted => Ok(credential),
+            found => Err(CredentialError::OtherHolder { path, found, wanted: wanted.to_string() }),
+        }
+    }
+
+    /// The credential of a tool or a database node: the one that the file names, or else the one
+    /// that `ONECOPY_CREDENTIAL` does, or else the first administrator's.
+    pub fn client_credential(&self) -> Result<Credential, CredentialError> {
+        let from_env = || env::var_os(CREDENTIAL_VAR).filter(|it| !it.is_empty());
+        let named = self.credential.as_ref().map(|name| self.credentials.join(name));
+        let path = named.or_else(|| from_env().map(PathBuf::from));
+        let path = path.unwrap_or_else(|| self.credentials.join(Holder::first_admin().file_name()));
+        let credential = self.load_credential(&path)?;
+        match credential.holder() {
+            Holder::Admin(_) | Holder::Node(..) => Ok(credential),
+            found => {
+                let wanted = "an administrator or a database node".into();
+                Err(CredentialError::OtherHolder { path, found, wanted })
+            }
+        }
+    }
+
+    fn load_credential(&self, path: &Path) -> Result<Credential, CredentialError> {
+        Credential::load(path, self.id, self.encryption)
+    }
+}
