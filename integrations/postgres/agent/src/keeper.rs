@@ -29,7 +29,8 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn open(volume: &EngineVolume, channel: &'static Channel) -> Result<Self> {
-        let stamp = Stamp::check(volume)?;
+        let mut stamp = Stamp::check(volume)?;
+        stamp.renew(volume)?;
         let extents = Extents::load(volume)?;
         let mut owned = Vec::from_iter(extents.of_forks());
         owned.sort_unstable_by_key(|&(.., index)| index);
@@ -56,9 +57,13 @@ impl Keeper {
                 continue;
             }
             let slot = requests.recv()?;
-            let outcome = self.serve(slot.request)?;
-            self.extents.save()?;
-            slot.reply(outcome.map(|()| Reply::Done));
+            match self.serve(slot.request).and_then(|it| self.extents.save().map(|()| it)) {
+                Ok(outcome) => slot.reply(outcome.map(|()| Reply::Done)),
+                Err(fatal) => {
+                    slot.reply(Err(&fatal));
+                    return Err(fatal);
+                }
+            }
         }
     }
 

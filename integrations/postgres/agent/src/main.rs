@@ -7,6 +7,7 @@
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 
+mod attachment;
 mod extents;
 mod keeper;
 mod notices;
@@ -19,17 +20,15 @@ use std::time::Duration;
 use std::{env, io, process, thread};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_client::{BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Lease, Options};
+use onecopy_client::{ClusterFile, EngineVolume, Lease};
 use onecopy_postgres_channel::{Channel, Reply, SLOTS};
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::keeper::Keeper;
 use crate::relay::Relay;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
 const CRASH: i32 = 2;
-/// Storage that does not answer is waited for, as a disk would be.
-const PATIENCE: Duration = Duration::from_hours(365 * 24);
 
 fn main() -> Result<()> {
     tracing_subscriber::fmt()
@@ -50,8 +49,8 @@ fn main() -> Result<()> {
             None => thread::sleep(Duration::from_millis(1)),
         }
     };
-    match attach(channel) {
-        Ok((volume, relay)) => {
+    match start_up(channel) {
+        Ok((volume, mut relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run(inbox);
             stop(&volume, &error)
@@ -61,20 +60,15 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn attach(channel: &'static Channel) -> Result<(EngineVolume, Relay)> {
+fn start_up(channel: &'static Channel) -> Result<(EngineVolume, Relay)> {
     let [_, path, name] = &Vec::from_iter(env::args())[..] else { unreachable!() };
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll);
-    let node = Options {
-        cache: ((channel.buffers().len() + SLOTS) * BLOCK_SIZE) as u64,
-        label: format!("postgres {}", postmaster()?.as_raw_nonzero()),
-        timeout: PATIENCE,
-        ..Options::default()
-    };
-    let volume = EngineVolume::open(&file, name, EngineOptions { node, ..Default::default() })?;
-    let keeper = Keeper::open(&volume, channel).with_context(|| format!("volume {name:?}"))?;
+    let in_volume = || format!("volume {name:?}");
+    let volume = attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
+    let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
     let placement = keeper.placement();
     let (to_keeper, requests) = crossbeam_channel::bounded(SLOTS);
     let keepers_volume = volume.clone();
@@ -85,13 +79,9 @@ fn attach(channel: &'static Channel) -> Result<(EngineVolume, Relay)> {
     Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper)?))
 }
 
-fn postmaster() -> Result<Pid> {
-    getppid().context("the postmaster is gone")
-}
-
 fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {
     eprintln!("onecopy: {error:#}");
-    if let (Lease::Ended, Ok(postmaster)) = (volume.lease(), postmaster()) {
+    if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {
         // An immediate shutdown, which writes nothing and is not followed by a restart.
         let _ = kill_process(postmaster, Signal::QUIT);
     }

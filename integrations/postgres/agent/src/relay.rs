@@ -80,7 +80,8 @@ impl Relay {
         })
     }
 
-    pub fn run(mut self, mut inbox: Inbox<'static>) -> Result<Infallible> {
+    /// It only borrows, since dropping a job would free a slot that a backend still waits for.
+    pub fn run(&mut self, mut inbox: Inbox<'static>) -> Result<Infallible> {
         let mut last_work = clock::now();
         loop {
             self.channel.set_lease(match self.volume.lease() {

@@ -20,7 +20,7 @@ const BLANK: &str = "blank";
 pub struct Stamp(String);
 
 impl Stamp {
-    /// Refuses a volume that does not go with the working directory, and stamps one that does.
+    /// Refuses a volume that does not go with the working directory.
     pub fn check(volume: &EngineVolume) -> Result<Self> {
         let found = read(volume)?;
         match fs::read_to_string(FILE) {
@@ -35,9 +35,7 @@ impl Stamp {
             ),
             Err(cause) => return Err(cause).context(FILE),
         }
-        let mut stamp = Self(found);
-        stamp.renew(volume)?;
-        Ok(stamp)
+        Ok(Self(found))
     }
 
     pub fn renew(&mut self, volume: &EngineVolume) -> Result<()> {

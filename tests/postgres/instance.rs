@@ -1,0 +1,166 @@
+//! One running PostgreSQL.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use onecopy_launch::spawn_tied;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common::eventually;
+use crate::site::{Site, ok, run};
+
+pub struct Instance {
+    /// Its data directory is `data-PORT`, and its log `log-PORT`.
+    port: u16,
+    postmaster: Child,
+    log: PathBuf,
+}
+
+pub const FIRST: u16 = 5432;
+
+impl Site {
+    /// Makes a data directory, with checksums, that is set up for the volume.
+    pub fn initdb(&self, port: u16, settings: &str) {
+        ok(&mut self
+            .command(&format!("initdb --data-checksums --no-sync -U postgres data-{port}")));
+        let settings = format!(
+            "shared_preload_libraries = onecopy\nonecopy.cluster = '../cluster.toml'\n\
+             onecopy.volume = pg\nlisten_addresses = ''\nunix_socket_directories = '..'\n{settings}"
+        );
+        fs::write(self.path(&format!("data-{port}/postgresql.auto.conf")), settings).unwrap();
+    }
+
+    pub fn postgres(&self, port: u16) -> Command {
+        self.command(&format!("postgres -D data-{port} -p {port}"))
+    }
+
+    /// Starts the first instance, whose database `db` is in the tablespace `volume`.
+    pub fn set_up(&self, settings: &str) -> Instance {
+        self.initdb(FIRST, settings);
+        let instance = Instance::start(self, FIRST);
+        let location = self.path("tablespace");
+        for statement in [
+            "CREATE EXTENSION onecopy",
+            &format!("CREATE TABLESPACE volume LOCATION '{}'", location.display()),
+            "CREATE DATABASE db TEMPLATE template0 TABLESPACE volume",
+        ] {
+            ok(&mut self.psql(FIRST, "postgres", statement));
+        }
+        instance
+    }
+
+    /// Runs statements, which are split at semicolons, in one session.
+    pub fn psql(&self, port: u16, database: &str, statements: &str) -> Command {
+        let mut psql = self.command(&format!("psql -XqAt -v ON_ERROR_STOP=1 -p {port} {database}"));
+        psql.args(statements.split(';').flat_map(|statement| ["-c", statement]));
+        psql
+    }
+
+    /// What the first instance answers in `db`.
+    #[track_caller]
+    pub fn sql(&self, statements: &str) -> String {
+        ok(&mut self.psql(FIRST, "db", statements))
+    }
+
+    #[track_caller]
+    pub fn stat(&self, name: &str) -> u64 {
+        let query = format!("SELECT value FROM onecopy_stats WHERE name = '{name}'");
+        ok(&mut self.psql(FIRST, "postgres", &query)).parse().unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_amcheck_is_clean(&self) {
+        let line = "pg_amcheck --install-missing --heapallindexed --parent-check db";
+        assert_eq!(ok(&mut self.command(line)), "");
+    }
+}
+
+impl Instance {
+    pub fn start(site: &Site, port: u16) -> Self {
+        Self::start_with(site, port, &[])
+    }
+
+    pub fn start_with(site: &Site, port: u16, env: &[(&str, &str)]) -> Self {
+        let log = || fs::read_to_string(site.path(&format!("log-{port}"))).unwrap();
+        Self::try_start(site, port, env).unwrap_or_else(|| panic!("{}", log()))
+    }
+
+    /// Returns once it takes connections, or has ended.
+    pub fn try_start(site: &Site, port: u16, env: &[(&str, &str)]) -> Option<Self> {
+        let log = site.path(&format!("log-{port}"));
+        let mut postgres = site.postgres(port);
+        postgres.envs(env.iter().copied());
+        postgres.stderr(File::options().create(true).append(true).open(&log).unwrap());
+        let mut instance = Self { port, postmaster: spawn_tied(postgres).unwrap(), log };
+        instance.comes_up(site).then_some(instance)
+    }
+
+    fn comes_up(&mut self, site: &Site) -> bool {
+        eventually("PostgreSQL takes connections", || {
+            self.has_ended() || run(&mut site.psql(self.port, "postgres", "SELECT")).is_ok()
+        });
+        !self.has_ended()
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.postmaster.try_wait().unwrap().is_some()
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(&self.log).unwrap()
+    }
+
+    /// Ends the postmaster with this signal, and waits until its children are gone too.
+    pub fn end(mut self, signal: Signal) {
+        let children = self.children();
+        kill_process(Pid::from_child(&self.postmaster), signal).unwrap();
+        eventually("PostgreSQL has ended", || {
+            self.has_ended() && children.iter().all(|&child| title(child).is_empty())
+        });
+    }
+
+    /// Kills a child, which makes the postmaster restart all and recover.
+    pub fn crash(&mut self, site: &Site, child: &str) {
+        let restarts = self.log().matches("reinitializing").count();
+        kill_process(self.child(child), Signal::KILL).unwrap();
+        eventually("PostgreSQL restarts", || {
+            self.log().matches("reinitializing").count() > restarts
+        });
+        assert!(self.comes_up(site), "PostgreSQL ended");
+    }
+
+    /// The child whose title contains `name`.
+    pub fn child(&self, name: &str) -> Pid {
+        self.children().into_iter().find(|&child| title(child).contains(name)).unwrap()
+    }
+
+    fn children(&self) -> Vec<Pid> {
+        let parent = format!("\nPPid:\t{}\n", self.postmaster.id());
+        let processes = fs::read_dir("/proc").unwrap().filter_map(|entry| {
+            let entry = entry.ok()?;
+            let status = fs::read_to_string(entry.path().join("status")).ok()?;
+            Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
+                .filter(|_| status.contains(&parent))
+        });
+        processes.collect()
+    }
+}
+
+/// Empty once the process has ended.
+fn title(process: Pid) -> String {
+    fs::read_to_string(format!("/proc/{}/cmdline", process.as_raw_nonzero())).unwrap_or_default()
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        if !self.has_ended() {
+            let _ = kill_process(Pid::from_child(&self.postmaster), Signal::QUIT);
+            let _ = self.postmaster.wait();
+        }
+        if std::thread::panicking() {
+            let log = self.log();
+            eprintln!("{}", &log[log.floor_char_boundary(log.len().saturating_sub(4000))..]);
+        }
+    }
+}

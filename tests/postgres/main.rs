@@ -1,0 +1,13 @@
+//! PostgreSQL with a tablespace on a real cluster. These tests fetch and build PostgreSQL, which
+//! needs Debian, bison and flex, so run them with `cargo test --test postgres -- --ignored`.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod faults;
+mod instance;
+mod refusals;
+mod regression;
+mod second_instance;
+mod site;
+mod space;

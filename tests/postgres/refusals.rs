@@ -1,0 +1,107 @@
+//! What would miss the volume's pages, or cannot work, is refused with the way that works.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::common::pattern;
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, fails, ok};
+
+/// Makes a data directory whose timeline has forked from the first's, without the extension.
+fn promote_a_copy(site: &Site, port: u16) {
+    site.copy(&site.path(&format!("data-{FIRST}")), &format!("data-{port}"));
+    unload_extension(site, port);
+    ok(&mut site.command(&format!("touch data-{port}/standby.signal")));
+    let standby = Instance::start(site, port);
+    ok(&mut site.psql(port, "postgres", "SELECT pg_promote()"));
+    standby.end(Signal::INT);
+}
+
+fn unload_extension(site: &Site, port: u16) {
+    let settings = site.path(&format!("data-{port}/postgresql.auto.conf"));
+    let without = fs::read_to_string(&settings).unwrap().replace("shared_preload", "#");
+    fs::write(settings, without).unwrap();
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn tools_that_copy_files_are_refused_and_their_alternatives_work() {
+    let site = Site::new("2GiB");
+    let postgres = site.set_up("");
+    site.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
+    let sql = |statement| site.psql(FIRST, "postgres", statement);
+
+    fails(&mut site.command("pg_basebackup -D backup"), &["would lack the pages", "pg_dump"]);
+    fails(&mut sql("SELECT pg_backup_start('x')"), &["would lack the pages"]);
+    for copy in ["TEMPLATE db", "TABLESPACE volume"] {
+        let statement = format!("CREATE DATABASE copy {copy} STRATEGY file_copy");
+        fails(&mut site.psql(FIRST, "postgres", &statement), &["cannot copy files", "WAL_LOG"]);
+    }
+    fails(&mut sql("ALTER DATABASE db SET TABLESPACE pg_default"), &["cannot move", "TEMPLATE"]);
+    fails(&mut sql("ALTER DATABASE template1 SET TABLESPACE volume"), &["cannot move"]);
+
+    ok(&mut sql("CREATE DATABASE moved TEMPLATE db TABLESPACE pg_default; CREATE DATABASE dumped"));
+    ok(&mut site.command("pg_dump --format=custom --file=dump db"));
+    ok(&mut site.command("pg_restore --dbname=dumped dump"));
+    for database in ["moved", "dumped"] {
+        assert_eq!(ok(&mut site.psql(FIRST, database, "SELECT sum(n) FROM t")), "500500");
+    }
+    postgres.end(Signal::INT);
+
+    let data = format!("data-{FIRST}");
+    fails(&mut site.command(&format!("pg_checksums {data}")), &["onecopy volume", "pg_amcheck"]);
+    promote_a_copy(&site, FIRST + 1);
+    Instance::start(&site, FIRST).end(Signal::INT);
+    let rewind = format!("pg_rewind --target-pgdata={data} --source-pgdata=data-{}", FIRST + 1);
+    fails(&mut site.command(&rewind), &["cannot rewind", "pg_dump"]);
+
+    ok(&mut site.command("initdb --data-checksums --no-sync -U postgres new"));
+    let bin = site.path("install/bin");
+    let upgrade = format!("pg_upgrade -U postgres -b {} -d {data} -D new", bin.display());
+    fails(&mut site.command(&upgrade), &["Failure"]);
+    ok(&mut site.command("grep -r pg_upgrade.would.miss.the.pages new/pg_upgrade_output.d"));
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn mistakes_in_the_set_up_are_named() {
+    let site = Site::new("1GiB");
+    site.initdb(FIRST, "");
+    site.cluster.onecopy("volume create used --size 1GiB").ok();
+    site.cluster.onecopy("write used 0").stdin(&pattern(0, 0)).ok();
+    for (setting, cause) in [
+        ("onecopy.cluster=", "set onecopy.cluster"),
+        ("onecopy.cluster=nowhere.toml", "nowhere.toml"),
+        ("onecopy.volume=", "set onecopy.volume"),
+        ("onecopy.volume=missing", "no volume \"missing\""),
+        ("onecopy.volume=used", "holds other data"),
+    ] {
+        fails(site.postgres(FIRST).args(["-c", setting]), &[cause]);
+    }
+    assert_eq!(site.cluster.onecopy("read used 0").bytes(), pattern(0, 0));
+
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
+    for name in ["files", "tablespace"] {
+        ok(&mut site.command(&format!("mkdir -p {name}")));
+        ok(&mut sql(&format!(
+            "CREATE TABLESPACE \"{name}\" LOCATION '{}';
+             CREATE TABLE in_{name} TABLESPACE \"{name}\" AS SELECT 1 AS n",
+            site.path(name).display()
+        )));
+    }
+    postgres.end(Signal::INT);
+
+    fs::rename(site.path("tablespace/use_onecopy"), site.path("files/use_onecopy")).unwrap();
+    let postgres = Instance::start(&site, FIRST);
+    fails(&mut sql("TABLE in_files"), &["no place on the volume", "use_onecopy"]);
+    fails(&mut sql("TABLE in_tablespace"), &["invalid page"]);
+    postgres.end(Signal::INT);
+
+    fs::rename(site.path("files/use_onecopy"), site.path("tablespace/use_onecopy")).unwrap();
+    unload_extension(&site, FIRST);
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(ok(&mut sql("TABLE in_files")), "1");
+    fails(&mut sql("TABLE in_tablespace"), &["on a onecopy volume", "shared_preload_libraries"]);
+}

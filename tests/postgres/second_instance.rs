@@ -1,0 +1,60 @@
+//! One instance at a time has a volume, and only the one whose WAL fits it.
+
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::common::eventually;
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, fails, ok};
+
+const SECOND: u16 = FIRST + 1;
+
+fn copy_data_directory(site: &Site) {
+    site.copy(&site.path(&format!("data-{FIRST}")), &format!("data-{SECOND}"));
+    fs::remove_file(site.path(&format!("data-{SECOND}/postmaster.pid"))).unwrap();
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn another_instance_is_refused_while_the_first_runs_and_after_it_has_stopped() {
+    let site = Site::new("1GiB");
+    let first = site.set_up("autovacuum = off");
+    site.sql("CHECKPOINT");
+    copy_data_directory(&site);
+    fails(&mut site.postgres(SECOND), &["another instance is running"]);
+    site.sql("CREATE TABLE t AS SELECT 1 AS n");
+    first.end(Signal::INT);
+
+    fails(&mut site.postgres(SECOND), &["does not go with this data directory"]);
+    site.initdb(SECOND + 1, "");
+    fails(&mut site.postgres(SECOND + 1), &["belongs to another data directory"]);
+    let _first = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("TABLE t"), "1");
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
+    let site = Site::new("1GiB");
+    let mut first = site.set_up("autovacuum = off");
+    let sql = |port, statements| site.psql(port, "postgres", statements);
+    ok(&mut sql(FIRST, "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n; TABLE t; CHECKPOINT"));
+    let agent = first.child("onecopy-postgres-agent");
+    kill_process(agent, Signal::STOP).unwrap();
+    copy_data_directory(&site);
+
+    let mut second = None;
+    eventually("the first instance has been silent for long enough", || {
+        second = Instance::try_start(&site, SECOND, &[]);
+        second.is_some()
+    });
+    ok(&mut sql(SECOND, "UPDATE t SET n = 2; CHECKPOINT"));
+    fails(&mut sql(FIRST, "SET statement_timeout = '1s'; TABLE t"), &["statement timeout"]);
+
+    kill_process(agent, Signal::CONT).unwrap();
+    eventually("the first instance has stopped", || first.has_ended());
+    assert!(first.log().contains("another engine has taken the volume over"));
+    assert_eq!(ok(&mut sql(SECOND, "TABLE t")), "2");
+    fails(&mut site.postgres(FIRST), &["another instance is running"]);
+}

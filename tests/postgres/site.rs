@@ -1,0 +1,106 @@
+//! A cluster with a volume, and an installation of PostgreSQL that a user other than root can run.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+use tempfile::TempDir;
+
+use crate::common::TestCluster;
+
+const NOBODY: u32 = 65_534;
+const CONFIGURE: &str =
+    "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
+
+/// Holds `source` and `install`, built as a user would, and is kept between runs.
+pub static BUILD: LazyLock<PathBuf> = LazyLock::new(|| {
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("postgres");
+    let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("integrations/postgres");
+    let patch = fs::read(scripts.join("postgresql-17.patch")).unwrap();
+    if fs::read(dir.join("patch")).ok().as_ref() != Some(&patch) {
+        let _ = fs::remove_dir_all(&dir);
+        fs::create_dir(&dir).unwrap();
+        ok(Command::new(scripts.join("fetch-source")).arg("source").current_dir(&dir));
+        fs::write(dir.join("patch"), patch).unwrap();
+    }
+    let mut build = Command::new(scripts.join("build"));
+    build.args(["source", "install"]).args(CONFIGURE.split(' '));
+    ok(build.env("ONECOPY_PROFILE", "dev").current_dir(&dir));
+    dir
+});
+
+pub struct Site {
+    pub cluster: TestCluster,
+    /// Not under the build's directory, which another user may be unable to enter.
+    dir: TempDir,
+}
+
+impl Site {
+    /// Makes the volume `pg`, and the directory `tablespace` that is marked for it.
+    pub fn new(volume_size: &str) -> Self {
+        let (install, dir) = (BUILD.join("install"), TempDir::new().unwrap());
+        let site = Self { cluster: TestCluster::start(3), dir };
+        site.cluster.onecopy(&format!("volume create pg --size {volume_size}")).ok();
+        site.copy(&install, "install");
+        site.copy(site.cluster.file_path(), "cluster.toml");
+        ok(&mut site.command("mkdir tablespace"));
+        ok(&mut site.command("touch tablespace/use_onecopy"));
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// Gives PostgreSQL's user a copy of a file or directory.
+    pub fn copy(&self, from: &Path, name: &str) {
+        ok(Command::new("cp").arg("-a").arg(from).arg(self.path(name)));
+        if rustix::process::getuid().is_root() {
+            ok(Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(self.dir.path()));
+        }
+    }
+
+    /// A command of PostgreSQL's user, in the site's directory. `line` is split at spaces.
+    pub fn command(&self, line: &str) -> Command {
+        let mut words = line.split_whitespace();
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(self.dir.path()).stdin(Stdio::null()).env_clear();
+        command.env("PATH", format!("{}:/usr/bin:/bin", self.path("install/bin").display()));
+        command.env("LD_LIBRARY_PATH", self.path("install/lib"));
+        command.env("PGHOST", self.dir.path()).env("PGUSER", "postgres").env("LANG", "C.UTF-8");
+        if rustix::process::getuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        command
+    }
+
+    #[track_caller]
+    pub fn assert_audit_is_clean(&self) {
+        let audit = self.cluster.onecopy("audit").json();
+        assert!(audit["copies"].as_u64().unwrap() > 0, "{audit}");
+    }
+}
+
+/// What the command prints, or all its output if it fails.
+pub fn run(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let [out, err] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    if output.status.success() { Ok(out.trim().into()) } else { Err(format!("{out}{err}")) }
+}
+
+#[track_caller]
+pub fn ok(command: &mut Command) -> String {
+    match run(command) {
+        Ok(output) => output,
+        Err(output) => panic!("{command:?} failed:\n{output}"),
+    }
+}
+
+/// The command must fail, and say all of `expected`.
+#[track_caller]
+pub fn fails(command: &mut Command, expected: &[&str]) {
+    let output = run(command).expect_err("it should have been refused");
+    assert!(expected.iter().all(|text| output.contains(text)), "expected {expected:?}: {output}");
+}

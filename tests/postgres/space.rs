@@ -1,0 +1,126 @@
+//! Relations' sizes and places on the volume, through truncation, drops and crashes.
+
+use std::fs::File;
+
+use rustix::process::Signal;
+
+use crate::common::eventually;
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, fails, ok, run};
+
+const MIB: u64 = 1 << 20;
+
+/// A table of about 10 MiB.
+fn fill(table: &str) -> String {
+    format!("INSERT INTO {table} SELECT n, repeat('x', 1000) FROM generate_series(1, 9000) AS n")
+}
+
+fn await_used(site: &Site, what: &str, most: u64) {
+    eventually(&format!("{what} has given space back"), || site.stat("used_bytes") <= most);
+}
+
+/// COPY extends `t` by more pages than it fills, and those are never written.
+fn assert_grows_over_zeros(site: &Site, postgres: Instance) -> Instance {
+    site.sql("COPY t (filler) FROM PROGRAM 'seq 10000'");
+    postgres.end(Signal::INT);
+    let postgres = Instance::start(site, FIRST);
+    let unused_are_zero =
+        "SELECT bool_and(get_raw_page('t', n) = decode(repeat('00', 8192), 'hex'))
+        FROM generate_series((SELECT (max(ctid)::text::point)[0]::int + 1 FROM t WHERE n IS NULL),
+                             pg_relation_size('t') / 8192 - 1) AS n";
+    assert_eq!(site.sql(unused_are_zero), "t");
+    postgres
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off");
+    site.sql("CREATE EXTENSION pageinspect; CREATE TABLE t (n int, filler text)");
+    let empty = site.stat("used_bytes");
+
+    site.sql(&fill("t"));
+    assert!(site.stat("used_bytes") >= empty + 10 * MIB);
+    site.sql("CHECKPOINT; DELETE FROM t WHERE n > 70; VACUUM t");
+    await_used(&site, "VACUUM", empty + 3 * MIB);
+    let postgres = assert_grows_over_zeros(&site, postgres);
+
+    site.sql(&format!("{}; CHECKPOINT; TRUNCATE t", fill("t")));
+    await_used(&site, "TRUNCATE", empty);
+    let _postgres = assert_grows_over_zeros(&site, postgres);
+
+    site.sql("DROP TABLE t");
+    await_used(&site, "DROP TABLE", empty);
+    ok(&mut site.psql(FIRST, "postgres", "DROP DATABASE db; DROP TABLESPACE volume"));
+    await_used(&site, "DROP DATABASE", 0);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_full_volume_fails_the_statement_and_can_be_grown() {
+    let site = Site::new("8MiB");
+    site.initdb(FIRST, "");
+    let _postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
+    ok(&mut sql(&format!(
+        "CREATE TABLESPACE volume LOCATION '{}'; CREATE TABLE t (n int, filler text) TABLESPACE volume",
+        site.path("tablespace").display()
+    )));
+    fails(&mut sql(&fill("t")), &["the volume is full", "onecopy volume resize"]);
+    site.cluster.onecopy("volume resize pg --size 64MiB").ok();
+    eventually("the agent hears of the new size", || run(&mut sql(&fill("t"))).is_ok());
+    let moved = "ALTER TABLE t SET TABLESPACE pg_default; SELECT count(*) FROM t;
+        ALTER TABLE t SET TABLESPACE volume; SELECT count(*) FROM t";
+    assert_eq!(ok(&mut sql(moved)), "9000\n9000");
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn relations_without_wal_survive_a_crash_as_they_do_in_files() {
+    let site = Site::new("1GiB");
+    let mut postgres =
+        site.set_up("shared_buffers = 1MB\nwal_level = minimal\nmax_wal_senders = 0");
+    site.sql(
+        "CREATE UNLOGGED TABLE u (n int PRIMARY KEY, filler text); CREATE UNLOGGED SEQUENCE s",
+    );
+    site.sql(&format!("{}; SELECT setval('s', 50); CHECKPOINT", fill("u")));
+    site.sql(&format!(
+        "BEGIN; CREATE TABLE t (n int PRIMARY KEY, filler text); {}; COMMIT",
+        fill("t")
+    ));
+    postgres.crash(&site, "onecopy-postgres-agent");
+
+    let counts = "SELECT count(*) FROM t; SELECT count(*) FROM u; SELECT nextval('s')";
+    assert_eq!(site.sql(counts), "9000\n0\n1");
+    site.sql(&fill("u"));
+    postgres.end(Signal::INT);
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql(counts), "9000\n9000\n2");
+    site.assert_amcheck_is_clean();
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn recovery_repairs_files_whose_sizes_a_power_cut_has_set_back() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("shared_buffers = 1MB\nautovacuum = off");
+    site.sql("CREATE TABLE grew (n int, filler text); CREATE TABLE shrank (LIKE grew)");
+    site.sql(&format!("{}; {}; CHECKPOINT", fill("grew"), fill("shrank")));
+    let files = ["grew", "shrank"].map(|table| {
+        let path = site.sql(&format!("SELECT pg_relation_filepath('{table}')"));
+        let file = File::options().write(true).open(site.path(&format!("data-{FIRST}/{path}")));
+        file.and_then(|file| Ok((file.metadata()?.len(), file))).unwrap()
+    });
+    site.sql(&format!("{}; DELETE FROM shrank WHERE n > 10; VACUUM shrank", fill("grew")));
+    postgres.end(Signal::QUIT);
+    for (length, file) in files {
+        assert_ne!(file.metadata().unwrap().len(), length);
+        file.set_len(length).unwrap();
+    }
+
+    let _postgres = Instance::start(&site, FIRST);
+    site.sql(&fill("shrank"));
+    assert_eq!(site.sql("SELECT count(*) FROM grew; SELECT count(*) FROM shrank"), "18000\n9010");
+    site.assert_amcheck_is_clean();
+}
