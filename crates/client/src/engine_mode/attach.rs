@@ -1,6 +1,6 @@
 //! Opening a volume for an engine, and giving it up.
 
-use std::sync::mpsc;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,11 +11,10 @@ use onecopy_protocol::node::Standing;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
 
-use super::{Access, EngineOptions, EngineVolume, Grant, OnRecall};
+use super::callback::Callback;
+use super::{Access, EngineOptions, EngineVolume};
 use crate::{Client, ClusterFile, Error, Options, Result, Volume};
 
-/// How many recalls may wait for the engine's callback.
-const RECALL_BACKLOG: usize = 65_536;
 /// How often a caller who attaches looks at how far the node has got.
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
@@ -28,12 +27,12 @@ impl EngineVolume {
         if capacity == 0 {
             return Err(Error::InvalidOption { name: "cache", allowed: "at least one block" });
         }
-        let mut recall = on_recall.map(spawn_callback).transpose()?;
+        let (recall, callback) = on_recall.map(Callback::spawn).transpose()?.unzip();
         let mut checker = None;
         // The pool stays empty: the engine's buffers are the cache.
         let client = Client::start(file, &Options { cache: 0, ..node }, |_, shards| {
             let register = Register::new(capacity, shards, rand::random(), move |addr, grant| {
-                let _ = recall.as_mut().map(|it| it.try_send((addr.block(), grant)));
+                let _ = recall.as_ref().map(|it| it.try_send((addr.block(), grant)));
             })?;
             checker = Some(register.checker());
             Ok(Box::new(register))
@@ -43,7 +42,12 @@ impl EngineVolume {
             Access::Shared => None,
             _ => Some(attach(&volume, access, patience)?),
         };
-        Ok(Self { volume, checker: checker.expect("the client has started"), attachment })
+        Ok(Self {
+            volume,
+            checker: checker.expect("the client has started"),
+            attachment,
+            _callback: callback.map(Arc::new),
+        })
     }
 
     /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
@@ -68,14 +72,6 @@ impl EngineVolume {
             error => error,
         }
     }
-}
-
-/// The thread ends with the node.
-fn spawn_callback(mut on_recall: OnRecall) -> Result<mpsc::SyncSender<(u64, Grant)>> {
-    let (sender, recalls) = mpsc::sync_channel(RECALL_BACKLOG);
-    let work = move || recalls.iter().for_each(|(block, grant)| on_recall(block, grant));
-    let thread = thread::Builder::new().name("onecopy-recalls".into()).spawn(work);
-    thread.map(|_| sender).map_err(Error::system("start a thread"))
 }
 
 fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachment> {

@@ -3,11 +3,13 @@
 //! It is the pool mode's node and driver over a register of grants in place of the pool.
 
 mod attach;
+mod callback;
 mod queue;
 mod types;
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use onecopy_net::clock;
 use onecopy_pool::Checker;
@@ -32,6 +34,7 @@ pub struct EngineVolume {
     volume: Volume,
     checker: Checker,
     attachment: Option<Attachment>,
+    _callback: Option<Arc<callback::Callback>>,
 }
 
 impl EngineVolume {

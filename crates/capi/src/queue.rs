@@ -1,0 +1,189 @@
+//! Many requests in flight from one thread, in either mode.
+
+use std::ffi::c_int;
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use onecopy_client::{EngineCompletion, EngineQueue, EngineRequest, Queue, Request, Volume};
+
+use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned};
+use crate::engine::OnecopyEngine;
+use crate::options::{OnecopyWriteOptions, write_options};
+use crate::pointers::{OnecopyBytes, required};
+use crate::pool::OnecopyVolume;
+use crate::status::{Fault, OnecopyStatus, Outcome, status_of};
+
+/// A pool's read, or an engine's take.
+pub const ONECOPY_READ: u32 = 0;
+/// A pool's scan, or an engine's uncached read.
+pub const ONECOPY_SCAN: u32 = 1;
+/// A write.
+pub const ONECOPY_WRITE: u32 = 2;
+/// A discard of one block.
+pub const ONECOPY_DISCARD: u32 = 3;
+/// An engine's claim.
+pub const ONECOPY_CLAIM: u32 = 4;
+
+/// Takes requests without blocking. The thread that collects their completions does the I/O.
+pub struct OnecopyQueue(Mode);
+
+enum Mode {
+    Pool(Queue, Volume),
+    Engine(EngineQueue),
+}
+
+/// One operation on one block.
+#[repr(C)]
+pub struct OnecopyRequest {
+    /// Comes back in the completion.
+    tag: u64,
+    /// `ONECOPY_READ`, `ONECOPY_SCAN`, `ONECOPY_WRITE`, `ONECOPY_DISCARD` or `ONECOPY_CLAIM`.
+    operation: u32,
+    /// The block's number.
+    block: u64,
+    /// For a write. They are copied when it is submitted.
+    bytes: OnecopyBytes,
+    /// For a write.
+    options: OnecopyWriteOptions,
+}
+
+/// The end of a request.
+#[repr(C)]
+pub struct OnecopyCompletion {
+    /// The request's.
+    tag: u64,
+    /// How it ended. `onecopy_last_error` has the message of a failure.
+    status: OnecopyStatus,
+    /// What it got.
+    answer: OnecopyAnswer,
+    /// The bytes of a read or scan, to be released. Otherwise null.
+    page: Option<Box<OnecopyPage>>,
+}
+
+/// Makes a queue for up to `depth` requests (1 to 16,384) to a pool's volume.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_volume_queue(
+    volume: Option<&OnecopyVolume>,
+    depth: usize,
+    queue: Option<&mut MaybeUninit<Box<OnecopyQueue>>>,
+) -> OnecopyStatus {
+    status_of(|| {
+        let volume = &required(volume, "volume")?.0;
+        give(Mode::Pool(volume.client().queue(depth)?, volume.clone()), queue)
+    })
+}
+
+/// Makes a queue for up to `depth` requests (1 to 16,384) of an engine.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_engine_queue(
+    engine: Option<&OnecopyEngine>,
+    depth: usize,
+    queue: Option<&mut MaybeUninit<Box<OnecopyQueue>>>,
+) -> OnecopyStatus {
+    status_of(|| give(Mode::Engine(required(engine, "engine")?.0.queue(depth)?), queue))
+}
+
+/// Frees a queue. What was submitted runs to its end unobserved.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_queue_free(queue: Option<Box<OnecopyQueue>>) {
+    drop(queue);
+}
+
+/// Starts a request. It is sent, together with others, by the next `onecopy_queue_next`.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_queue_submit(
+    queue: Option<&mut OnecopyQueue>,
+    request: Option<&OnecopyRequest>,
+) -> OnecopyStatus {
+    status_of(|| {
+        let &OnecopyRequest { tag, operation, block, ref bytes, ref options } =
+            required(request, "request")?;
+        let request = match operation {
+            ONECOPY_READ => EngineRequest::Take(block),
+            ONECOPY_SCAN => EngineRequest::ReadUncached(block),
+            ONECOPY_WRITE => {
+                EngineRequest::Write(block, bytes.get()?, write_options(Some(options))?)
+            }
+            ONECOPY_DISCARD => EngineRequest::Discard(block),
+            ONECOPY_CLAIM => EngineRequest::Claim(block),
+            other => return Err(Fault::invalid(format!("{other} is not an operation"))),
+        };
+        Ok(match &mut required(queue, "queue")?.0 {
+            Mode::Pool(queue, volume) => queue.submit(volume, tag, for_pool(request)?),
+            Mode::Engine(queue) => queue.submit(tag, request),
+        }?)
+    })
+}
+
+/// Collects a completion, waiting for up to `timeout_us`, or gives `ONECOPY_STATUS_EMPTY`.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_queue_next(
+    queue: Option<&mut OnecopyQueue>,
+    timeout_us: u32,
+    completion: Option<&mut MaybeUninit<OnecopyCompletion>>,
+) -> OnecopyStatus {
+    let mut is_empty = false;
+    let status = status_of(|| {
+        let out = required(completion, "completion")?;
+        let next = required(queue, "queue")?.0.next(Duration::from_micros(timeout_us.into()));
+        is_empty = next.map(|it| out.write(translate(it))).is_none();
+        Ok(())
+    });
+    if is_empty { OnecopyStatus::Empty } else { status }
+}
+
+/// A descriptor for poll(2) or epoll, owned by the queue. Call `onecopy_queue_next` with no timeout
+/// until the queue is empty, and then sleep until this is readable.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_queue_descriptor(
+    queue: Option<&mut OnecopyQueue>,
+    descriptor: Option<&mut MaybeUninit<c_int>>,
+) -> OnecopyStatus {
+    status_of(|| {
+        let borrowed = match &mut required(queue, "queue")?.0 {
+            Mode::Pool(queue, _) => queue.descriptor(),
+            Mode::Engine(queue) => queue.descriptor(),
+        };
+        required(descriptor, "descriptor")?.write(borrowed?.as_raw_fd());
+        Ok(())
+    })
+}
+
+impl Mode {
+    fn next(&mut self, timeout: Duration) -> Option<EngineCompletion> {
+        match self {
+            Self::Engine(queue) if timeout.is_zero() => queue.poll(),
+            Self::Engine(queue) => queue.wait(timeout),
+            Self::Pool(queue, _) => {
+                let it = if timeout.is_zero() { queue.poll() } else { queue.wait(timeout) }?;
+                Some(EngineCompletion { tag: it.tag, result: it.result.map(answer_of) })
+            }
+        }
+    }
+}
+
+fn give(mode: Mode, queue: Option<&mut MaybeUninit<Box<OnecopyQueue>>>) -> Outcome {
+    required(queue, "queue")?.write(Box::new(OnecopyQueue(mode)));
+    Ok(())
+}
+
+fn for_pool(request: EngineRequest<'_>) -> Outcome<Request<'_>> {
+    match request {
+        EngineRequest::Take(block) => Ok(Request::Read(block)),
+        EngineRequest::ReadUncached(block) => Ok(Request::Scan(block)),
+        EngineRequest::Write(block, bytes, options) => Ok(Request::Write(block, bytes, options)),
+        EngineRequest::Discard(block) => Ok(Request::Discard(block)),
+        EngineRequest::Claim(_) => Err(Fault::invalid("only an engine can claim a block")),
+    }
+}
+
+fn translate(EngineCompletion { tag, result }: EngineCompletion) -> OnecopyCompletion {
+    let (mut answer, mut page) = (OnecopyAnswer::default(), None);
+    let status = status_of(|| {
+        let got = result?;
+        (answer, page) = (OnecopyAnswer::of(&got), pinned(got.page));
+        Ok(())
+    });
+    OnecopyCompletion { tag, status, answer, page }
+}

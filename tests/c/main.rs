@@ -1,0 +1,45 @@
+//! C programs, built as `docs/c.md` says and run against real clusters. Needs cc and pkg-config.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use common::TestCluster;
+
+/// Installs the header and one library, builds `source` against them, and tells what it prints.
+fn build_and_run(source: &str, library: &str) -> String {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create data --size 1MiB").ok();
+    let (root, prefix) = (Path::new(env!("CARGO_MANIFEST_DIR")), cluster.dir().join("prefix"));
+    fs::create_dir_all(prefix.join("lib/pkgconfig")).unwrap();
+    symlink(root.join("crates/capi/include"), prefix.join("include")).unwrap();
+    fs::copy(root.join("crates/capi/onecopy.pc"), prefix.join("lib/pkgconfig/onecopy.pc")).unwrap();
+    let built = env::current_exe().unwrap().with_file_name(library);
+    symlink(built, prefix.join("lib").join(library)).unwrap();
+
+    let script = r#"cc -std=c11 -Wall -Wextra -Werror "$0" -o program \
+        $(pkg-config --static --cflags --libs onecopy) && ./program "$1" data"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).arg(root.join(source)).arg(cluster.file_path());
+    command.env("PKG_CONFIG_PATH", "lib/pkgconfig").env("LD_LIBRARY_PATH", "lib");
+    let output = command.current_dir(&prefix).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn the_tour_runs_with_either_library() {
+    for library in ["libonecopy.so", "libonecopy.a"] {
+        let printed = build_and_run("crates/capi/examples/tour.c", library);
+        assert_eq!(printed, "the pool read hello\nthe engine took hello from storage RAM\n");
+    }
+}
+
+#[test]
+fn every_call_works_and_refuses_bad_input() {
+    assert_eq!(build_and_run("tests/c/calls.c", "libonecopy.so"), "");
+}
