@@ -53,11 +53,11 @@ that lost their frame are extra to the cache's size.
 
 ## What to evict
 
-Exact LRU would need a lock on every hit. The pool uses CLOCK, kept as a list because recalls free
+Exact LRU would need a lock on every hit. The pool began with CLOCK, kept as a list because recalls free
 frames anywhere, with at most 128 second chances for one eviction so that it never stalls the I/O.
 
-`xzcat TRACE | cargo run --release -p onecopy-pool --example replacement` gives the share of accesses
-that miss, with the cache at 2.56% / 12.8% of the blocks:
+This is the share of accesses
+that missed, with the cache at 2.56% / 12.8% of the blocks:
 
 | trace | FIFO | exact LRU | the pool |
 |---|---|---|---|
@@ -65,4 +65,5 @@ that miss, with the cache at 2.56% / 12.8% of the blocks:
 | P6 (Hsu, Smith and Young) | 75.5 / 40.4 | 75.5 / 37.9 | 75.7 / 36.6 |
 | orm-busy (headissue GmbH) | 19.7 / 11.9 | 18.7 / 10.7 | 18.8 / 10.8 |
 
-CLOCK gives up nothing that matters against LRU. Policies that use frequency were not tried here.
+CLOCK gives up nothing that matters against LRU. It has since
+gained a queue for probation: see [the replacement policy](replacement-policy.md).

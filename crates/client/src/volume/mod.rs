@@ -94,7 +94,7 @@ impl Volume {
         taken
     }
 
-    /// Evicts a block now, if it is cached, so that it lands in storage RAM.
+    /// Evicts a block now, if it is cached, and so offers it to storage RAM.
     pub fn evict(&self, block: u64) {
         if let Some(addr) = self.addr(block) {
             self.hub().with_engine(|engine| engine.drive(|node, io| node.evict(io, addr)));
