@@ -1,0 +1,195 @@
+//! The database and its journal as two files of bytes, on one volume's blocks.
+//!
+//! Every write names the version that it replaces, learnt while the lock was surely held. Whoever
+//! breaks the lock rolls the journal back, which gives each page that matters a new version. So a
+//! write that a frozen process sends later finds a conflict.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use onecopy_client::{
+    BLOCK_SIZE, Block, Client, Page, Placement, Request, Version, Volume, WriteOptions,
+};
+use rustc_hash::FxHashMap;
+
+use crate::control::File;
+use crate::error::Result;
+use crate::lock::Lock;
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
+/// Writes are sent when this many blocks wait, if no sync comes first.
+const BATCH: usize = 256;
+const MAX_VERSIONS: usize = 4096;
+
+/// Writes that have not been sent. Those to the other file are sent first, which keeps their order.
+struct Unsent {
+    file: File,
+    length: u64,
+    blocks: BTreeMap<u64, Box<Block>>,
+}
+
+pub struct Database {
+    pub lock: Lock,
+    volume: Volume,
+    unsent: Option<Unsent>,
+    /// Guesses at blocks' versions. A wrong one costs a round trip.
+    versions: FxHashMap<u64, Version>,
+    /// The block last copied from in this transaction, as SQLite reads some in small pieces.
+    last_read: Option<(u64, Page)>,
+    _client: Arc<Client>,
+}
+
+impl Database {
+    pub fn open(client: Arc<Client>, name: &str) -> Result<Self> {
+        let volume = client.volume(name)?;
+        let (unsent, versions, last_read) = Default::default();
+        Ok(Self {
+            lock: Lock::new(volume.clone())?,
+            volume,
+            unsent,
+            versions,
+            last_read,
+            _client: client,
+        })
+    }
+
+    pub fn length(&self, file: File) -> u64 {
+        self.unsent(file).map_or_else(|| self.lock.seat().length(file), |unsent| unsent.length)
+    }
+
+    /// Fills `into`, with zeros past the end. Says whether the file had all of it.
+    pub fn read(&mut self, file: File, offset: u64, into: &mut [u8]) -> Result<bool> {
+        let present = self.length(file).saturating_sub(offset).min(into.len() as u64) as usize;
+        for (index, in_block, in_buffer) in pieces(offset, present) {
+            match self.unsent(file).and_then(|unsent| unsent.blocks.get(&index)) {
+                Some(bytes) => into[in_buffer].copy_from_slice(&bytes[in_block]),
+                None => into[in_buffer].copy_from_slice(&self.load(file, index)?[in_block]),
+            }
+        }
+        into[present..].fill(0);
+        Ok(present == into.len())
+    }
+
+    /// The block that has a page of the database, unless the page is being written.
+    pub fn pin(&self, offset: u64, size: usize) -> Result<Option<Page>> {
+        let (file, index) = (File::Database, offset / BLOCK);
+        if offset % BLOCK + size as u64 > BLOCK
+            || offset + size as u64 > self.length(file)
+            || self.unsent(file).is_some_and(|unsent| unsent.blocks.contains_key(&index))
+        {
+            return Ok(None);
+        }
+        let page = self.volume.read(file.block(index))?;
+        self.lock.seat().confirm()?;
+        Ok(Some(page))
+    }
+
+    pub fn write(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.unsent.as_ref().is_some_and(|it| it.file != file || it.blocks.len() >= BATCH) {
+            self.sync()?;
+        }
+        let length = self.length(file);
+        for (index, in_block, in_buffer) in pieces(offset, bytes.len()) {
+            let is_new = self.unsent(file).is_none_or(|it| !it.blocks.contains_key(&index));
+            let keeps_some = is_new && in_block.len() < BLOCK_SIZE && index * BLOCK < length;
+            let stored = keeps_some.then(|| self.load(file, index)).transpose()?;
+            let unsent =
+                self.unsent.get_or_insert(Unsent { file, length, blocks: BTreeMap::new() });
+            let block = unsent.blocks.entry(index);
+            let block = block.or_insert_with(|| Box::new(stored.map_or([0; BLOCK_SIZE], |it| *it)));
+            unsent.length = unsent.length.max(index * BLOCK + in_block.end as u64);
+            block[in_block].copy_from_slice(&bytes[in_buffer]);
+        }
+        Ok(())
+    }
+
+    /// Makes the unsent writes durable, and then the file's length. So an append is all or nothing.
+    pub fn sync(&mut self) -> Result<()> {
+        let Some(Unsent { file, length, blocks }) = &mut self.unsent else { return Ok(()) };
+        self.last_read = None;
+        let placement = if *file == File::Journal { Placement::Uncached } else { Placement::Keep };
+        while !blocks.is_empty() {
+            self.lock.seat().confirm()?;
+            let results = self.volume.batch(blocks.iter().map(|(&index, bytes)| {
+                let block = file.block(index);
+                let if_version = Some(self.versions.get(&block).copied().unwrap_or_default());
+                Request::Write(block, &bytes[..], WriteOptions { placement, if_version })
+            }));
+            for (index, result) in
+                blocks.keys().copied().collect::<Vec<_>>().into_iter().zip(results)
+            {
+                let version = match result {
+                    Err(onecopy_client::Error::Conflict { current }) => current,
+                    written => written.inspect(|_| drop(blocks.remove(&index)))?.version(),
+                };
+                self.versions.insert(file.block(index), version);
+            }
+        }
+        let (file, length) = (*file, *length);
+        self.set_length(file, length)?;
+        self.unsent = None;
+        self.forget_old_versions();
+        Ok(())
+    }
+
+    /// Emptying the journal is what commits a transaction.
+    pub fn truncate(&mut self, file: File, length: u64) -> Result<()> {
+        if let Some(unsent) = self.unsent.as_mut().filter(|unsent| unsent.file == file) {
+            unsent.blocks.split_off(&length.div_ceil(BLOCK));
+            unsent.length = length;
+        }
+        self.sync()?;
+        self.set_length(file, length)
+    }
+
+    /// Ends a transaction. Whatever is still unsent was given up.
+    pub fn unlock(&mut self, keep_shared: bool) -> Result<()> {
+        (self.unsent, self.last_read) = (None, None);
+        self.lock.release(keep_shared)
+    }
+
+    fn unsent(&self, file: File) -> Option<&Unsent> {
+        self.unsent.as_ref().filter(|unsent| unsent.file == file)
+    }
+
+    fn set_length(&self, file: File, length: u64) -> Result<()> {
+        let mut seat = self.lock.seat();
+        if seat.length(file) == length { seat.confirm() } else { seat.renew(Some((file, length))) }
+    }
+
+    fn load(&mut self, file: File, index: u64) -> Result<Page> {
+        let block = file.block(index);
+        let page = match (self.last_read.take().filter(|it| it.0 == block), file) {
+            (Some((_, page)), _) => page,
+            (None, File::Database) => self.volume.read(block)?,
+            (None, File::Journal) => self.volume.scan(block)?,
+        };
+        // SQLite peeks at the header before it takes any lock.
+        if self.lock.is_held() {
+            self.lock.seat().confirm()?;
+            self.last_read = Some((block, page.clone()));
+        }
+        self.forget_old_versions();
+        self.versions.insert(block, page.version());
+        Ok(page)
+    }
+
+    fn forget_old_versions(&mut self) {
+        if self.versions.len() > MAX_VERSIONS {
+            self.versions.clear();
+        }
+    }
+}
+
+/// Cuts a run of bytes into each block's index, its part of the block, and its part of the run.
+fn pieces(offset: u64, size: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let at = offset + done as u64;
+        let start = (at % BLOCK) as usize;
+        let count = (BLOCK_SIZE - start).min(size - done);
+        done += count;
+        (count > 0).then(|| (at / BLOCK, start..start + count, done - count..done))
+    })
+}

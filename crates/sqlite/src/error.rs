@@ -1,0 +1,31 @@
+//! Why a call of the VFS fails.
+
+use onecopy_cluster::FileError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the database is locked")]
+    Busy,
+    #[error(
+        "this process was silent for so long that another took its lock; retry the transaction"
+    )]
+    LockLost,
+    #[error("no cluster file is named; set ONECOPY_CLUSTER, or add `&cluster=FILE` to the URI")]
+    NoCluster,
+    #[error("`pool` in the URI: {0}")]
+    BadPool(String),
+    #[error("the volume holds something other than an SQLite database; use a new volume")]
+    Foreign,
+    #[error("the database has layout {0}, from a later release of onecopy; use that release")]
+    LaterLayout(u8),
+    #[error("a transaction cannot write this database together with another")]
+    SeveralDatabases,
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] std::io::Error),
+    #[error(transparent)]
+    ClusterFile(#[from] FileError),
+    #[error(transparent)]
+    Storage(#[from] onecopy_client::Error),
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,214 @@
+//! The methods of an open database or journal.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::Arc;
+use std::{ptr, slice};
+
+use libsqlite3_sys::*;
+use onecopy_client::{BLOCK_SIZE, Page};
+use parking_lot::Mutex;
+
+use super::{code, vfs};
+use crate::control::{File, Level};
+use crate::database::Database;
+use crate::error::Error;
+
+pub struct Handle {
+    database: Arc<Mutex<Database>>,
+    file: File,
+    /// Where SQLite keeps the connection that uses this file.
+    connection: *const *mut sqlite3,
+    /// The pages that SQLite is reading in place.
+    pinned: Vec<Page>,
+}
+
+impl Handle {
+    pub fn new(database: Arc<Mutex<Database>>, file: File) -> Self {
+        Self { database, file, connection: ptr::null(), pinned: Vec::new() }
+    }
+}
+
+/// What SQLite's memory for a file holds.
+#[repr(C)]
+pub struct OpenFile {
+    base: sqlite3_file,
+    handle: Handle,
+}
+
+impl OpenFile {
+    pub unsafe fn init(file: *mut sqlite3_file, handle: Handle) {
+        file.cast::<Self>().write(Self { base: sqlite3_file { pMethods: &METHODS }, handle });
+    }
+}
+
+static METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 3,
+    xClose: Some(close),
+    xRead: Some(read),
+    xWrite: Some(write),
+    xTruncate: Some(truncate),
+    xSync: Some(sync),
+    xFileSize: Some(size),
+    xLock: Some(lock),
+    xUnlock: Some(unlock),
+    xCheckReservedLock: Some(check_reserved),
+    xFileControl: Some(control),
+    xSectorSize: Some(sector_size),
+    xDeviceCharacteristics: Some(characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: Some(fetch),
+    xUnfetch: Some(unfetch),
+};
+
+unsafe fn handle<'a>(file: *mut sqlite3_file) -> &'a mut Handle {
+    &mut (*file.cast::<OpenFile>()).handle
+}
+
+unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
+    let handle = ptr::read(handle(file));
+    if handle.file == File::Database {
+        vfs::forget(&handle.database);
+    }
+    SQLITE_OK
+}
+
+unsafe extern "C" fn read(
+    file: *mut sqlite3_file,
+    into: *mut c_void,
+    size: c_int,
+    offset: i64,
+) -> c_int {
+    let Handle { database, file, .. } = handle(file);
+    let into = slice::from_raw_parts_mut(into.cast(), size as usize);
+    match database.lock().read(*file, offset as u64, into) {
+        Ok(false) => SQLITE_IOERR_SHORT_READ,
+        result => code(result.map(drop), SQLITE_IOERR_READ),
+    }
+}
+
+unsafe extern "C" fn write(
+    file: *mut sqlite3_file,
+    from: *const c_void,
+    size: c_int,
+    offset: i64,
+) -> c_int {
+    let Handle { database, file, .. } = handle(file);
+    let from = slice::from_raw_parts(from.cast(), size as usize);
+    code(database.lock().write(*file, offset as u64, from), SQLITE_IOERR_WRITE)
+}
+
+unsafe extern "C" fn truncate(file: *mut sqlite3_file, length: i64) -> c_int {
+    let Handle { database, file, .. } = handle(file);
+    code(database.lock().truncate(*file, length as u64), SQLITE_IOERR_TRUNCATE)
+}
+
+unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
+    code(handle(file).database.lock().sync(), SQLITE_IOERR_FSYNC)
+}
+
+unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
+    let Handle { database, file, .. } = handle(file);
+    *length = database.lock().length(*file) as i64;
+    SQLITE_OK
+}
+
+unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    let level = match level {
+        SQLITE_LOCK_SHARED => Level::Shared,
+        SQLITE_LOCK_RESERVED => Level::Reserved,
+        _ => Level::Exclusive,
+    };
+    if level == Level::Shared
+        && let Some(&connection) = handle(file).connection.as_ref()
+    {
+        // SQLite's private pages would be second copies, so each transaction starts without any.
+        sqlite3_db_release_memory(connection);
+    }
+    code(handle(file).database.lock().lock.acquire(level), SQLITE_IOERR_LOCK)
+}
+
+unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    code(handle(file).database.lock().unlock(level == SQLITE_LOCK_SHARED), SQLITE_IOERR_UNLOCK)
+}
+
+unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
+    let database = handle(file).database.lock();
+    let mut seat = database.lock.seat();
+    let refreshed = seat.refresh();
+    *is_reserved = c_int::from(seat.others().chain(seat.mine()).any(|it| it.owns_journal));
+    code(refreshed, SQLITE_IOERR_CHECKRESERVEDLOCK)
+}
+
+unsafe extern "C" fn control(
+    file: *mut sqlite3_file,
+    request: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    match request {
+        SQLITE_FCNTL_PDB => {
+            handle(file).connection = argument.cast();
+            SQLITE_OK
+        }
+        // This comes before each commit, even with `synchronous = OFF`.
+        SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
+        SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),
+        SQLITE_FCNTL_PRAGMA => vet_pragma(&mut *argument.cast()),
+        _ => SQLITE_NOTFOUND,
+    }
+}
+
+/// Refuses the settings under which another node could not recover, or private pages would live on.
+unsafe fn vet_pragma([error, name, value]: &mut [*mut c_char; 3]) -> c_int {
+    let text = |it: *mut c_char| {
+        (!it.is_null()).then(|| CStr::from_ptr(it).to_bytes().to_ascii_lowercase())
+    };
+    let message = match (text(*name).as_deref(), text(*value).as_deref()) {
+        (Some(b"journal_mode"), Some(b"delete" | b"truncate")) => return SQLITE_NOTFOUND,
+        (Some(b"journal_mode"), Some(_)) => c"onecopy needs journal_mode DELETE or TRUNCATE",
+        (Some(b"locking_mode"), Some(b"exclusive")) => c"onecopy needs locking_mode NORMAL",
+        _ => return SQLITE_NOTFOUND,
+    };
+    *error = sqlite3_malloc(message.count_bytes() as c_int + 1).cast();
+    if !error.is_null() {
+        error.copy_from(message.as_ptr(), message.count_bytes() + 1);
+    }
+    SQLITE_ERROR
+}
+
+/// This also makes a block the default page size, and has all the pages of a block journalled together.
+extern "C" fn sector_size(_: *mut sqlite3_file) -> c_int {
+    BLOCK_SIZE as c_int
+}
+
+extern "C" fn characteristics(_: *mut sqlite3_file) -> c_int {
+    SQLITE_IOCAP_SAFE_APPEND
+}
+
+unsafe extern "C" fn fetch(
+    file: *mut sqlite3_file,
+    offset: i64,
+    size: c_int,
+    at: *mut *mut c_void,
+) -> c_int {
+    let Handle { database, pinned, .. } = handle(file);
+    *at = ptr::null_mut();
+    let page = database.lock().pin(offset as u64, size as usize);
+    let lend = |page: Page| {
+        *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
+        pinned.push(page);
+    };
+    code(page.map(|page| page.map_or((), lend)), SQLITE_IOERR_MMAP)
+}
+
+unsafe extern "C" fn unfetch(file: *mut sqlite3_file, _: i64, at: *mut c_void) -> c_int {
+    let pinned = &mut handle(file).pinned;
+    if let Some(index) =
+        pinned.iter().rposition(|page| page.as_ptr_range().contains(&at.cast_const().cast()))
+    {
+        pinned.swap_remove(index);
+    }
+    SQLITE_OK
+}

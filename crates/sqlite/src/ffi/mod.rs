@@ -1,0 +1,71 @@
+//! The C interface: the extension's entry point, and how errors reach SQLite.
+//!
+//! SQLite calls each function with valid pointers, and one thread at a time for a connection. All
+//! the `unsafe` code here rests on that.
+#![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
+
+mod file;
+mod vfs;
+
+use std::ffi::{CString, c_char, c_int};
+use std::io::{self, Write};
+use std::{mem, ptr};
+
+use libsqlite3_sys::*;
+use onecopy_client::Failure;
+
+use crate::error::{Error, Result};
+
+type EntryPoint =
+    unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, *mut sqlite3_api_routines) -> c_int;
+
+/// Registers the VFS `onecopy`. SQLite finds this by the library's name.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sqlite3_onecopysqlite_init(
+    _: *mut sqlite3,
+    _: *mut *mut c_char,
+    api: *mut sqlite3_api_routines,
+) -> c_int {
+    if rusqlite_extension_init2(api).is_err() {
+        return SQLITE_ERROR;
+    }
+    if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
+        sqlite3_vfs_register(vfs::create(), 0);
+        sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));
+    }
+    SQLITE_OK_LOAD_PERMANENTLY
+}
+
+/// SQLite reads pages in place only if it believes that the file is mapped.
+unsafe extern "C" fn on_open(
+    db: *mut sqlite3,
+    _: *mut *mut c_char,
+    _: *mut sqlite3_api_routines,
+) -> c_int {
+    let mut used = ptr::null_mut::<sqlite3_vfs>();
+    sqlite3_file_control(db, c"main".as_ptr(), SQLITE_FCNTL_VFS_POINTER, (&raw mut used).cast());
+    if used != sqlite3_vfs_find(vfs::NAME.as_ptr()) {
+        return SQLITE_OK;
+    }
+    sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
+}
+
+/// The result code for a call. A VFS can return no text, so the cause goes to standard error.
+unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
+    let error = match result {
+        Ok(()) => return SQLITE_OK,
+        Err(Error::Busy) => return SQLITE_BUSY,
+        Err(error) => error,
+    };
+    let code = match error {
+        Error::Storage(onecopy_client::Error::Failed {
+            cause: Failure::OutOfRange { .. } | Failure::DiskFull,
+            ..
+        }) => SQLITE_FULL,
+        _ => otherwise,
+    };
+    let message = format!("onecopy: {error}");
+    let _ = writeln!(io::stderr(), "{message}");
+    sqlite3_log(code, c"%s".as_ptr(), CString::new(message).unwrap_or_default().as_ptr());
+    code
+}

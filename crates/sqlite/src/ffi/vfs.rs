@@ -1,0 +1,123 @@
+//! Opens, finds and deletes files. Temporary ones stay with SQLite's default VFS.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr;
+use std::sync::Arc;
+
+use libsqlite3_sys::*;
+use parking_lot::Mutex;
+
+use super::code;
+use super::file::{Handle, OpenFile};
+use crate::connect;
+use crate::control::File;
+use crate::database::Database;
+use crate::error::{Error, Result};
+
+pub const NAME: &CStr = c"onecopy";
+
+/// The open databases, by the address of their journal's name. SQLite passes that same pointer
+/// whenever it means the journal, which tells two connections to one volume apart.
+static BY_JOURNAL: Mutex<Vec<(usize, Arc<Mutex<Database>>)>> = Mutex::new(Vec::new());
+
+pub unsafe fn create() -> *mut sqlite3_vfs {
+    let local = sqlite3_vfs_find(ptr::null());
+    Box::into_raw(Box::new(sqlite3_vfs {
+        iVersion: 2,
+        szOsFile: (*local).szOsFile.max(size_of::<OpenFile>() as c_int),
+        pNext: ptr::null_mut(),
+        zName: NAME.as_ptr(),
+        pAppData: local.cast(),
+        xOpen: Some(open),
+        xDelete: Some(delete),
+        xAccess: Some(access),
+        xFullPathname: Some(full_pathname),
+        ..*local
+    }))
+}
+
+pub fn forget(database: &Arc<Mutex<Database>>) {
+    BY_JOURNAL.lock().retain(|(_, open)| !Arc::ptr_eq(open, database));
+}
+
+fn database_of(journal: *const c_char) -> Option<Arc<Mutex<Database>>> {
+    BY_JOURNAL.lock().iter().find(|it| it.0 == journal.addr()).map(|it| Arc::clone(&it.1))
+}
+
+unsafe extern "C" fn open(
+    vfs: *mut sqlite3_vfs,
+    name: *const c_char,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    granted: *mut c_int,
+) -> c_int {
+    if name.is_null() {
+        let local = (*vfs).pAppData.cast::<sqlite3_vfs>();
+        return (*local)
+            .xOpen
+            .map_or(SQLITE_CANTOPEN, |open| open(local, name, file, flags, granted));
+    }
+    (*file).pMethods = ptr::null();
+    let handle = match database_of(name) {
+        Some(database) => open_journal(database, flags),
+        None if flags & SQLITE_OPEN_MAIN_DB != 0 => open_database(name),
+        None => Err(Error::SeveralDatabases),
+    };
+    if let Some(granted) = granted.as_mut() {
+        *granted = flags;
+    }
+    code(handle.map(|handle| OpenFile::init(file, handle)), SQLITE_CANTOPEN)
+}
+
+unsafe fn open_database(name: *const c_char) -> Result<Handle> {
+    let parameter = |key: &CStr| {
+        let value = sqlite3_uri_parameter(name, key.as_ptr());
+        (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy())
+    };
+    let client = connect::client(parameter(c"cluster").as_deref(), parameter(c"pool").as_deref())?;
+    let database = Database::open(client, &CStr::from_ptr(name).to_string_lossy())?;
+    let database = Arc::new(Mutex::new(database));
+    BY_JOURNAL.lock().push((sqlite3_filename_journal(name).addr(), Arc::clone(&database)));
+    Ok(Handle::new(database, File::Database))
+}
+
+fn open_journal(database: Arc<Mutex<Database>>, flags: c_int) -> Result<Handle> {
+    // A writer that died before it touched the database may have left one.
+    if flags & SQLITE_OPEN_CREATE != 0 {
+        database.lock().truncate(File::Journal, 0)?;
+    }
+    Ok(Handle::new(database, File::Journal))
+}
+
+unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
+    let emptied = database_of(name).map_or(Ok(()), |it| it.lock().truncate(File::Journal, 0));
+    code(emptied, SQLITE_IOERR_DELETE)
+}
+
+unsafe extern "C" fn access(
+    _: *mut sqlite3_vfs,
+    name: *const c_char,
+    _: c_int,
+    exists: *mut c_int,
+) -> c_int {
+    *exists = c_int::from(match database_of(name) {
+        Some(database) => database.lock().length(File::Journal) > 0,
+        // A journal whose super-journal is gone counts as committed. None such ever commits here.
+        None => CStr::from_ptr(name).to_bytes().starts_with(b"/"),
+    });
+    SQLITE_OK
+}
+
+unsafe extern "C" fn full_pathname(
+    _: *mut sqlite3_vfs,
+    name: *const c_char,
+    room: c_int,
+    out: *mut c_char,
+) -> c_int {
+    let name = CStr::from_ptr(name);
+    if name.count_bytes() >= room as usize {
+        return SQLITE_CANTOPEN;
+    }
+    out.copy_from(name.as_ptr(), name.count_bytes() + 1);
+    SQLITE_OK
+}

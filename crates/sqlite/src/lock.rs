@@ -1,0 +1,177 @@
+//! SQLite's five lock levels across nodes: waiting for them, and keeping them alive.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use onecopy_client::Volume;
+use onecopy_net::clock;
+use onecopy_wire::Time;
+use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
+
+use crate::control::{Holder, Level};
+use crate::error::{Error, Result};
+use crate::seat::Seat;
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// A reader keeps its lock this long after a transaction, so that a run of them writes nothing.
+const LINGER: Duration = Duration::from_millis(2);
+/// Such a reader looks this often for a writer that waits.
+const COURTESY: Duration = Duration::from_millis(5);
+/// How long a live holder is waited for, if it cannot be waiting for this connection.
+const PATIENCE: Duration = Duration::from_millis(100);
+const FIRST_PAUSE: Duration = Duration::from_micros(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Unlocked,
+    Locked {
+        has_written: bool,
+    },
+    /// SQLite has unlocked, and the entry is kept until then.
+    Lingering(Time),
+    Closed,
+}
+
+struct State {
+    seat: Seat,
+    usage: Use,
+}
+
+pub struct Lock {
+    shared: Arc<(Mutex<State>, Condvar)>,
+    keeper: Option<JoinHandle<()>>,
+}
+
+impl Lock {
+    pub fn new(volume: Volume) -> Result<Self> {
+        let state = State { seat: Seat::new(volume)?, usage: Use::Unlocked };
+        let shared = Arc::new((Mutex::new(state), Condvar::new()));
+        let kept = Arc::clone(&shared);
+        let keeper = thread::Builder::new().name("onecopy-lock".into());
+        Ok(Self { shared, keeper: Some(keeper.spawn(move || keep(&kept.0, &kept.1))?) })
+    }
+
+    pub fn seat(&self) -> MappedMutexGuard<'_, Seat> {
+        MutexGuard::map(self.shared.0.lock(), |state| &mut state.seat)
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.shared.0.lock().usage, Use::Locked { .. })
+    }
+
+    pub fn acquire(&self, level: Level) -> Result<()> {
+        if level == Level::Shared && self.shared.0.lock().resume()? {
+            return Ok(());
+        }
+        // Pending keeps new readers out while the old ones finish. It is not needed if there are none.
+        let (is_pending, has_company) = {
+            let seat = self.seat();
+            (seat.mine().is_some_and(|it| it.level == Level::Pending), seat.others().count() > 0)
+        };
+        if level == Level::Exclusive && !is_pending {
+            if !has_company && self.try_raise(level)?.is_empty() {
+                return Ok(());
+            }
+            self.wait_for(Level::Pending)?;
+        }
+        self.wait_for(level)
+    }
+
+    pub fn release(&self, keep_shared: bool) -> Result<()> {
+        let mut state = self.shared.0.lock();
+        let Use::Locked { has_written } = state.usage else { return Ok(()) };
+        if keep_shared {
+            return state.seat.lower(true);
+        }
+        if !has_written && state.seat.others().all(|other| other.level == Level::Shared) {
+            state.usage = Use::Lingering(clock::now() + LINGER);
+            return Ok(());
+        }
+        state.usage = Use::Unlocked;
+        state.seat.lower(false)
+    }
+
+    /// Gives up only on a holder that is seen to live, or a caller that never retries would be
+    /// shut out for good by a dead one.
+    fn wait_for(&self, level: Level) -> Result<()> {
+        let began = clock::now();
+        let first = self.try_raise(level)?;
+        let (mut blockers, mut pause) = (first.clone(), FIRST_PAUSE);
+        while !blockers.is_empty() {
+            let is_alive = blockers.iter().any(|blocker| !first.contains(blocker));
+            let gives_up = match level {
+                // The writer needs this connection's shared lock to go.
+                Level::Reserved | Level::Pending => {
+                    is_alive || blockers.iter().any(|it| it.level >= Level::Pending)
+                }
+                Level::Shared | Level::Exclusive => is_alive && clock::now() - began > PATIENCE,
+            };
+            if gives_up {
+                return Err(Error::Busy);
+            }
+            thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(pause * 2);
+            blockers = self.try_raise(level)?;
+        }
+        Ok(())
+    }
+
+    fn try_raise(&self, level: Level) -> Result<Vec<Holder>> {
+        let mut state = self.shared.0.lock();
+        let blockers = state.seat.raise(level)?;
+        if blockers.is_empty() {
+            state.usage = Use::Locked { has_written: level > Level::Shared };
+            self.shared.1.notify_one();
+        }
+        Ok(blockers)
+    }
+}
+
+impl State {
+    /// Takes up a lingering lock again, unless a writer waits. Says whether it did.
+    fn resume(&mut self) -> Result<bool> {
+        let Use::Lingering(_) = self.usage else { return Ok(false) };
+        if clock::now() - self.seat.seen > COURTESY {
+            self.seat.refresh()?;
+        }
+        let is_free = self.seat.others().all(|other| !other.blocks(Level::Shared));
+        if is_free && self.seat.confirm().is_ok() {
+            self.usage = Use::Locked { has_written: false };
+            return Ok(true);
+        }
+        self.usage = Use::Unlocked;
+        self.seat.lower(false).map(|()| false)
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        self.shared.0.lock().usage = Use::Closed;
+        self.shared.1.notify_one();
+        self.keeper.take().map(JoinHandle::join);
+    }
+}
+
+/// Shows that the holder lives, and ends a lingering lock. Errors can wait: an entry that is not
+/// written is broken in time, and the connection's next call reports that.
+fn keep(state: &Mutex<State>, changed: &Condvar) {
+    let mut state = state.lock();
+    loop {
+        match state.usage {
+            Use::Unlocked => changed.wait(&mut state),
+            Use::Closed => return drop(state.seat.lower(false)),
+            Use::Lingering(until) if clock::now() >= until => {
+                state.usage = Use::Unlocked;
+                drop(state.seat.lower(false));
+            }
+            Use::Locked { .. } | Use::Lingering(_) => {
+                if clock::now() - state.seat.written > HEARTBEAT {
+                    drop(state.seat.renew(None));
+                }
+                MutexGuard::unlocked(&mut state, || thread::sleep(LINGER));
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! One connection's entry in the control block, changed only by compare-and-swap.
+//!
+//! A holder trusts its entry for a while after writing it. Others remove an entry only after they
+//! have watched it stay the same for longer than that.
+
+use std::time::Duration;
+
+use onecopy_client::{Placement, Version, Volume, WriteOptions};
+use onecopy_net::clock;
+use onecopy_wire::Time;
+use rustc_hash::FxHashMap;
+
+use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level};
+use crate::error::{Error, Result};
+
+const TRUST: Duration = Duration::from_millis(2500);
+const SILENCE: Duration = Duration::from_secs(3);
+/// Longer gaps between looks count as this much, since a holder cannot write while storage stalls.
+const LONGEST_LOOK: Duration = Duration::from_millis(100);
+
+pub struct Seat {
+    volume: Volume,
+    id: u64,
+    beat: u64,
+    control: Control,
+    version: Version,
+    /// When the control block was last known to be as `control` says.
+    pub seen: Time,
+    /// When the last successful write of it began.
+    pub written: Time,
+    /// For how long each holder's beat has been watched.
+    silences: FxHashMap<(u64, u64), Duration>,
+}
+
+impl Seat {
+    pub fn new(volume: Volume) -> Result<Self> {
+        let (beat, control, version, seen, written, silences) = Default::default();
+        let mut seat =
+            Self { volume, id: rand::random(), beat, control, version, seen, written, silences };
+        seat.refresh()?;
+        Ok(seat)
+    }
+
+    pub fn length(&self, file: File) -> u64 {
+        self.control.lengths[file as usize]
+    }
+
+    pub fn mine(&self) -> Option<Holder> {
+        self.control.holders.iter().find(|holder| holder.id == self.id).copied()
+    }
+
+    /// The other holders, but for those that have been silent too long.
+    pub fn others(&self) -> impl Iterator<Item = Holder> {
+        let is_dead =
+            |it: &Holder| self.silences.get(&(it.id, it.beat)).is_some_and(|&t| t >= SILENCE);
+        self.control.holders.iter().filter(move |it| it.id != self.id && !is_dead(it)).copied()
+    }
+
+    pub fn refresh(&mut self) -> Result<()> {
+        let watched = (clock::now() - self.seen).min(LONGEST_LOOK);
+        let page = self.volume.scan(CONTROL_BLOCK)?;
+        (self.control, self.version) = (Control::decode(&page)?, page.version());
+        self.seen = clock::now();
+        let beats = self.control.holders.iter().map(|holder| (holder.id, holder.beat));
+        let silence = |beat| self.silences.get(&beat).map_or(Duration::ZERO, |&it| it + watched);
+        self.silences = beats.map(|beat| (beat, silence(beat))).collect();
+        Ok(())
+    }
+
+    /// Proves that nobody has broken the lock up to now, at no cost while it is trusted.
+    pub fn confirm(&mut self) -> Result<()> {
+        match self.mine() {
+            Some(_) if clock::now() - self.written < TRUST => Ok(()),
+            _ => self.renew(None),
+        }
+    }
+
+    /// Writes the entry again, and with it a file's new length.
+    pub fn renew(&mut self, new_length: Option<(File, u64)>) -> Result<()> {
+        loop {
+            let mine = self.mine().ok_or(Error::LockLost)?;
+            let mut lengths = self.control.lengths;
+            if let Some((file, length)) = new_length {
+                lengths[file as usize] = length;
+            }
+            if self.swap(Some(mine), lengths)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes `level` unless it is blocked. Returns the holders that are in the way.
+    pub fn raise(&mut self, level: Level) -> Result<Vec<Holder>> {
+        let mut is_fresh = false;
+        loop {
+            let mine = self.mine();
+            if level > Level::Shared && mine.is_none() {
+                return Err(Error::Busy);
+            }
+            let blockers: Vec<_> = self.others().filter(|other| other.blocks(level)).collect();
+            if blockers.is_empty() {
+                let owns_journal = level == Level::Reserved
+                    || level > Level::Reserved && mine.is_some_and(|it| it.owns_journal);
+                let entry = Holder { id: self.id, beat: 0, level, owns_journal };
+                if self.swap(Some(entry), self.control.lengths)? {
+                    return Ok(blockers);
+                }
+            } else if is_fresh {
+                return Ok(blockers);
+            } else {
+                self.refresh()?;
+            }
+            is_fresh = true;
+        }
+    }
+
+    /// Keeps only a shared lock, or none.
+    pub fn lower(&mut self, keep_shared: bool) -> Result<()> {
+        while let Some(mine) = self.mine() {
+            let shared = Holder { level: Level::Shared, owns_journal: false, ..mine };
+            if self.swap(keep_shared.then_some(shared), self.control.lengths)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether it won. If not, the control block has been read again.
+    fn swap(&mut self, entry: Option<Holder>, lengths: [u64; 2]) -> Result<bool> {
+        self.beat += 1;
+        let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
+        let next = Control { lengths, holders: self.others().chain(entry).collect() };
+        // In storage RAM, the block has no holder that a writer would have to wait for.
+        let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
+        let began = clock::now();
+        match self.volume.write_with(CONTROL_BLOCK, &next.encode()?, options) {
+            Ok(version) => {
+                (self.control, self.version) = (next, version);
+                (self.written, self.seen) = (began, clock::now());
+                Ok(true)
+            }
+            Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
