@@ -46,3 +46,12 @@ every node that the old primary could answer. The primary sends that roster with
 it changed, and answers a new node only once a lease has come back for a roster that lists it. That adds
 one round trip between partners to a node's first request to a server. A node leaves the roster only when
 it is disconnected and has no session, so the latest roster is always enough.
+
+## A disk that crawls
+
+A hung disk was first defined as one that finishes nothing for 2.5 s. On separate machines, a disk capped at
+10 operations a second always finished something in time, and writes waited 8.9 s. The obvious fix, to go by the
+age of the oldest work, would make every server leave at once under a general overload. So a server only *says*
+that it is behind, and a partner acts on that if its own disk is four times as prompt. The slow server then gets no
+resync for 5 s, because writes wait for a newcomer too. In the simulator, the first call to wait too long
+took 5.3 s before the change, and none does after it.

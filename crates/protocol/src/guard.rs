@@ -64,7 +64,7 @@ pub enum Guard {
     CoordinatorRecovers,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
-    /// 20: a server whose disk hangs leaves service.
+    /// 20: a server whose disk hangs or crawls leaves service.
     HungDiskFails,
     /// 21: while either of two followers may be the mirror, a primary needs the leases of both.
     LeaseFromEveryFollower,

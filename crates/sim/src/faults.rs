@@ -56,7 +56,9 @@ pub enum Fault {
     StallReads(usize),
     /// A server's disk finishes no syncs.
     StallSyncs(usize),
-    /// Ends both kinds of stall.
+    /// A server's disk still works, but takes most of a second for each record.
+    Crawl(usize),
+    /// Ends stalls and crawling.
     ResumeDisk(usize),
     /// Fills a server's disk, or frees space on it.
     DiskFull(usize, bool),
@@ -167,6 +169,7 @@ impl Sim {
             Fault::RepeatNotice(node) => self.nodes[node].repeat_notice(world),
             Fault::StallReads(at) => self.servers[at].reads_stall = true,
             Fault::StallSyncs(at) => self.servers[at].syncs_stall = true,
+            Fault::Crawl(at) => self.servers[at].crawls = true,
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::Damage(at, addr) => {

@@ -41,12 +41,26 @@ pub struct Beat {
     pub roster: Option<Vec<NodeId>>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
+    /// Whether its disk keeps up.
+    pub disk_speed: DiskSpeed,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.
     pub is_leaving: bool,
     /// The shards that the two share.
     pub shards: Vec<ShardBeat>,
+}
+
+/// Whether a disk keeps up with its work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpeed {
+    /// It does.
+    #[default]
+    Normal,
+    /// Some work has waited as long as it would at a hung disk.
+    Crawling,
+    /// It crawled a moment ago.
+    OnProbation,
 }
 
 /// One shard's part of a heartbeat.

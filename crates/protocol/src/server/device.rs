@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use onecopy_wire::peer::Record;
+use onecopy_wire::peer::{DiskSpeed, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Term, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,9 @@ const MAX_LOADS: usize = 8192;
 const RELOAD_BELOW: usize = 64;
 /// The length of the population queue.
 const MAX_RELOADS: usize = 1024;
+
+/// How long a disk that crawled is given no resync, since writes would wait for it again.
+const PROBATION: Duration = Duration::from_secs(5);
 
 /// An unwritten block.
 pub(super) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
@@ -69,13 +73,19 @@ pub(super) fn stored_content(loaded: Loaded<'_>) -> Result<Option<Content<'_>>, 
 pub(super) struct Device {
     staged: Ticket,
     pub durable: Ticket,
-    loads: FxHashMap<u64, Load>,
+    /// With when each began.
+    loads: FxHashMap<u64, (Load, Time)>,
     last_tag: u64,
     reloads: VecDeque<BlockAddr>,
     /// When each kind of work last made progress, or began.
     writes_moved: Time,
     loads_moved: Time,
     pub is_hung: bool,
+    /// The last ticket at each tick that saw a new one, until it is durable.
+    unsynced: VecDeque<(Ticket, Time)>,
+    /// How long its oldest work had waited at the last tick.
+    lag: Duration,
+    probation_ends: Time,
     /// The disk may hold blocks of deleted volumes.
     pub purge_due: bool,
 }
@@ -93,7 +103,7 @@ impl Device {
 
     pub fn finish_load(&mut self, now: Time, tag: u64) -> Load {
         self.loads_moved = now;
-        self.loads.remove(&tag).expect("each load finishes once")
+        self.loads.remove(&tag).expect("each load finishes once").0
     }
 
     pub fn is_swamped(&self) -> bool {
@@ -119,6 +129,33 @@ impl Device {
 
     pub fn next_reload(&mut self) -> Option<BlockAddr> {
         self.has_time().then(|| self.reloads.pop_front())?
+    }
+
+    /// Notes how far behind the disk is. It may be far behind and still make progress.
+    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls) {
+        if self.unsynced.back().is_none_or(|&(last, _)| last < self.staged) {
+            self.unsynced.push_back((self.staged, now));
+        }
+        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable).is_some() {}
+        let loads = self.loads.values().map(|&(_, began)| began);
+        let oldest = loads.chain(self.unsynced.front().map(|&(_, staged)| staged)).min();
+        self.lag = oldest.map_or(Duration::ZERO, |began| stalls.waited(began));
+        if self.lag > DISK_PATIENCE {
+            self.probation_ends = now + PROBATION;
+        }
+    }
+
+    pub fn speed(&self, now: Time) -> DiskSpeed {
+        match self.lag {
+            lag if lag > DISK_PATIENCE && Guard::HungDiskFails.holds() => DiskSpeed::Crawling,
+            _ if now < self.probation_ends => DiskSpeed::OnProbation,
+            _ => DiskSpeed::Normal,
+        }
+    }
+
+    /// Whether it is so much quicker than a crawling disk that load alone cannot be the cause.
+    pub fn is_prompt(&self) -> bool {
+        self.lag < DISK_PATIENCE / 4
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
@@ -172,7 +209,7 @@ impl Cx<'_> {
             device.loads_moved = self.now;
         }
         device.last_tag += 1;
-        device.loads.insert(device.last_tag, load);
+        device.loads.insert(device.last_tag, (load, self.now));
         self.disk.read(shard, load.addr, device.last_tag);
     }
 

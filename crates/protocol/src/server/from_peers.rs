@@ -1,6 +1,6 @@
 //! The links between partners: heartbeats, leases, and routing what concerns one shard.
 
-use onecopy_wire::peer::{Beat, PeerMessage, ShardBeat, ToMirror};
+use onecopy_wire::peer::{Beat, DiskSpeed, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ServerId};
 
 use super::host::Cx;
@@ -81,9 +81,11 @@ impl Shards {
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
         let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
+        let disk_speed = cx.host.device.speed(cx.now);
         // A new process may not yet have met the partners that it must catch up with.
         let fit_to_lead = !disk_full
             && !is_leaving
+            && disk_speed == DiskSpeed::Normal
             && cx.now - cx.host.started > SUSPECT
             && !self.all().any(|shard| shard.is_catching_up(cx));
         let shards =
@@ -96,6 +98,7 @@ impl Shards {
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
+            disk_speed,
             fit_to_lead,
             is_leaving,
         }

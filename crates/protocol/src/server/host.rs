@@ -73,6 +73,7 @@ impl Host {
 
     pub fn tick(&mut self, now: Time) {
         self.stalls.tick(now);
+        self.device.measure_lag(now, &self.stalls);
         self.nodes.tick(now);
         let allowance = f64::from(self.settings.resync_blocks_per_s) * TICK.as_secs_f64();
         self.resync_budget = self.resync_budget.min(0.0) + allowance;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_wire::peer::Beat;
+use onecopy_wire::peer::{Beat, DiskSpeed};
 use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
@@ -37,6 +37,7 @@ pub(super) struct Partner {
     /// Since when it has said that it does not hear this server.
     pub missed_since: Option<Time>,
     pub disk_full: bool,
+    disk_speed: DiskSpeed,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
@@ -49,7 +50,7 @@ impl Partner {
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
-        self.fit_to_lead = beat.fit_to_lead;
+        (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();
@@ -58,6 +59,10 @@ impl Partner {
 
     pub fn is_leaving(&self) -> bool {
         self.leaving_since.is_some()
+    }
+
+    pub fn can_take_resync(&self) -> bool {
+        !self.disk_full && self.disk_speed == DiskSpeed::Normal && !self.is_leaving()
     }
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {
@@ -112,6 +117,7 @@ impl Host {
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         match partner.link {
             Some(linked) if linked != member => true,
+            Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
             Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
             None => self.stalls.waited(partner.link_changed) >= grace,

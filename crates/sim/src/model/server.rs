@@ -16,6 +16,8 @@ use crate::timeline::{Host, Input};
 use crate::trace::Short;
 use crate::world::World;
 
+const CRAWL: Duration = Duration::from_millis(900);
+
 pub struct ServerHost {
     id: ServerId,
     running: Option<(Member, Server)>,
@@ -28,6 +30,8 @@ pub struct ServerHost {
     pub is_leaving: bool,
     pub reads_stall: bool,
     pub syncs_stall: bool,
+    /// It syncs one record at a time, slowly.
+    pub crawls: bool,
     /// What the disk would have finished, but for a stall.
     stalled: Vec<Input>,
     syncing: bool,
@@ -45,6 +49,7 @@ impl ServerHost {
             is_leaving: false,
             reads_stall: false,
             syncs_stall: false,
+            crawls: false,
             stalled: Vec::new(),
             syncing: false,
         }
@@ -90,7 +95,7 @@ impl ServerHost {
 
     /// Ends the stalls. What they held back finishes in the order in which it began.
     pub fn resume_disk(&mut self, world: &mut World) {
-        (self.reads_stall, self.syncs_stall) = (false, false);
+        (self.reads_stall, self.syncs_stall, self.crawls) = (false, false, false);
         for input in self.stalled.drain(..) {
             world.wake(self.id.into(), Duration::ZERO, input);
         }
@@ -167,9 +172,10 @@ impl ServerHost {
         }
         if !self.syncing && self.disk.unsynced() > 0 {
             self.syncing = true;
-            let ticket = self.disk.ticket_after(1 + world.dice.most_of(self.disk.unsynced() - 1));
+            let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
             let delay = world.dice.around(world.config.sync_delay);
-            world.wake(self.id.into(), delay, Input::Synced(ticket));
+            let (records, delay) = if self.crawls { (1, CRAWL) } else { (records, delay) };
+            world.wake(self.id.into(), delay, Input::Synced(self.disk.ticket_after(records)));
         }
         self.disk.verdict.take().unwrap_or(Ok(()))
     }

@@ -57,6 +57,29 @@ fn a_hung_disk_fails_over_within_five_seconds() -> Verdict {
 }
 
 #[test]
+fn a_disk_that_crawls_leaves_service_and_delays_no_call_for_five_seconds() -> Verdict {
+    for (slow, left) in [(0, S1), (1, S0)] {
+        let mut sim = busy(config(), Load::default())?;
+        sim.inject(&[Crawl(slow)])?;
+        sim.run_for(ms(4000))?;
+        let in_sync = sim.in_sync();
+        sim.run_for(ms(60_000))?;
+        sim.finish()?;
+        assert_eq!(in_sync, [left]);
+    }
+    Ok(())
+}
+
+#[test]
+fn two_disks_that_both_crawl_throw_nobody_out() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    sim.inject(&[Crawl(0), Crawl(1)])?;
+    sim.run_for(ms(4000))?;
+    assert_eq!(sim.in_sync().len(), 2);
+    Ok(())
+}
+
+#[test]
 fn a_damaged_block_is_repaired_from_the_mirror() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     let version = sim.write(0, BLOCK, Placement::Uncached)?;

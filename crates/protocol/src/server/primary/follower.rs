@@ -126,8 +126,7 @@ impl Primary {
                 && matches!(stances.get(&peer), Some(Stance::Outside { .. } | Stance::Following))
                 && self.may_cache(cx.now)
                 && cx.now >= self.next_resync
-                && !cx.host.partners[&peer].disk_full
-                && !cx.host.partners[&peer].is_leaving()
+                && cx.host.partners[&peer].can_take_resync()
                 && cx.host.leaving_since.is_none()
                 && let Some(member) = cx.host.live_partner(peer)
             {
