@@ -1,7 +1,7 @@
-//! The node processes of a run. Dropping the crew ends them all.
+//! The node processes of a run. Dropping the crew ends those that it started.
 
-use std::io::BufReader;
-use std::process::{Child, ChildStdin, Command, Stdio};
+use std::io::{BufReader, Read, Write};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 
 use crate::NODE_COMMAND;
-use crate::orders::{Order, Reply, Setup, receive, send};
+use crate::orders::{Home, Order, Reply, Setup, ToNode, Written, receive, send};
+use crate::remote::Line;
 use crate::tally::Tally;
 
 /// How often the caller of [`Crew::collect`] gets a turn, even if no node speaks.
@@ -19,32 +20,47 @@ const TURN: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Crew {
+    /// Those that the run started.
     processes: Vec<Child>,
-    inputs: Vec<ChildStdin>,
+    inputs: Vec<Box<dyn Write>>,
     replies: Receiver<(usize, Reply)>,
+    sender: SyncSender<(usize, Reply)>,
+    /// What has not been passed on yet, and when the last was.
+    news: Vec<Written>,
+    news_sent: Instant,
 }
 
 impl Crew {
-    /// Starts a process for each setup. [`Self::collect`] then waits until all are connected.
-    pub fn start(setups: impl ExactSizeIterator<Item = Setup>) -> Result<Self> {
-        let (sender, replies) = sync_channel(setups.len());
-        let mut crew = Self { processes: Vec::new(), inputs: Vec::new(), replies };
-        for (node, setup) in setups.enumerate() {
-            crew.spawn(node, sender.clone())
-                .with_context(|| format!("cannot start node {node}; try fewer --nodes"))?;
-            crew.tell(node, &setup)?;
+    /// Starts a process for each node.
+    pub fn start(nodes: u32, home: &Home) -> Result<Self> {
+        let mut crew = Self::with_room(nodes as usize);
+        for node in 0..nodes as usize {
+            crew.spawn().with_context(|| format!("cannot start node {node}; try fewer --nodes"))?;
+            crew.tell(node, home)?;
         }
         Ok(crew)
     }
 
+    /// Of nodes on other hosts.
+    pub fn joined(lines: Vec<Line>) -> Result<Self> {
+        let mut crew = Self::with_room(lines.len());
+        lines.into_iter().try_for_each(|line| crew.enlist(line.writer(), line))?;
+        Ok(crew)
+    }
+
+    /// Gives each node its part. [`Self::collect`] then waits until all are connected.
+    pub fn set_up(&mut self, setup: impl Fn(u32) -> Setup) -> Result<()> {
+        (0..self.inputs.len()).try_for_each(|node| self.tell(node, &setup(node as u32)))
+    }
+
     pub fn order(&mut self, order: Order) -> Result<()> {
-        (0..self.inputs.len()).try_for_each(|node| self.tell(node, &order))
+        self.tell_all(&ToNode::Order(order))
     }
 
     /// Waits until every node is done, and adds their tallies up. Meanwhile `turn` is told the
     /// accesses made so far, and can end the wait with an error.
     pub fn collect(&mut self, mut turn: impl FnMut(u64) -> Result<()>) -> Result<Tally> {
-        let mut accesses = vec![0; self.processes.len()];
+        let mut accesses = vec![0; self.inputs.len()];
         let (mut sum, mut busy) = (Tally::default(), accesses.len());
         while busy > 0 {
             turn(accesses.iter().sum())?;
@@ -52,6 +68,7 @@ impl Crew {
             for (node, reply) in first.into_iter().chain(self.replies.try_iter()) {
                 match reply {
                     Reply::Progress(count) => accesses[node] = count,
+                    Reply::News(news) => self.news.extend(news),
                     Reply::Done(tally) => {
                         accesses[node] = tally.accesses;
                         sum.add(&tally);
@@ -60,23 +77,53 @@ impl Crew {
                     Reply::Failed(cause) => bail!("node {node} stopped: {cause}"),
                 }
             }
+            self.pass_news_on()?;
         }
         Ok(sum)
     }
 
-    fn spawn(&mut self, node: usize, replies: SyncSender<(usize, Reply)>) -> Result<()> {
+    fn with_room(nodes: usize) -> Self {
+        let (sender, replies) = sync_channel(nodes);
+        let (news, news_sent) = (Vec::new(), Instant::now());
+        Self { processes: Vec::new(), inputs: Vec::new(), replies, sender, news, news_sent }
+    }
+
+    fn spawn(&mut self) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(NODE_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut process = onecopy_launch::spawn_tied(command)?;
-        let mut output = BufReader::new(process.stdout.take().expect("it is piped"));
-        self.inputs.push(process.stdin.take().expect("it is piped"));
+        let output = BufReader::new(process.stdout.take().expect("it is piped"));
+        let input = process.stdin.take().expect("it is piped");
         self.processes.push(process);
+        self.enlist(input, output)
+    }
+
+    fn enlist(
+        &mut self,
+        input: impl Write + 'static,
+        mut output: impl Read + Send + 'static,
+    ) -> Result<()> {
+        let (node, replies) = (self.inputs.len(), self.sender.clone());
+        self.inputs.push(Box::new(input));
         thread::Builder::new().spawn(move || {
             while receive(&mut output).is_ok_and(|reply| replies.send((node, reply)).is_ok()) {}
             let cause = "its process ended; if memory ran out, lower --cache or --nodes";
             let _ = replies.send((node, Reply::Failed(cause.into())));
         })?;
         Ok(())
+    }
+
+    fn pass_news_on(&mut self) -> Result<()> {
+        if self.news.is_empty() || self.news_sent.elapsed() < TURN {
+            return Ok(());
+        }
+        self.news_sent = Instant::now();
+        let news = ToNode::News(std::mem::take(&mut self.news));
+        self.tell_all(&news)
+    }
+
+    fn tell_all(&mut self, message: &ToNode) -> Result<()> {
+        (0..self.inputs.len()).try_for_each(|node| self.tell(node, message))
     }
 
     fn tell(&mut self, node: usize, message: &impl Serialize) -> Result<()> {

@@ -13,6 +13,7 @@ mod options;
 mod orders;
 mod plan;
 mod progress;
+mod remote;
 pub mod report;
 mod run;
 mod shared;
@@ -21,7 +22,7 @@ mod tally;
 pub mod trace;
 pub mod workload;
 
-pub use node::serve_node;
+pub use node::{join, serve_node};
 pub use options::Options;
 pub use report::Report;
 pub use run::measure;

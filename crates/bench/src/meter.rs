@@ -4,7 +4,9 @@
 //! fails takes at most its last second with it.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::thread;
+use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_inspect::ServerReport;
@@ -17,29 +19,32 @@ pub(crate) struct Meter<'a> {
     cluster: &'a ClusterFile,
     /// The first and the last reading of each process.
     readings: HashMap<(ServerId, u32), [ServerReport; 2]>,
-    read_at: Instant,
 }
 
 impl<'a> Meter<'a> {
-    pub fn start(cluster: &'a ClusterFile) -> Self {
-        let mut meter = Self { cluster, readings: HashMap::new(), read_at: Instant::now() };
+    /// Reads on a thread of its own, as a silent server makes a reading slow.
+    pub fn during<R>(cluster: &'a ClusterFile, work: impl FnOnce() -> R) -> (Self, R) {
+        let mut meter = Self { cluster, readings: HashMap::new() };
         meter.read();
-        meter
+        let result = thread::scope(|scope| {
+            let ((_working, done), meter) = (channel::<()>(), &mut meter);
+            scope.spawn(move || {
+                while done.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
+                    meter.read();
+                }
+            });
+            work()
+        });
+        meter.read();
+        (meter, result)
     }
 
-    pub fn read_if_due(&mut self) {
-        if self.read_at.elapsed() >= PERIOD {
-            self.read();
-        }
-    }
-
-    pub fn read(&mut self) {
+    fn read(&mut self) {
         for server in onecopy_inspect::status(self.cluster).servers {
             let Some(pid) = server.pid else { continue };
             let first = || [server.clone(), server.clone()];
             self.readings.entry((server.id, pid)).or_insert_with(first)[1] = server.clone();
         }
-        self.read_at = Instant::now();
     }
 
     /// By how much a counter has risen, over all servers.

@@ -1,5 +1,6 @@
 //! What a user can ask of a run.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ pub(crate) const MAX_DEPTH: u32 = 4096;
 
 /// The flags of `onecopy bench`. Whatever is `None` follows from the cluster.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(group = clap::ArgGroup::new("load").required(true).args(["workload", "trace"]))]
+#[command(group = clap::ArgGroup::new("load").required(true).args(["workload", "trace", "join"]))]
 pub struct Options {
     /// The load to generate
     #[arg(long, value_name = "NAME")]
@@ -56,6 +57,14 @@ pub struct Options {
     /// Skip the audit that follows the run, while the nodes still hold their caches
     #[arg(long)]
     pub no_audit: bool,
+    /// Start no nodes here, but wait on this port for --nodes of them to --join
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "trace")]
+    pub listen: Option<SocketAddr>,
+    /// Be one node of the run that listens there, which sets everything else
+    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed"])]
+    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "listen"])]
+    pub join: Option<String>,
 }
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {

@@ -1,12 +1,13 @@
 //! What a run and its node processes say to each other, over any byte stream.
 //!
-//! A node gets a [`Setup`] and then [`Order`]s. It answers each with [`Reply::Done`], and ends when
-//! its input does.
+//! A node gets its [`Home`] if the run started it, a [`Setup`], and then [`Order`]s and news. It
+//! answers each order with [`Reply::Done`], and ends when its input does.
 
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use onecopy_wire::Version;
 use onecopy_wire::frame::{self, PREFIX};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,14 +16,22 @@ use crate::access::Access;
 use crate::tally::Tally;
 use crate::workload::{Shape, Workload};
 
-/// All that a node needs to know.
+/// How the name of a run's volume starts. A node writes to no other.
+pub(crate) const VOLUME_PREFIX: &str = "bench-";
+
+/// What a node on the run's own host shares with it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Setup {
+pub(crate) struct Home {
     /// The cluster file's text.
     pub cluster: String,
-    pub volume: String,
     /// See [`crate::shared`].
     pub shared: PathBuf,
+}
+
+/// A node's part in the run.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Setup {
+    pub volume: String,
     pub shape: Shape,
     pub cache_blocks: u64,
     pub script: Script,
@@ -38,6 +47,21 @@ pub(crate) enum Script {
         /// This node's accesses, each with its position in the whole trace.
         accesses: Vec<(u64, Access)>,
     },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToNode {
+    Order(Order),
+    /// What nodes have written. Those that share no ledger learn it this way.
+    News(Vec<Written>),
+}
+
+/// An acknowledged write.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Written {
+    pub page: u32,
+    pub version: Version,
+    pub write: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +100,8 @@ pub(crate) enum Pace {
 pub(crate) enum Reply {
     /// The accesses made so far under the current order.
     Progress(u64),
+    /// Writes for the other nodes to learn of.
+    News(Vec<Written>),
     /// Nothing is in flight any more.
     Done(Box<Tally>),
     /// Why the node gives up.

@@ -12,14 +12,14 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::crew::Crew;
 use crate::meter::Meter;
-use crate::orders::{Order, Phase, Setup};
+use crate::orders::{Home, Order, Phase, Setup, VOLUME_PREFIX};
 use crate::plan::{Capacity, Load, Plan};
 use crate::progress::{Progress, note};
 use crate::report::Settings;
 use crate::shared::SharedFile;
 use crate::tally::{Faults, Tally};
 use crate::trace::Trace;
-use crate::{Options, Report};
+use crate::{Options, Report, remote};
 
 /// Makes a volume, runs the load from node processes, audits, and cleans up.
 ///
@@ -41,20 +41,26 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         volume.control.set_victim_cache(&volume.name, false)?;
     }
     let shared = SharedFile::new(plan.nodes, plan.pages).context("cannot make the ledger")?;
-    let crew = Crew::start((0..plan.nodes).map(|node| Setup {
-        cluster: cluster.to_toml(),
+    let mut crew = match options.listen {
+        None => {
+            Crew::start(plan.nodes, &Home { cluster: cluster.to_toml(), shared: shared.path() })?
+        }
+        Some(address) => {
+            let turn = || check(&interrupted);
+            Crew::joined(remote::gather(address, &cluster.client_credential()?, plan.nodes, turn)?)?
+        }
+    };
+    crew.set_up(|node| Setup {
         volume: volume.name.clone(),
-        shared: shared.path(),
         shape: plan.shape(node),
         cache_blocks: plan.cache_blocks,
         script: plan.script(node),
-    }))?;
+    })?;
     let mut run = Run { plan: &plan, crew, interrupted, faults: Faults::default() };
 
     run.prepare()?;
-    let mut meter = Meter::start(&cluster);
-    let tally = run.phase("measuring", plan.measured, || meter.read_if_due())?;
-    meter.read();
+    let (meter, tally) = Meter::during(&cluster, || run.phase("measuring", plan.measured));
+    let tally = tally?;
     let audit = (!options.no_audit).then(|| onecopy_inspect::audit(&cluster));
     Ok(Report::new(settings, &tally, &meter, &run.faults, audit))
 }
@@ -82,6 +88,11 @@ fn capacity(cluster: &ClusterFile) -> Result<Capacity> {
     Ok(Capacity { servers: status.servers.len() as u32, ram_blocks })
 }
 
+fn check(interrupted: &AtomicBool) -> Result<()> {
+    ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+    Ok(())
+}
+
 struct Run<'a> {
     plan: &'a Plan,
     crew: Crew,
@@ -101,23 +112,20 @@ impl Run<'_> {
             bail!("cannot fill the volume: {cause}");
         }
         for &warmup in &self.plan.warmups {
-            self.phase("warming up", warmup, || {})?;
+            self.phase("warming up", warmup)?;
         }
         Ok(())
     }
 
-    fn phase(&mut self, step: &'static str, phase: Phase, mut turn: impl FnMut()) -> Result<Tally> {
+    fn phase(&mut self, step: &'static str, phase: Phase) -> Result<Tally> {
         self.crew.order(Order::Run(phase))?;
         let mut progress = Progress::new(step, self.plan.accesses_in(phase), phase.duration);
-        self.collect(|accesses| {
-            progress.show(accesses);
-            turn();
-        })
+        self.collect(|accesses| progress.show(accesses))
     }
 
     fn collect(&mut self, mut turn: impl FnMut(u64)) -> Result<Tally> {
         let tally = self.crew.collect(|accesses| {
-            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+            check(&self.interrupted)?;
             turn(accesses);
             Ok(())
         })?;
@@ -135,7 +143,7 @@ struct ScratchVolume {
 impl ScratchVolume {
     fn create(cluster: &ClusterFile, blocks: u64) -> Result<Self> {
         let (control, name) =
-            (Control::new(cluster), format!("bench-{:08x}", rand::random::<u32>()));
+            (Control::new(cluster), format!("{VOLUME_PREFIX}{:08x}", rand::random::<u32>()));
         control.create_volume(&name, blocks).context("cannot make the benchmark's volume")?;
         Ok(Self { control, name })
     }

@@ -17,7 +17,7 @@ use super::judge::Judge;
 use super::schedule::Schedule;
 use crate::access::{Access, Op};
 use crate::options::MAX_DEPTH;
-use crate::orders::Phase;
+use crate::orders::{Phase, Written};
 use crate::stamp::Stamp;
 use crate::tally::Tally;
 use crate::workload::Shape;
@@ -140,6 +140,11 @@ impl Run<'_, '_> {
 
     pub fn accesses(&self) -> u64 {
         self.tally.accesses
+    }
+
+    /// The writes acknowledged since the last call.
+    pub fn take_news(&mut self) -> Vec<Written> {
+        std::mem::take(&mut self.driver.judge.news)
     }
 
     pub fn finish(mut self) -> Tally {

@@ -10,6 +10,7 @@ use onecopy_client::Page;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use super::ledger::Entry;
+use crate::orders::Written;
 use crate::shared::Shared;
 use crate::tally::Faults;
 
@@ -26,12 +27,22 @@ pub(super) struct Judge<'a> {
     open_writes: BTreeSet<u64>,
     /// Pages read, each with the floor that was taken before its request.
     backlog: VecDeque<(u32, Version, Page)>,
+    /// Acknowledged writes, until they are taken.
+    pub news: Vec<Written>,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(volume: VolumeId, blocks: Option<&'a [u64]>, shared: &'a Shared, node: u32) -> Self {
         let (last_write, open_writes) = (u64::from(node) << WRITE_COUNT_BITS, BTreeSet::new());
-        Self { volume, blocks, shared, last_write, open_writes, backlog: VecDeque::new() }
+        Self {
+            volume,
+            blocks,
+            shared,
+            last_write,
+            open_writes,
+            backlog: VecDeque::new(),
+            news: Vec::new(),
+        }
     }
 
     pub fn addr(&self, page: u32) -> BlockAddr {
@@ -62,6 +73,7 @@ impl<'a> Judge<'a> {
         if let Err(wrong) = self.entry(page).check_write(floor, at, write) {
             faults.wrong_answer(format!("write of block {}: {wrong}", self.addr(page).block()));
         }
+        self.news.push(Written { page, version: at, write });
         self.open_writes.remove(&write);
         let oldest = self.open_writes.first().map_or(self.last_write + 1, |&write| write);
         self.shared.oldest_open_write(writer(write)).expect("it is ours").store(oldest, SeqCst);

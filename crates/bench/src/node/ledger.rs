@@ -64,7 +64,7 @@ impl Entry<'_> {
     }
 
     /// One version has one write, and one write has one version.
-    fn observe(&self, version: Version, write: u64) -> Result<(), Wrong> {
+    pub fn observe(&self, version: Version, write: u64) -> Result<(), Wrong> {
         let [newest_version, newest_write] = self.0;
         loop {
             // A write's number never returns, so it doubles as the counter of a sequence lock.

@@ -6,20 +6,26 @@ mod judge;
 mod ledger;
 mod schedule;
 
-use std::io::{self, Write};
-use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, ensure};
 use onecopy_client::{Client, ClusterFile, Placement};
 use onecopy_wire::BLOCK_SIZE;
 
 use self::driver::Driver;
 use self::feed::{Feed, Replay};
 use self::judge::Judge;
-use crate::orders::{Order, Pace, Phase, Reply, Script, Setup, receive, send};
-use crate::shared::Shared;
+use self::ledger::Entry;
+use crate::orders::{
+    Home, Order, Pace, Phase, Reply, Script, Setup, ToNode, VOLUME_PREFIX, Written, receive, send,
+};
+use crate::remote::Line;
+use crate::shared::{Shared, SharedFile};
 use crate::tally::Tally;
 use crate::workload::Generator;
 
@@ -29,57 +35,122 @@ const SLICE: Duration = Duration::from_millis(200);
 
 /// Runs as one of [`crate::measure`]'s node processes, until standard input ends.
 pub fn serve_node() -> Result<()> {
-    let setup = receive(&mut io::stdin()).context("only `onecopy bench` can run this command")?;
-    let (sender, orders) = sync_channel(1);
-    thread::spawn(
-        move || while receive(&mut io::stdin()).is_ok_and(|it| sender.send(it).is_ok()) {},
-    );
+    let home: Home =
+        receive(&mut io::stdin()).context("only `onecopy bench` can run this command")?;
+    let (cluster, setup) = (ClusterFile::parse(&home.cluster)?, receive(&mut io::stdin())?);
+    let node = Node { cluster: &cluster, setup, ledger: &home.shared, is_apart: false };
     let mut out = io::stdout().lock();
-    obey(&setup, &orders, &mut out)
-        .or_else(|error| Ok(send(&mut out, &Reply::Failed(format!("{error:#}")))?))
+    node.serve(io::stdin(), &mut out).or_else(|error| give_up(&error, &mut out))
 }
 
-fn obey(setup: &Setup, orders: &Receiver<Order>, out: &mut impl Write) -> Result<()> {
-    let shape = setup.shape;
-    let shared = Shared::open(&setup.shared, shape.nodes).context("cannot map the ledger")?;
-    let options = onecopy_client::Options {
-        cache: setup.cache_blocks * BLOCK_SIZE as u64,
-        label: format!("bench node {}", shape.node),
-        ..Default::default()
-    };
-    let client = Client::connect(&ClusterFile::parse(&setup.cluster)?, options)?;
-    let volume = client.volume(&setup.volume)?;
-    let (mut load, blocks) = match &setup.script {
-        Script::Generated(workload) => (Feed::Generated(Generator::new(*workload, shape)), None),
-        Script::Replay { blocks, accesses } => {
-            (Feed::Replay(Replay::new(accesses, shape.node, &shared)), Some(&blocks[..]))
-        }
-    };
-    let judge = Judge::new(volume.id(), blocks, &shared, shape.node);
-    let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
-    let mut driver = Driver::new(volume, judge, shape, arrival)?;
-    send(out, &Reply::Done(Box::default()))?;
+/// Runs as one node of the run that listens at `address`, until that ends.
+pub fn join(cluster: &ClusterFile, address: &str) -> Result<()> {
+    let mut line = Line::dial(address, &cluster.client_credential()?).with_context(|| {
+        format!("cannot join {address}; it needs `bench --listen` with the same credential")
+    })?;
+    let setup: Setup = receive(&mut line).context("the run ended, or has all its nodes")?;
+    ensure!(setup.volume.starts_with(VOLUME_PREFIX), "{:?} is no run's volume", setup.volume);
+    let shared = SharedFile::new(setup.shape.nodes, setup.shape.pages)?;
+    let mut out = line.writer();
+    let node = Node { cluster, setup, ledger: &shared.path(), is_apart: true };
+    node.serve(line, &mut out).inspect_err(|error| drop(give_up(error, &mut out)))
+}
 
-    for order in orders {
-        let (feed, phase, placement) = match order {
-            Order::Fill => {
-                let phase = Phase::timed(Pace::Depth(FILL_DEPTH), Duration::MAX);
-                (&mut Feed::fill(shape), phase, Placement::Uncached)
-            }
-            Order::Run(phase) => (&mut load, phase, Placement::Keep),
-        };
-        let cpu_before = cpu_time();
-        let mut run = driver.start(feed, phase, placement);
-        while !run.advance(SLICE)? {
-            if matches!(orders.try_recv(), Err(TryRecvError::Disconnected)) {
-                return Ok(());
-            }
-            send(out, &Reply::Progress(run.accesses()))?;
-        }
-        let tally = Tally { cpu: cpu_time() - cpu_before, ..run.finish() };
-        send(out, &Reply::Done(Box::new(tally)))?;
+fn give_up(error: &Error, out: &mut impl Write) -> Result<()> {
+    Ok(send(out, &Reply::Failed(format!("{error:#}")))?)
+}
+
+struct Node<'a> {
+    cluster: &'a ClusterFile,
+    setup: Setup,
+    ledger: &'a Path,
+    /// No other node sees its ledger, so they must be told of its writes.
+    is_apart: bool,
+}
+
+impl Node<'_> {
+    fn serve(&self, input: impl Read + Send + 'static, out: &mut impl Write) -> Result<()> {
+        let shared = Shared::open(self.ledger, self.setup.shape.nodes);
+        let shared = Arc::new(shared.context("cannot map the ledger")?);
+        let ((sender, orders), for_news) = (sync_channel(1), shared.clone());
+        thread::spawn(move || listen(input, &for_news, &sender));
+        self.obey(&shared, &orders, out)
     }
-    Ok(())
+
+    fn obey(
+        &self,
+        shared: &Shared,
+        orders: &Receiver<Result<Order>>,
+        out: &mut impl Write,
+    ) -> Result<()> {
+        let (setup, shape) = (&self.setup, self.setup.shape);
+        let options = onecopy_client::Options {
+            cache: setup.cache_blocks * BLOCK_SIZE as u64,
+            label: format!("bench node {}", shape.node),
+            ..Default::default()
+        };
+        let client = Client::connect(self.cluster, options)?;
+        let volume = client.volume(&setup.volume)?;
+        let (mut load, blocks) = match &setup.script {
+            Script::Generated(workload) => {
+                (Feed::Generated(Generator::new(*workload, shape)), None)
+            }
+            Script::Replay { blocks, accesses } => {
+                (Feed::Replay(Replay::new(accesses, shape.node, shared)), Some(&blocks[..]))
+            }
+        };
+        let judge = Judge::new(volume.id(), blocks, shared, shape.node);
+        let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
+        let mut driver = Driver::new(volume, judge, shape, arrival)?;
+        send(out, &Reply::Done(Box::default()))?;
+
+        for order in orders {
+            let (feed, phase, placement) = match order? {
+                Order::Fill => {
+                    let phase = Phase::timed(Pace::Depth(FILL_DEPTH), Duration::MAX);
+                    (&mut Feed::fill(shape), phase, Placement::Uncached)
+                }
+                Order::Run(phase) => (&mut load, phase, Placement::Keep),
+            };
+            let cpu_before = cpu_time();
+            let mut run = driver.start(feed, phase, placement);
+            let mut is_over = false;
+            while !is_over {
+                is_over = run.advance(SLICE)?;
+                match orders.try_recv() {
+                    Err(TryRecvError::Disconnected) => return Ok(()),
+                    Ok(Err(error)) => return Err(error),
+                    _ => {}
+                }
+                // The fill needs no telling: without it a block is blank.
+                let news = run.take_news();
+                if self.is_apart && placement == Placement::Keep && !news.is_empty() {
+                    send(out, &Reply::News(news))?;
+                }
+                send(out, &Reply::Progress(run.accesses()))?;
+            }
+            let tally = Tally { cpu: cpu_time() - cpu_before, ..run.finish() };
+            send(out, &Reply::Done(Box::new(tally)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Enters news in the ledger at once, and passes orders on, until the input ends.
+fn listen(mut input: impl Read, shared: &Shared, orders: &SyncSender<Result<Order>>) {
+    let learn = |Written { page, version, write }| {
+        let entry = Entry(shared.ledger().get(page as usize).context("no such page")?);
+        entry.observe(version, write).with_context(|| format!("wrong answer for block {page}"))
+    };
+    while let Ok(message) = receive(&mut input) {
+        let next = match message {
+            ToNode::Order(order) => Some(Ok(order)),
+            ToNode::News(news) => news.into_iter().try_for_each(learn).err().map(Err),
+        };
+        if next.is_some_and(|next| orders.send(next).is_err()) {
+            return;
+        }
+    }
 }
 
 /// Of the whole process, so that the library's own threads count.

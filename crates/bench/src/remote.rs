@@ -1,0 +1,119 @@
+//! The connections between a run and its nodes on other hosts.
+//!
+//! Nodes dial the run. Both ends must hold the same administrator's credential, and all that
+//! travels is [`crate::orders`].
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use onecopy_auth::{Credential, MAX_RECORD, Stream};
+use onecopy_net::socket::{self, Port};
+
+use crate::progress::note;
+
+/// For a handshake, for a write, and for a run that does not listen yet.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_millis(100);
+
+/// One end of a connection.
+pub(crate) struct Line {
+    stream: Arc<Stream>,
+    unread: io::Cursor<Vec<u8>>,
+}
+
+impl Line {
+    /// Joins the run at `address`, waiting for it to start if need be.
+    pub fn dial(address: &str, credential: &Credential) -> Result<Self> {
+        let (address, give_up) = (socket::resolve(address)?, Instant::now() + PATIENCE);
+        let socket = loop {
+            match TcpStream::connect_timeout(&address, PATIENCE) {
+                Err(_) if Instant::now() < give_up => thread::sleep(RETRY),
+                outcome => break outcome?,
+            }
+        };
+        rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
+        Self::new(Stream::dial(socket, credential, credential.holder(), Instant::now() + PATIENCE)?)
+    }
+
+    /// Writes to the same connection, while this one reads.
+    pub fn writer(&self) -> impl Write + 'static {
+        Self { stream: self.stream.clone(), unread: io::Cursor::default() }
+    }
+
+    fn accept(socket: TcpStream, credential: &Credential) -> Result<Self> {
+        let (stream, deadline) = (Stream::accept(socket, credential)?, Instant::now() + PATIENCE);
+        let holder = loop {
+            match stream.peer() {
+                Some(pass) => break pass.holder,
+                None => stream.receive(&mut Vec::new(), deadline)?,
+            }
+        };
+        ensure!(holder == credential.holder(), "it is {holder}, not {}", credential.holder());
+        Self::new(stream)
+    }
+
+    fn new(stream: Stream) -> Result<Self> {
+        stream.socket().set_write_timeout(Some(PATIENCE))?;
+        Ok(Self { stream: Arc::new(stream), unread: io::Cursor::default() })
+    }
+}
+
+impl Read for Line {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        while self.unread.position() == self.unread.get_ref().len() as u64 {
+            self.unread = io::Cursor::default();
+            // Either end may have nothing to say for long. The kernel notices one that is gone.
+            match self.stream.receive(self.unread.get_mut(), Instant::now() + PATIENCE) {
+                Err(error) if error.kind() == ErrorKind::TimedOut => {}
+                outcome => outcome?,
+            }
+        }
+        self.unread.read(into)
+    }
+}
+
+impl Write for Line {
+    /// A record at a time, as the reading side must wait its turn.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let record = &bytes[..bytes.len().min(MAX_RECORD)];
+        self.stream.send(record).map(|()| record.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Waits until `nodes` have joined. `turn` can end the wait with an error.
+pub(crate) fn gather(
+    address: SocketAddr,
+    credential: &Credential,
+    nodes: u32,
+    turn: impl Fn() -> Result<()>,
+) -> Result<Vec<Line>> {
+    socket::raise_open_files_limit()?;
+    let listener = Port::claim(address)
+        .and_then(Port::listen)
+        .with_context(|| format!("cannot listen on {address}; choose another --listen"))?;
+    note(&format!("waiting for {nodes} nodes; start each with `onecopy bench --join HOST:PORT`"));
+    let (sender, joined) = sync_channel(nodes as usize);
+    let mut lines = Vec::new();
+    while lines.len() < nodes as usize {
+        turn()?;
+        while let Ok((socket, from)) = listener.accept() {
+            let (sender, credential) = (sender.clone(), credential.clone());
+            // On a thread, so that a caller that says nothing holds up no other.
+            thread::Builder::new().spawn(move || match Line::accept(socket, &credential) {
+                Ok(line) => drop(sender.send(line)),
+                Err(cause) => note(&format!("turned away {from}: {cause}")),
+            })?;
+        }
+        lines.extend(joined.recv_timeout(RETRY));
+    }
+    Ok(lines)
+}
