@@ -30,6 +30,15 @@ fn every_promise_holds_through_one_fault_of_each_family() {
     Onecopy::new(&line).arg(dir.path()).fails("is not empty");
 }
 
+#[test]
+fn every_promise_holds_while_servers_drain_restart_stay_away_and_rot() {
+    let kinds = "rolling-restart,drain,kill-in-move,stay-away,rot";
+    let line =
+        format!("chaos --kinds {kinds} --seed 1 --servers 3 --size 24MiB {LIGHT_LOAD} --dir");
+    let report = Onecopy::new(&line).arg(scratch().path()).json();
+    assert_eq!(report["resumptions"].as_array().unwrap().len(), 5);
+}
+
 /// Returns once the recording has begun.
 fn record(cluster: &TestCluster, dir: &Path, flags: &str) -> Child {
     let line = format!("chaos record --volume new --duration 5m {LIGHT_LOAD} {flags} --dir");

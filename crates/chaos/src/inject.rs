@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use onecopy_check::record::Entry;
 use onecopy_check::{Excused, Fault};
-use onecopy_cluster::{Role, replace_file};
+use onecopy_cluster::{Control, Role, replace_file};
 use onecopy_net::clock;
 use onecopy_wire::{ServerId, Time};
 use rand::Rng;
@@ -87,6 +87,13 @@ impl<'a> Injection<'a> {
             Kind::OldLeaderDisk => self.old_disk(self.stage.leader, Kind::KillLeader),
             Kind::EmptyDisk => self.empty_disk(self.server),
             Kind::EmptyLeaderDisk => self.empty_disk(self.stage.leader),
+            Kind::RollingRestart => self.stage.restart_in_turn(),
+            Kind::Drain => self.drain(&[]),
+            Kind::KillInMove => {
+                self.drain(&[servers[(self.chance * 1e6) as usize % servers.len()]])
+            }
+            Kind::StayAway => self.stay_away(),
+            Kind::Rot => self.stage.rot(self.id()),
             Kind::DiskHang => self.break_disk("hang"),
             Kind::DiskFailSync => self.break_disk("fail-sync"),
             Kind::DiskFull => self.break_disk("full"),
@@ -123,6 +130,34 @@ impl<'a> Injection<'a> {
         sleep(Duration::from_millis(400).mul_f64(self.chance));
         self.stage.kill(second)?;
         self.stage.revive(second)
+    }
+
+    fn id(&self) -> ServerId {
+        let Role::Server(id) = self.server else { unreachable!("it was drawn from the servers") };
+        id
+    }
+
+    /// Empties the server while `killed` fail, and gives it its share again.
+    fn drain(&mut self, killed: &[Party]) -> Result<()> {
+        let id = self.id();
+        let control = Control::new(self.stage.cluster.file());
+        control.change_servers(None, &[id])?;
+        if !killed.is_empty() {
+            sleep(Duration::from_millis(200).mul_f64(self.chance));
+            self.kill(killed, || Ok(()))?;
+        }
+        self.victims = [&[Party::Cluster(self.server)], killed].concat();
+        self.stage.await_status(|status| status.settled && status.draining.is_empty())?;
+        Ok(control.change_servers(Some(self.stage.cluster.file().server(id)?), &[]).map(drop)?)
+    }
+
+    fn stay_away(&mut self) -> Result<()> {
+        let (id, victim) = (self.id(), [Party::Cluster(self.server)]);
+        self.stage.kill(&victim)?;
+        self.endure(&victim)?;
+        self.stage.await_status(|status| status.settled)?;
+        self.stage.revive(&victim)?;
+        self.stage.await_status(|it| it.servers.iter().any(|it| it.id == id && it.leads > 0))
     }
 
     fn freeze(&mut self, victims: &[Party]) -> Result<()> {
@@ -180,8 +215,11 @@ impl<'a> Injection<'a> {
             _ if hit_node => Excused::Nodes(names(&[self.node])),
             _ => Excused::Nobody,
         };
-        let target =
-            if kind == Kind::Restart { "all".into() } else { names(&self.victims).join(", ") };
+        let target = match kind {
+            Kind::Restart | Kind::RollingRestart => "all".into(),
+            Kind::Rot => self.server.to_string(),
+            _ => names(&self.victims).join(", "),
+        };
         let (start, end) = (self.start, clock::now());
         let fault = Fault { kind: kind.to_string(), target, start, end, excused };
         self.stage.recorder.append(&Entry::Fault(fault.clone()))?;

@@ -55,6 +55,16 @@ pub enum Kind {
     EmptyLeaderDisk,
     /// Kill every server and coordinator at once
     Restart,
+    /// Restart each server in turn with SIGTERM
+    RollingRestart,
+    /// Drain a server, and add it again once it is empty
+    Drain,
+    /// Drain a server, and kill any server while its shards move
+    KillInMove,
+    /// Kill a server until its shards are mirrored elsewhere
+    StayAway,
+    /// Spoil blocks on a server's disk, and wait for the scrub
+    Rot,
     /// Hang a server's disk (debug builds only)
     DiskHang,
     /// Fail a server's fsync (debug builds only)
@@ -73,6 +83,11 @@ impl Kind {
     pub fn is_available(self) -> bool {
         cfg!(debug_assertions)
             || !matches!(self, Self::DiskHang | Self::DiskFailSync | Self::DiskFull)
+    }
+
+    /// Whether it needs a third server.
+    pub fn moves_shards(self) -> bool {
+        matches!(self, Self::Drain | Self::KillInMove | Self::StayAway)
     }
 
     pub fn needs_proxies(self) -> bool {

@@ -17,6 +17,7 @@ mod record;
 mod recording;
 mod stage;
 mod timeline;
+mod upkeep;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -23,7 +23,10 @@ struct Run<'a> {
 }
 
 pub fn run(options: &LocalOptions) -> Result<Report> {
-    let kinds = if options.kinds.is_empty() { Kind::all() } else { options.kinds.clone() };
+    let fits = |kind: &Kind| options.servers > 2 || !kind.moves_shards();
+    ensure!(options.kinds.iter().all(fits), "shards can move only with --servers 3 or more");
+    let mut kinds = if options.kinds.is_empty() { Kind::all() } else { options.kinds.clone() };
+    kinds.retain(fits);
     if let Some(kind) = kinds.iter().find(|kind| !kind.is_available()) {
         bail!("only a debug build can inject {kind}; use `cargo run -- chaos`");
     }
@@ -37,8 +40,7 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
 
     let interruption = Interruption::watch()?;
     let is_quiet = options.faults == Some(0);
-    let proxied = !is_quiet && kinds.iter().any(|kind| kind.needs_proxies());
-    let stage = Stage::start(&dir, options, proxied)?;
+    let stage = Stage::start(&dir, options, if is_quiet { &[] } else { &kinds })?;
     let mut run = Run { options, stage, audits: Verdict::on("P1, P4 audits"), audited: 0 };
     let mut recovery = Verdict::on("P2 recovery");
     recovery.examined = "every process ran on or came back, and every shard got in sync".into();

@@ -12,15 +12,17 @@ use onecopy_net::{clock, copy_log};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::process::Signal;
 
+use crate::kind::Kind;
 use crate::load::Load;
 use crate::network::{Network, Party};
 use crate::node::Task;
 use crate::nodes::NodeProcess;
 use crate::options::LocalOptions;
+use crate::upkeep::hastened;
 
 const VOLUME: &str = "chaos";
 const FLASH_LATENCY: Duration = Duration::from_micros(250);
-const SETTLE_PATIENCE: Duration = Duration::from_secs(90);
+pub const SETTLE_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A cluster under load.
 pub struct Stage {
@@ -36,7 +38,8 @@ pub struct Stage {
 
 impl Stage {
     /// A proxy hides a refused connection and costs time, so only runs that cut use them.
-    pub fn start(dir: &Path, options: &LocalOptions, proxied: bool) -> Result<Self> {
+    pub fn start(dir: &Path, options: &LocalOptions, kinds: &[Kind]) -> Result<Self> {
+        let proxied = kinds.iter().any(|kind| kind.needs_proxies());
         let ram = Some(options.size()? / 4 / u64::from(options.servers));
         let spec = Spec {
             servers: Some(options.servers),
@@ -46,7 +49,8 @@ impl Stage {
         };
         let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir.join("cluster"), &spec)?;
         cluster.set_env(copy_log::ENV_VAR, dir);
-        let (network, file) = (Network::new()?, options.apply_settings(cluster.file())?);
+        let (network, file) =
+            (Network::new()?, options.apply_settings(&hastened(cluster.file(), kinds))?);
         let file_of = |party: Party| -> Result<PathBuf> {
             let path = dir.join("cluster").join(party.to_string().replace(' ', "-") + ".toml");
             if proxied { network.view(&file, party)? } else { file.clone() }.save(&path)?;

@@ -61,6 +61,9 @@ pub fn start(
 
     let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
+    if !map.servers.by_id.contains_key(&id) {
+        tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
+    }
     net.partners.file.learn_servers(&map.servers);
     let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);

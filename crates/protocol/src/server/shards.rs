@@ -21,7 +21,14 @@ impl Shards {
     pub fn new(cx: &mut Cx<'_>, map: &ClusterMap) -> Self {
         let (by_id, leftovers) = Default::default();
         let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
-        map.shards.iter().for_each(|entry| shards.place(cx, entry));
+        for entry in &map.shards {
+            if entry.involves(cx.host.me.server) {
+                shards.take_up(cx, entry);
+            } else if map.servers.revision > 0 {
+                // A map in which nothing ever moved may be that of coordinators who lost theirs.
+                shards.leftovers.note(cx, entry);
+            }
+        }
         shards
     }
 
@@ -63,19 +70,14 @@ impl Shards {
                 self.by_id.remove(&heard.shard);
                 self.leftovers.note(cx, known);
             }
-        } else if merge_entry(known, heard).is_some() {
-            self.place(cx, &heard);
+        } else if merge_entry(known, heard).is_some() && heard.involves(cx.host.me.server) {
+            self.take_up(cx, &heard);
         }
     }
 
-    /// Takes up a shard that was not stored here, or frees what the disk has of it.
-    fn place(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
-        if entry.involves(cx.host.me.server) {
-            cx.meet_peers(entry);
-            self.leftovers.spare(entry.shard);
-            self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
-        } else {
-            self.leftovers.note(cx, entry);
-        }
+    fn take_up(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        cx.meet_peers(entry);
+        self.leftovers.spare(entry.shard);
+        self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
     }
 }

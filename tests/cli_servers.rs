@@ -1,0 +1,107 @@
+//! Adding, replacing, draining and stopping servers of a real cluster.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::process::Child;
+
+use common::{TestCluster, assert_holds, eventually, fill, logs, server};
+use onecopy_client::{Placement, Volume};
+use onecopy_launch::Port;
+use serde_json::Value;
+
+const BLOCKS: u64 = 4096;
+
+/// A server that was in no running process's cluster file.
+struct Added(Child, #[allow(dead_code, reason = "it keeps the port")] Vec<Port>);
+
+impl Drop for Added {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn add(cluster: &TestCluster, flags: &str) -> Added {
+    let port = Port::claim_any(1).unwrap();
+    let id =
+        cluster.onecopy(&format!("add-server {} {flags}", port[0].address())).json()["id"].take();
+    let data = cluster.dir().join(format!("server-{id}"));
+    let mut command = cluster.onecopy(&format!("server --id {id} --data")).arg(&data);
+    command.command.stderr(fs::File::create(data.with_extension("log")).unwrap());
+    Added(command.spawn(), port)
+}
+
+fn filled(servers: u32) -> (TestCluster, Volume) {
+    let cluster = TestCluster::start(servers);
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let volume = cluster.client(1 << 20).volume("db").unwrap();
+    fill(&volume, 0..BLOCKS, 0, Placement::Evict);
+    (cluster, volume)
+}
+
+fn column(status: &Value, field: &str) -> Vec<u64> {
+    status["servers"].as_array().unwrap().iter().map(|it| it[field].as_u64().unwrap()).collect()
+}
+
+fn status(cluster: &TestCluster, file: &Path) -> Value {
+    cluster.onecopy("status --cluster").arg(file).json()
+}
+
+#[test]
+fn a_new_server_gets_its_share_and_everyone_finds_it_without_a_new_file() {
+    let (mut cluster, volume) = filled(3);
+    let (path, old_file) = (cluster.file_path().to_owned(), cluster.dir().join("old.toml"));
+    fs::write(&path, format!("# ours\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    fs::copy(&path, &old_file).unwrap();
+    let _added = add(&cluster, "");
+    assert!(fs::read_to_string(&path).unwrap().starts_with("# ours"));
+    cluster.settle();
+
+    let status = status(&cluster, &old_file);
+    assert_eq!(column(&status, "leads"), [6; 4]);
+    let copied: u64 = column(&status, "resync_copies").iter().sum();
+    assert!(copied < BLOCKS * 6 / 10, "half of the shards move, but {copied} blocks did");
+    assert_holds(&volume, 0..BLOCKS, 0);
+    fill(&volume, 0..BLOCKS, 1, Placement::Evict);
+    assert_eq!(cluster.onecopy("audit --cluster").arg(&old_file).json()["servers"], 4);
+    cluster
+        .onecopy(&format!("add-server {}", cluster.file().servers[0].address))
+        .fails("already has");
+    cluster.onecopy("add-server host:1 --domain rack").fails("domain");
+}
+
+#[test]
+fn a_dead_server_is_replaced_and_a_drained_one_frees_its_disk() {
+    let (mut cluster, volume) = filled(3);
+    cluster.kill(server(0));
+    let _added = add(&cluster, "--replaces 0");
+    cluster.onecopy("drain 1 2").fails("fewer than two failure domains");
+    cluster.onecopy("drain 9").fails("server 9");
+    cluster.settle();
+    fill(&volume, 0..BLOCKS, 1, Placement::Evict);
+
+    cluster.onecopy("drain 1 --wait").ok();
+    let freed = |line: &&str| line.starts_with("server-1") && line.contains("freed the space");
+    eventually("it is empty", || logs(cluster.dir()).lines().filter(freed).count() >= 16);
+    cluster.kill(server(1));
+    cluster.settle();
+    let status = status(&cluster, cluster.file_path());
+    assert_eq!((column(&status, "id"), &status["warnings"]), (vec![2, 3], &Value::Array(vec![])));
+    assert_holds(&volume, 0..BLOCKS, 1);
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn a_last_copy_is_not_ok_to_stop() {
+    let (mut cluster, volume) = filled(3);
+    cluster.onecopy("ok-to-stop 0").ok();
+    cluster.onecopy("ok-to-stop 0 1").fails("do not stop servers 0, 1");
+    cluster.onecopy("ok-to-stop 7").fails("no server 7");
+    cluster.terminate(server(0)).unwrap();
+    assert!(cluster.onecopy("ok-to-stop 1").fails("do not stop").starts_with("NO"));
+    assert_holds(&volume, 0..BLOCKS, 0);
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    cluster.onecopy("ok-to-stop 1").ok();
+}
