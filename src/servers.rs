@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_cluster::{Address, Control, ServerEntry, replace_file};
+use onecopy_cluster::{Address, Control, Role, ServerEntry, replace_file};
 use onecopy_inspect::name_some;
 use onecopy_wire::ServerId;
 use serde_json::json;
@@ -45,7 +45,8 @@ pub struct DrainOptions {
 pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global) -> Result<()> {
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
-    file.learn_servers(&control.map()?.servers);
+    let members = control.map()?.servers;
+    file.learn_servers(&members);
     let known = file.servers.iter().position(|entry| entry.address == address);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
@@ -54,7 +55,9 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
         file.servers.push(entry.clone());
         file.validate()?;
     }
+    let authority = (!members.by_id.contains_key(&id)).then(|| file.authority()).transpose()?;
     let moving = control.change_servers(Some(&entry), replaces.map(ServerId).as_slice())?;
+    authority.map(|it| it.issue(Role::Server(id).into(), None)).transpose()?;
     if known.is_none_or(|index| index >= listed) {
         // Saving the file afresh would drop its comments.
         let append = |old| replace_file(path, format!("{old}\n{}", entry.to_toml()).as_bytes());
@@ -68,7 +71,8 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
     }
     let text = format!(
         "added server {id}; {} shards are moving\n\
-         next: copy the cluster file to its host, and run `onecopy server --id {id} --data DIR`",
+         next: give its host the cluster file and its server-{id}.pem, and run \
+         `onecopy server --id {id} --data DIR`",
         moving.len()
     );
     global.print(&json!({ "id": id, "moving": moving }), text)
