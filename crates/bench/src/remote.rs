@@ -1,7 +1,7 @@
 //! The connections between a run and its nodes on other hosts.
 //!
-//! Nodes dial the run. Both ends must hold the same administrator's credential, and all that
-//! travels is [`crate::orders`].
+//! Nodes dial the run, and must be administrators. Only servers and coordinators can be dialled, so
+//! the run shows the first coordinator's credential. All that travels is [`crate::orders`].
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -11,7 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_auth::{Credential, MAX_RECORD, Stream};
+use onecopy_auth::{Credential, Holder, MAX_RECORD, Stream};
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_net::socket::{self, Port};
 
 use crate::progress::note;
@@ -28,7 +29,8 @@ pub(crate) struct Line {
 
 impl Line {
     /// Joins the run at `address`, waiting for it to start if need be.
-    pub fn dial(address: &str, credential: &Credential) -> Result<Self> {
+    pub fn dial(address: &str, cluster: &ClusterFile) -> Result<Self> {
+        let credential = cluster.client_credential()?;
         let (address, give_up) = (socket::resolve(address)?, Instant::now() + PATIENCE);
         let socket = loop {
             match TcpStream::connect_timeout(&address, PATIENCE) {
@@ -37,7 +39,12 @@ impl Line {
             }
         };
         rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
-        Self::new(Stream::dial(socket, credential, credential.holder(), Instant::now() + PATIENCE)?)
+        Self::new(Stream::dial(
+            socket,
+            &credential,
+            role(cluster).into(),
+            Instant::now() + PATIENCE,
+        )?)
     }
 
     /// Writes to the same connection, while this one reads.
@@ -53,7 +60,7 @@ impl Line {
                 None => stream.receive(&mut Vec::new(), deadline)?,
             }
         };
-        ensure!(holder == credential.holder(), "it is {holder}, not {}", credential.holder());
+        ensure!(matches!(holder, Holder::Admin(_)), "{holder} is no administrator");
         Self::new(stream)
     }
 
@@ -89,13 +96,18 @@ impl Write for Line {
     }
 }
 
+fn role(cluster: &ClusterFile) -> Role {
+    Role::Coordinator(cluster.coordinators[0].id)
+}
+
 /// Waits until `nodes` have joined. `turn` can end the wait with an error.
 pub(crate) fn gather(
     address: SocketAddr,
-    credential: &Credential,
+    cluster: &ClusterFile,
     nodes: u32,
     turn: impl Fn() -> Result<()>,
 ) -> Result<Vec<Line>> {
+    let credential = cluster.credential_of(role(cluster)).context("--listen needs this key")?;
     socket::raise_open_files_limit()?;
     let listener = Port::claim(address)
         .and_then(Port::listen)

@@ -47,7 +47,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         }
         Some(address) => {
             let turn = || check(&interrupted);
-            Crew::joined(remote::gather(address, &cluster.client_credential()?, plan.nodes, turn)?)?
+            Crew::joined(remote::gather(address, &cluster, plan.nodes, turn)?)?
         }
     };
     crew.set_up(|node| Setup {

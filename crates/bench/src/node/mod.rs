@@ -45,10 +45,10 @@ pub fn serve_node() -> Result<()> {
 
 /// Runs as one node of the run that listens at `address`, until that ends.
 pub fn join(cluster: &ClusterFile, address: &str) -> Result<()> {
-    let mut line = Line::dial(address, &cluster.client_credential()?).with_context(|| {
-        format!("cannot join {address}; it needs `bench --listen` with the same credential")
-    })?;
-    let setup: Setup = receive(&mut line).context("the run ended, or has all its nodes")?;
+    let mut line = Line::dial(address, cluster)
+        .with_context(|| format!("cannot join a `bench --listen` at {address}"))?;
+    let setup: Setup = receive(&mut line)
+        .context("the run ended, has all its nodes, or wants an administrator")?;
     ensure!(setup.volume.starts_with(VOLUME_PREFIX), "{:?} is no run's volume", setup.volume);
     let shared = SharedFile::new(setup.shape.nodes, setup.shape.pages)?;
     let mut out = line.writer();
