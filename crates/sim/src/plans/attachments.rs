@@ -1,16 +1,11 @@
-//! A storm in which engines take the first volume from each other and from the other nodes.
+//! The end of a run in which engines took the first volume from each other and from other nodes.
 
 use onecopy_protocol::node::Standing;
 
-use super::storm;
 use crate::check::{Promise, Verdict, ensure};
-use crate::dice::{Dice, ms};
-use crate::{Fault, Host, Load, Sim};
-
-pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
-    storm::run(sim, dice, load, &[])?;
-    sim.dismiss_engines()
-}
+use crate::dice::ms;
+use crate::model::engine::VOLUME;
+use crate::{Fault, Host, Sim};
 
 impl Sim {
     /// Ends the faults and the load. The last engine must get to start, and to register its buffers
@@ -19,7 +14,7 @@ impl Sim {
         self.set_load(None);
         self.repair()?;
         self.await_health()?;
-        let holder = self.map().volumes.attachment(crate::model::engine::VOLUME).map(|it| it.node);
+        let holder = self.map().volumes.attachment(VOLUME).map(|it| it.node);
         let engines = 0..self.world.config.engines;
         let last = engines.clone().find(|&node| self.nodes[node].id() == holder);
         for host in engines.clone().filter(|&node| Some(node) != last).map(Host::Node) {

@@ -42,10 +42,13 @@ impl Plan {
     pub const FIRST_WITH_ENGINES: u64 = 1_000_000_000;
     /// Seeds from here on change the set of servers instead.
     pub const FIRST_WITH_MOVES: u64 = 2_000_000_000;
+    /// Seeds from here on have both.
+    pub const FIRST_WITH_BOTH: u64 = 3_000_000_000;
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_BOTH => Self::Attachments,
             0 | 1 if seed >= Self::FIRST_WITH_MOVES => Self::Upkeep,
             _ if seed >= Self::FIRST_WITH_MOVES => Self::MovingStorm,
             _ if seed >= Self::FIRST_WITH_ENGINES => Self::Attachments,
@@ -112,7 +115,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
             Plan::Single => single::run(&mut sim, dice, &load)?,
-            Plan::Attachments => attachments::run(&mut sim, dice, &load)?,
+            Plan::Attachments => {
+                let moves: &[_] = if seed >= Plan::FIRST_WITH_BOTH { &storm::MOVES } else { &[] };
+                storm::run(&mut sim, dice, &load, moves)?;
+                sim.dismiss_engines()?;
+            }
             Plan::Storm => storm::run(&mut sim, dice, &load, &[])?,
             Plan::MovingStorm => storm::run(&mut sim, dice, &load, &storm::MOVES)?,
             Plan::Upkeep => upkeep::run(&mut sim, dice, &load)?,

@@ -40,7 +40,9 @@ fn random_runs_keep_every_promise() {
 
 #[test]
 fn random_runs_with_engines_keep_every_promise() {
-    run_all((0..1000).into_par_iter().map(|seed| Plan::FIRST_WITH_ENGINES + seed));
+    for first in [Plan::FIRST_WITH_ENGINES, Plan::FIRST_WITH_BOTH] {
+        run_all((first..first + 1000).into_par_iter());
+    }
 }
 
 #[test]
