@@ -72,6 +72,7 @@ fn pgbench_stays_right_through_a_kill_a_freeze_unruly_notices_and_crashes() {
     ok(&mut site.command("pgbench --initialize --scale 4 db"));
     postgres.end(Signal::INT);
     let mut postgres = Instance::start_with(&site, FIRST, UNRULY);
+    assert!(postgres.log().contains("ONECOPY_UNRULY_NOTICES is set"));
 
     let load = Load::start(&site);
     load.advance(&site);

@@ -50,7 +50,11 @@ fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
         second.is_some()
     });
     ok(&mut sql(SECOND, "UPDATE t SET n = 2; CHECKPOINT"));
-    fails(&mut sql(FIRST, "SET statement_timeout = '1s'; TABLE t"), &["statement timeout"]);
+    for read in ["TABLE t", "COPY t TO STDOUT"] {
+        let statements = format!("BEGIN; SET statement_timeout = '1s'; {read}");
+        fails(&mut site.psql(FIRST, "postgres", &statements), &["statement timeout"]);
+    }
+    assert_eq!(ok(&mut sql(FIRST, "SELECT count(*) > 0 FROM pg_stat_activity")), "t");
 
     kill_process(agent, Signal::CONT).unwrap();
     eventually("the first instance has stopped", || first.has_ended());

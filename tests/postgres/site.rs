@@ -6,11 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
+use onecopy_auth::{Access, Holder};
 use tempfile::TempDir;
 
 use crate::common::TestCluster;
 
 const NOBODY: u32 = 65_534;
+/// What PostgreSQL's credential allows. The others are for trying mistakes.
+const VOLUMES: [&str; 3] = ["pg", "used", "missing"];
 const CONFIGURE: &str =
     "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
 
@@ -45,6 +48,10 @@ impl Site {
         site.cluster.onecopy(&format!("volume create pg --size {volume_size}")).ok();
         site.copy(&install, "install");
         site.copy(site.cluster.file_path(), "cluster.toml");
+        let access = Access { volumes: VOLUMES.map(String::from).into(), read_only: false };
+        let authority = site.cluster.file().authority().unwrap();
+        let (credential, _) = authority.issue(Holder::Node("pg".into(), access), None).unwrap();
+        site.copy(&credential, "node.pem");
         ok(&mut site.command("mkdir tablespace"));
         ok(&mut site.command("touch tablespace/use_onecopy"));
         site
@@ -68,6 +75,7 @@ impl Site {
         let mut command = Command::new(words.next().unwrap());
         command.args(words).current_dir(self.dir.path()).stdin(Stdio::null()).env_clear();
         command.env("PATH", format!("{}:/usr/bin:/bin", self.path("install/bin").display()));
+        command.env("ONECOPY_CREDENTIAL", self.path("node.pem"));
         command.env("LD_LIBRARY_PATH", self.path("install/lib"));
         command.env("PGHOST", self.dir.path()).env("PGUSER", "postgres").env("LANG", "C.UTF-8");
         if rustix::process::getuid().is_root() {

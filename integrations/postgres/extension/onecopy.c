@@ -8,6 +8,7 @@
 #include "storage/ipc.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 
 #include "onecopy.h"
 
@@ -20,7 +21,7 @@ bool		uses_volume;
 static char *cluster;
 static char *volume;
 static shmem_startup_hook_type next_shmem_startup;
-static ExecutorStart_hook_type next_executor_start;
+static ExecutorCheckPerms_hook_type next_statement_start;
 
 void
 check(int elevel, Failure failure)
@@ -63,11 +64,21 @@ await_lease(void)
 	}
 }
 
-static void
-executor_start(QueryDesc *query, int flags)
+/* Runs as each query or COPY starts, maybe before it has opened its relations. */
+static bool
+statement_start(List *range_table, List *relations, bool report)
 {
-	await_lease();
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+	if (!onecopy_lease_is_live(agent))
+	{
+		foreach_node(RTEPermissionInfo, relation, relations)
+		{
+			Oid			tablespace = get_rel_tablespace(relation->relid);
+
+			uses_volume |= TablespaceIsOnVolume(tablespace ? tablespace : MyDatabaseTableSpace);
+		}
+		await_lease();
+	}
+	return !next_statement_start || next_statement_start(range_table, relations, report);
 }
 
 static void
@@ -98,8 +109,8 @@ _PG_init(void)
 	RegisterXactCallback(transaction_event, NULL);
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = start_agent;
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = executor_start;
+	next_statement_start = ExecutorCheckPerms_hook;
+	ExecutorCheckPerms_hook = statement_start;
 }
 
 Datum

@@ -38,7 +38,11 @@ mod unruly {
 
     impl Default for Notices {
         fn default() -> Self {
-            Self { is_unruly: std::env::var_os(SWITCH).is_some(), held: VecDeque::new() }
+            let is_unruly = std::env::var_os(SWITCH).is_some();
+            if is_unruly {
+                eprintln!("onecopy: {SWITCH} is set");
+            }
+            Self { is_unruly, held: VecDeque::new() }
         }
     }
 
