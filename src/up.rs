@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use onecopy_cluster::{parse_size, parse_time};
 use onecopy_inspect::Status;
-use onecopy_launch::{LaunchError, LocalCluster, Spec};
+use onecopy_launch::{LaunchError, LocalCluster, Spec, cores};
 
 use crate::output::{remark, write_out};
 use crate::stop::Stop;
@@ -56,6 +56,7 @@ pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     let stop = Stop::on_signal()?;
     let spec = Spec { servers, ..settings.spec() };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
+    cores::leave_some_for_nodes(cluster.file().servers.len()).context("cannot choose cores")?;
     cluster.start_all()?;
     wait_until_serving(&mut cluster, &stop)?;
     if !stop.is_asked() {

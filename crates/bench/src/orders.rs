@@ -34,6 +34,8 @@ pub(crate) struct Setup {
     pub volume: String,
     pub shape: Shape,
     pub cache_blocks: u64,
+    /// A core for this node alone, on the machine of the run.
+    pub core: Option<usize>,
     pub script: Script,
 }
 

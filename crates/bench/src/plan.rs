@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::format_size;
+use onecopy_launch::cores::SERVERS_PER_NODE;
 use onecopy_wire::BLOCK_SIZE;
 
 use crate::options::{MAX_NODES, Options};
@@ -12,8 +13,6 @@ use crate::trace::Trace;
 use crate::workload::{CACHE_RATIO, MIN_PAGES_PER_NODE, RAM_RATIO, Shape, Workload};
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
-/// Larkspur has 36 servers for 12 database nodes.
-const SERVERS_PER_NODE: u32 = 3;
 /// One node alone would share no block with anyone.
 const MIN_DEFAULT_NODES: u32 = 2;
 const DEFAULT_DEPTH: u32 = 16;

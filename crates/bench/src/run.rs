@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::Verdict;
+use onecopy_inspect::{Status, Verdict};
+use onecopy_launch::cores;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::crew::Crew;
@@ -28,7 +29,10 @@ use crate::{Options, Report, remote};
 /// run, with an error. Wrong answers are no error here; see [`Report::verdict`].
 pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let cluster = ClusterFile::load(cluster_file)?;
-    let plan = Plan::new(options, load(options)?, capacity(&cluster)?)?;
+    let load = load(options)?;
+    let status = onecopy_inspect::status(&cluster);
+    let plan = Plan::new(options, load, capacity(&status)?)?;
+    let cores = free_cores(&status).filter(|cores| cores.len() >= plan.nodes as usize);
     let settings = Settings::of(&plan, &cluster, options);
     note(&settings.to_string());
 
@@ -54,6 +58,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         volume: volume.name.clone(),
         shape: plan.shape(node),
         cache_blocks: plan.cache_blocks,
+        core: cores.as_ref().map(|cores| cores[node as usize]),
         script: plan.script(node),
     })?;
     let mut run = Run { plan: &plan, crew, interrupted, faults: Faults::default() };
@@ -75,8 +80,7 @@ fn load(options: &Options) -> Result<Load> {
     Ok(Load::Replay(Trace::open(path)?))
 }
 
-fn capacity(cluster: &ClusterFile) -> Result<Capacity> {
-    let status = onecopy_inspect::status(cluster);
+fn capacity(status: &Status) -> Result<Capacity> {
     match status.verdict {
         Verdict::Healthy => {}
         Verdict::Degraded => note(&format!("the cluster is degraded: {}", status.summary())),
@@ -91,6 +95,13 @@ fn capacity(cluster: &ClusterFile) -> Result<Capacity> {
 fn check(interrupted: &AtomicBool) -> Result<()> {
     ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
     Ok(())
+}
+
+/// The cores that the servers keep off, if all of them are on this machine and can be seen.
+fn free_cores(status: &Status) -> Option<Vec<usize>> {
+    let servers = status.servers.iter();
+    let all_are_local = servers.clone().all(|it| it.address.listen_on().ip().is_loopback());
+    all_are_local.then(|| cores::left_by(servers.filter_map(|it| it.pid)).ok())?
 }
 
 struct Run<'a> {

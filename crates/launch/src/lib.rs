@@ -5,6 +5,7 @@
 
 mod child;
 mod cluster;
+pub mod cores;
 mod directory;
 mod ports;
 mod spawner;

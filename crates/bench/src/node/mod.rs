@@ -84,6 +84,9 @@ impl Node<'_> {
         out: &mut impl Write,
     ) -> Result<()> {
         let (setup, shape) = (&self.setup, self.setup.shape);
+        if let Some(core) = setup.core.filter(|_| !self.is_apart) {
+            onecopy_launch::cores::keep_to(&[core]).context("cannot move to a core of its own")?;
+        }
         let options = onecopy_client::Options {
             cache: setup.cache_blocks * BLOCK_SIZE as u64,
             label: format!("bench node {}", shape.node),
