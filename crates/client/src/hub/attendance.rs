@@ -90,19 +90,21 @@ impl Attendance {
     }
 
     /// For the background thread, before it waits: takes the sockets if their last attendant has
-    /// not come back, and tells when to look in again.
-    pub fn look_in(&self, now: Time) -> Time {
+    /// not come back, and tells when to look in again. A caller that has the sockets meets the
+    /// engine's `deadline` too, so waking for that would only contend for the lock.
+    pub fn look_in(&self, now: Time, deadline: Time) -> Time {
         // Set first, so that a caller either sees this or has its activity seen.
         self.dozing.store(true, SeqCst);
         let quiet = now - Time(self.last_activity.load(SeqCst));
+        let mut roll = self.roll.lock();
         if quiet >= NAP {
-            self.hand_back(&mut self.roll.lock());
+            self.hand_back(&mut roll);
         }
         if quiet >= TICK {
-            return Time::NEVER;
+            return deadline;
         }
         self.dozing.store(false, SeqCst);
-        now + NAP
+        if roll.background_listens { deadline.min(now + NAP) } else { now + NAP }
     }
 
     fn hand_back(&self, roll: &mut Roll) {

@@ -25,8 +25,8 @@ pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
 
 fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
     loop {
-        let next_look = hub.attendance.look_in(clock::now());
-        let arrived = !poller.wait(next_look.min(hub.deadline()))?.is_empty();
+        let next_look = hub.attendance.look_in(clock::now(), hub.deadline());
+        let arrived = !poller.wait(next_look)?.is_empty();
         for update in updates.try_iter() {
             hub.with_engine(|engine| engine.on_map(update));
         }
