@@ -65,6 +65,8 @@ pub struct Poller {
     timer_set_for: Time,
     spin: Duration,
     spin_until: Time,
+    /// When the thread last had its core back, after a yield or a sleep.
+    turn_began: Time,
     ready: Vec<Ready>,
 }
 
@@ -83,6 +85,7 @@ impl Poller {
             timer_set_for: Time::ZERO,
             spin,
             spin_until: Time::ZERO,
+            turn_began: Time::ZERO,
             ready: Vec::with_capacity(MAX_READY),
         })
     }
@@ -113,6 +116,7 @@ impl Poller {
     /// so the last stretch before `exact` is spent spinning.
     pub fn wait_exactly(&mut self, exact: Time, rough: Time) -> io::Result<&[Ready]> {
         self.ready.clear();
+        self.end_long_turn();
         self.collect(Some(&NO_TIME))?;
         while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
             let now = clock::now();
@@ -120,7 +124,7 @@ impl Poller {
             if now >= exact.min(rough) {
                 break;
             } else if now >= spin_from {
-                spin::give_way(now);
+                self.give_way(now);
                 self.collect(Some(&NO_TIME))?;
             } else {
                 self.sleep(spin_from.min(rough))?;
@@ -129,6 +133,20 @@ impl Poller {
         // Acquires what every waker so far wrote before it called.
         self.shared.state.swap(AWAKE, Ordering::AcqRel);
         Ok(&self.ready)
+    }
+
+    fn end_long_turn(&mut self) {
+        if self.spin.is_zero() {
+            return;
+        }
+        let now = clock::now();
+        if now - self.turn_began >= spin::LONGEST_TURN && spin::pays(now) {
+            self.give_way(now);
+        }
+    }
+
+    fn give_way(&mut self, now: Time) {
+        self.turn_began = spin::give_way(now);
     }
 
     /// When to start spinning. Until then the thread may sleep.
@@ -151,6 +169,7 @@ impl Poller {
         if self.change_state(AWAKE, ASLEEP) {
             self.collect(None)?;
             self.change_state(ASLEEP, AWAKE);
+            self.turn_began = clock::now();
         }
         Ok(())
     }

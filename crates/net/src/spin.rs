@@ -3,7 +3,7 @@
 //! Waking a sleeping core takes longer than a whole RAM hit, so a loop polls for a bounded time
 //! after real work. Between polls it yields, which lets many loops share a core. But a thread that
 //! computes keeps a yielded core for its whole time slice, whereas a sleeper's wake-up would preempt
-//! it. So after a yield that lasted long a thread rests from polling, for longer each time.
+//! it. So when its yields keep lasting long a thread rests from polling, for longer each time.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,13 +12,13 @@ use onecopy_wire::Time;
 
 use crate::clock;
 
+/// A loop that always finds work still yields this often, so that others on its core take turns.
+pub(crate) const LONGEST_TURN: Duration = Duration::from_micros(100);
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
-const SHORTEST_REST: Duration = Duration::from_millis(4);
-/// Beside a thread that always computes, one time slice is lost this often.
-const LONGEST_REST: Duration = Duration::from_secs(1);
-/// A long yield this soon after a rest shows that the core is still crowded.
-const PROBATION: Duration = Duration::from_millis(20);
+/// The rest after each of a series of long yields, in milliseconds. The first few may be a
+/// neighbour's burst or the hypervisor's, and a needless rest costs more than they do.
+const RESTS: [u64; 7] = [0, 0, 4, 16, 64, 256, 1000];
 
 thread_local!(static REST: Cell<Rest> = const { Cell::new(Rest::NONE) });
 
@@ -27,28 +27,33 @@ pub fn pays(now: Time) -> bool {
     now >= REST.get().until
 }
 
-/// Offers the core to other threads between two polls. `now` must be a fresh reading.
-pub fn give_way(now: Time) {
+/// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is
+/// the result.
+pub fn give_way(now: Time) -> Time {
     std::thread::yield_now();
-    REST.set(REST.get().after_yield(now, clock::now()));
+    let back = clock::now();
+    REST.set(REST.get().after_yield(now, back));
+    back
 }
 
 #[derive(Clone, Copy)]
 struct Rest {
-    length: Duration,
+    /// Its place in [`RESTS`].
+    step: usize,
     until: Time,
 }
 
 impl Rest {
-    const NONE: Self = Self { length: SHORTEST_REST, until: Time::ZERO };
+    const NONE: Self = Self { step: 0, until: Time::ZERO };
 
     fn after_yield(self, from: Time, to: Time) -> Self {
         if to - from < LONG_YIELD {
             return self;
         }
-        let still_crowded = from - self.until < PROBATION;
-        let length = if still_crowded { LONGEST_REST.min(self.length * 4) } else { SHORTEST_REST };
-        Self { length, until: to + length }
+        // A series lasts while the yields take over a third of the time spent polling.
+        let still_crowded = from - self.until < 2 * (to - from);
+        let step = if still_crowded { (self.step + 1).min(RESTS.len() - 1) } else { 0 };
+        Self { step, until: to + Duration::from_millis(RESTS[step]) }
     }
 }
 
@@ -73,7 +78,17 @@ mod tests {
         }
         assert!(lost < Duration::from_millis(100), "{lost:?}");
 
-        let later = now + PROBATION;
-        assert_eq!(rest.after_yield(later, later + SLICE).length, SHORTEST_REST);
+        let later = now + 5 * SLICE;
+        assert!(rest.after_yield(later, later + SLICE).until <= later + SLICE);
+    }
+
+    #[test]
+    fn stalls_that_take_a_fifth_of_the_time_start_no_rest() {
+        let (mut rest, mut now) = (Rest::NONE, START);
+        for _ in 0..100 {
+            rest = rest.after_yield(now, now + SLICE);
+            assert!(rest.until <= now + SLICE);
+            now = now + 5 * SLICE;
+        }
     }
 }

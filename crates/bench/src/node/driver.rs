@@ -157,7 +157,7 @@ impl Run<'_, '_> {
     fn idle(&mut self, patience: Duration) -> Option<Completion> {
         let Driver { judge, queue, .. } = &mut *self.driver;
         match judge.backlog() {
-            0 if patience.is_zero() => spin::give_way(clock::now()),
+            0 if patience.is_zero() => _ = spin::give_way(clock::now()),
             0 => return queue.wait(patience),
             backlog => judge.catch_up(backlog - 1, &mut self.tally.faults),
         }
