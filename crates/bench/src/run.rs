@@ -32,7 +32,10 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let load = load(options)?;
     let status = onecopy_inspect::status(&cluster);
     let plan = Plan::new(options, load, capacity(&status)?)?;
-    let cores = free_cores(&status).filter(|cores| cores.len() >= plan.nodes as usize);
+    // A few nodes find cores by themselves, and wake a sleeping server faster from beside it.
+    let suits =
+        |cores: &Vec<_>| (cores.len() / 2 + 1..=cores.len()).contains(&(plan.nodes as usize));
+    let cores = free_cores(&status).filter(suits);
     let settings = Settings::of(&plan, &cluster, options);
     note(&settings.to_string());
 
