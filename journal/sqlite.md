@@ -1,0 +1,50 @@
+# SQLite across nodes
+
+## Fencing a writer that froze
+
+A lock held as a lease has a hole: the holder checks its lease, freezes, and its write arrives after another node has
+taken over. Options:
+
+| Option | Against |
+|---|---|
+| Exclusive attachment of the volume for each writer | a coordinator round trip and a lease's wait at each change of writer, and no readers meanwhile |
+| Shadow pages, with the commit as one compare-and-swap | a page table and a garbage collector of our own, under an engine that already has a journal |
+| Every write conditional on a version learnt while the lock was held | the breaker must change every block that matters |
+
+The third needs nothing new, because rolling back a hot journal already rewrites every page that the dead writer may
+have touched. The rest are free pages or lie past the end, where a late write does no harm. The commit itself is a
+compare-and-swap on the block that lists the lock holders. `journal_mode = PERSIST` commits by an ordinary write to the
+journal instead, so it is refused.
+
+A conditional write needs no read first. Any guess at the version will do, since a conflict returns the right one.
+
+## Dropping SQLite's private pages
+
+The first idea was to answer SQLite's check of the change counter with a new value each time, which makes it reset its
+cache. But that also restarts every online backup at each step, so `.backup` would never finish. Replacing the page
+cache needs a preloaded library. The VFS instead learns its connection from `SQLITE_FCNTL_PDB`, and calls
+`sqlite3_db_release_memory` as each transaction takes its shared lock. SQLite's own counters then show no hit on a page
+from an earlier transaction.
+
+## Waiting inside the lock call
+
+A lock is broken only after it has been watched for 3 s, since clocks of different hosts cannot be compared. A shell with
+no busy timeout would never watch that long, and a dead holder would shut it out for good. So the lock call waits until
+the holder either shows life or is dead.
+
+## The cost of a shared lock
+
+Taking and releasing one is two mirrored writes to one block, which would cap all readers together at a few thousand
+transactions a second. A reader keeps its lock for 2 ms after a transaction, and looks for a waiting writer every 5 ms.
+
+## Figures
+
+Point queries and two-row transfers from Python, uniform over 500,000 rows (110 MB), with 8 MiB pools and 3 servers of
+48 MiB on tmpfs, flash at 250 µs. Transactions a second, in two runs of 3 s on a machine with a load average near 54.
+
+| Victim cache | 1 reader | 4 readers | 1 writer | 4 writers |
+|---|--:|--:|--:|--:|
+| off | 3,200, 3,370 | 9,340, 9,130 | 990, 1,000 | 1,080, 880 |
+| on | 31,000, 25,200 | 44,600, 19,400 | 2,060, 1,170 | 1,510, 660 |
+
+A transfer makes about nine mirrored writes in a row, so the cache helps it little, and writers take turns.

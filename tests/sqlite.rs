@@ -1,0 +1,300 @@
+//! SQLite's stock shell and Python on a real cluster. They need Debian's `sqlite3` and `python3`:
+//!
+//! ```sh
+//! cargo build -p onecopy-sqlite && cargo test --test sqlite -- --ignored
+//! ```
+//!
+//! `SQLITE_FREEZE_SECONDS` sets how long a server stays frozen.
+
+mod common;
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::time::Duration;
+use std::{env, thread};
+
+use common::{BINARY, TestCluster, eventually, server};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+
+const ACCOUNTS: u64 = 5000;
+const WORKERS: usize = 3;
+
+fn library() -> String {
+    Path::new(BINARY).with_file_name("libonecopy_sqlite").display().to_string()
+}
+
+/// One `sqlite3` process, and so one node.
+struct Shell {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Shell {
+    fn start(cluster_file: &Path) -> Self {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "exec sqlite3 2>&1"]).env("ONECOPY_CLUSTER", cluster_file);
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        Self { output: BufReader::new(child.stdout.take().unwrap()), child }
+    }
+
+    fn try_open(cluster_file: &Path, volume: &str) -> (Self, String) {
+        let mut shell = Self::start(cluster_file);
+        let open = format!(".open file:{volume}?vfs=onecopy&pool=1MiB");
+        let said = shell.run(&format!(".load {}\n{open}\n.timeout 60000", library()));
+        (shell, said)
+    }
+
+    fn open(cluster_file: &Path) -> Self {
+        let (shell, said) = Self::try_open(cluster_file, "db");
+        assert_eq!(said, "");
+        shell
+    }
+
+    /// What it printed, or `None` if it has died.
+    fn try_run(&mut self, lines: &str) -> Option<String> {
+        writeln!(self.child.stdin.as_ref()?, "{lines}\n.print <done>").ok()?;
+        let mut said = String::new();
+        while !said.ends_with("<done>\n") {
+            (self.output.read_line(&mut said).ok()? > 0).then_some(())?;
+        }
+        Some(said.trim_end_matches("<done>\n").trim().to_owned())
+    }
+
+    fn run(&mut self, lines: &str) -> String {
+        self.try_run(lines).expect("the shell is alive")
+    }
+
+    fn pid(&self) -> i32 {
+        self.child.id() as i32
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        // A killed node would hold its lease for a moment, and leave an audit incomplete.
+        if thread::panicking() {
+            self.child.kill().unwrap();
+        }
+        self.child.wait().unwrap();
+    }
+}
+
+fn signal(pid: i32, signal: Signal) {
+    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+}
+
+/// Accounts of 100 each, on several times as many pages as a pool holds.
+fn bank(setup: &str) -> (TestCluster, Shell) {
+    let cluster = TestCluster::start(3);
+    cluster.onecopy("volume create db --size 1TiB").ok();
+    let mut shell = Shell::open(cluster.file_path());
+    let said = shell.run(&format!(
+        "{setup} CREATE TABLE transfers (id INTEGER PRIMARY KEY);
+         CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance, padding);
+         INSERT INTO accounts SELECT value, 100, randomblob(900) FROM generate_series(1, {ACCOUNTS});"
+    ));
+    assert_eq!(said, "");
+    (cluster, shell)
+}
+
+fn assert_sound(shell: &mut Shell) {
+    assert_eq!(shell.run("PRAGMA integrity_check;"), "ok");
+    assert_eq!(shell.run("SELECT sum(balance) FROM accounts;"), (ACCOUNTS * 100).to_string());
+}
+
+#[derive(Default)]
+struct Load {
+    stop: AtomicBool,
+    next_id: AtomicU64,
+    acknowledged: Mutex<Vec<u64>>,
+    /// The first worker's process, which is the one that is killed and frozen.
+    victim: AtomicI32,
+}
+
+impl Load {
+    fn work(&self, cluster_file: &Path, worker: usize) {
+        let mut rng = StdRng::seed_from_u64(worker as u64);
+        while !self.stop.load(SeqCst) {
+            let mut shell = Shell::open(cluster_file);
+            if worker == 0 {
+                self.victim.store(shell.pid(), SeqCst);
+            }
+            while !self.stop.load(SeqCst) && self.transfer(&mut shell, &mut rng, worker).is_some() {
+            }
+        }
+    }
+
+    fn transfer(&self, shell: &mut Shell, rng: &mut StdRng, worker: usize) -> Option<()> {
+        let [from, to] = [(); 2].map(|()| rng.random_range(1..=ACCOUNTS));
+        let id = self.next_id.fetch_add(1, SeqCst);
+        // The shell gives up a line at its first error.
+        let said = shell.try_run(&format!(
+            "BEGIN IMMEDIATE; UPDATE accounts SET balance = balance - 7 WHERE id = {from}; \
+             UPDATE accounts SET balance = balance + 7 WHERE id = {to}; \
+             INSERT INTO transfers VALUES ({id}); COMMIT;"
+        ))?;
+        if said.is_empty() {
+            self.acknowledged.lock().unwrap().push(id);
+        } else {
+            assert_eq!(worker, 0, "a worker that no fault hit was told: {said}");
+            shell.try_run("ROLLBACK;")?;
+        }
+        if id.is_multiple_of(16) {
+            let total = shell.try_run("SELECT sum(balance) FROM accounts;")?;
+            let was_fenced = worker == 0 && total.contains("another took its lock");
+            assert!(was_fenced || total == (ACCOUNTS * 100).to_string(), "{total}");
+        }
+        Some(())
+    }
+
+    fn await_transfers(&self) {
+        let count = || self.acknowledged.lock().unwrap().len();
+        let goal = count() + 50;
+        eventually("transfers go on", || count() >= goal);
+    }
+
+    fn inject_faults(&self, cluster: &mut TestCluster) {
+        let freeze = env::var("SQLITE_FREEZE_SECONDS").map_or(3, |it| it.parse().unwrap());
+        for id in 0..3 {
+            self.await_transfers();
+            cluster.kill(server(id));
+            self.await_transfers();
+            cluster.restart(server(id)).unwrap();
+            cluster.settle();
+            let victim = self.victim.load(SeqCst);
+            signal(victim, Signal::STOP);
+            self.await_transfers();
+            signal(victim, Signal::CONT);
+            self.await_transfers();
+            signal(victim, Signal::KILL);
+            eventually("the worker is back", || self.victim.load(SeqCst) != victim);
+        }
+        cluster.freeze(server(0)).unwrap();
+        thread::sleep(Duration::from_secs(freeze));
+        self.await_transfers();
+        cluster.thaw(server(0)).unwrap();
+        cluster.settle();
+        self.await_transfers();
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
+    let (mut cluster, mut shell) = bank("");
+    let (load, file) = (&Load::default(), &cluster.file_path().to_owned());
+    thread::scope(|scope| {
+        (0..WORKERS).for_each(|worker| drop(scope.spawn(move || load.work(file, worker))));
+        let injected = scope.spawn(|| load.inject_faults(&mut cluster)).join();
+        load.stop.store(true, SeqCst);
+        injected.unwrap();
+    });
+    assert_sound(&mut shell);
+    let stored = shell.run("SELECT id FROM transfers ORDER BY id;");
+    let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
+    let acknowledged = load.acknowledged.lock().unwrap();
+    assert!(acknowledged.iter().all(|id| stored.binary_search(id).is_ok()));
+    println!("{} transfers", acknowledged.len());
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_writer_that_froze_is_rolled_back_by_another_node_and_cannot_commit() {
+    for setup in ["", "PRAGMA page_size = 1024;", "PRAGMA page_size = 65536;"] {
+        let (cluster, mut frozen) = bank(setup);
+        // The small cache makes it write most of these pages to the database before any commit.
+        let begin = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0;";
+        assert_eq!(frozen.run(begin), "");
+        signal(frozen.pid(), Signal::STOP);
+
+        let mut other = Shell::open(cluster.file_path());
+        assert_eq!(other.run(".timeout 0\nINSERT INTO transfers VALUES (1);"), "");
+        signal(frozen.pid(), Signal::CONT);
+        assert!(frozen.run("COMMIT;").contains("another took its lock"));
+        assert_sound(&mut other);
+        assert_sound(&mut frozen);
+        assert_eq!(frozen.run("SELECT id FROM transfers;"), "1");
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_live_holder_keeps_its_lock_however_long_it_takes() {
+    let (cluster, mut reader) = bank("");
+    let mut writer = Shell::open(cluster.file_path());
+    assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    assert!(writer.run(".timeout 5000\nINSERT INTO transfers VALUES (1);").contains("locked"));
+    assert_eq!(reader.run("SELECT count(*) FROM transfers; COMMIT;"), "0");
+    assert_eq!(writer.run("INSERT INTO transfers VALUES (1);"), "");
+    assert_eq!(reader.run("SELECT count(*) FROM transfers;"), "1");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn pages_are_read_in_place_and_no_private_copy_answers_a_later_transaction() {
+    let (cluster, mut shell) = bank("");
+    let mut private_hits_and_loads = |before: &str| {
+        shell.run(&format!("{before}\n.stats on\nSELECT 1;"));
+        let said = shell.run("SELECT sum(balance) FROM accounts WHERE id < 400;\n.stats off");
+        ["Page cache hits:", "Page cache misses:"].map(|name| {
+            let line = said.lines().find_map(|line| line.strip_prefix(name));
+            line.unwrap().trim().parse::<u64>().unwrap()
+        })
+    };
+    let change = "UPDATE accounts SET padding = randomblob(900) WHERE id < 400;";
+    // Only the first page is never read in place.
+    assert_eq!(private_hits_and_loads(change), [0, 1]);
+    let [hits, loads] = private_hits_and_loads(&format!("PRAGMA mmap_size = 0; {change}"));
+    assert!(hits == 0 && loads > 40, "{hits} hits, {loads} loads");
+
+    assert_sound(&mut shell);
+    let status = cluster.onecopy("status").json();
+    let servers = status["servers"].as_array().unwrap();
+    assert!(servers.iter().all(|it| it["evictions"] != 0 && it["ram_hits"] != 0), "{status}");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn what_cannot_work_is_refused_and_loses_nothing() {
+    let (cluster, mut shell) = bank("");
+    assert!(shell.run("PRAGMA journal_mode = WAL;").contains("DELETE or TRUNCATE"));
+    assert!(shell.run("PRAGMA locking_mode = Exclusive;").contains("NORMAL"));
+    cluster.onecopy("volume create small --size 1MiB").ok();
+    let said = shell.run(
+        "ATTACH 'small' AS small; CREATE TABLE small.t (x); \
+         BEGIN; INSERT INTO t VALUES (1); DELETE FROM accounts; COMMIT;",
+    );
+    assert!(said.contains("together with another"), "{said}");
+    assert!(shell.run("INSERT INTO t SELECT padding FROM accounts;").contains("full"));
+    assert_eq!(shell.run("VACUUM; SELECT count(*) FROM t;"), "0");
+    assert_sound(&mut shell);
+
+    assert!(Shell::try_open(cluster.file_path(), "nope").1.contains("no volume \"nope\""));
+    cluster.onecopy("volume create other --size 1MiB").ok();
+    common::fill(&cluster.client(0).volume("other").unwrap(), 0..1, 0, Default::default());
+    assert!(Shell::try_open(cluster.file_path(), "other").1.contains("other than an SQLite"));
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn the_manual_works_as_written() {
+    let example = |language: &str| {
+        let page = include_str!("../docs/sqlite.md");
+        let (_, rest) = page.split_once(&format!("```{language}\n")).unwrap();
+        rest.split_once("```").unwrap().0.replace("target/release/libonecopy_sqlite", &library())
+    };
+    let cluster = TestCluster::start(2);
+    cluster.onecopy(example("sh").trim().strip_prefix("onecopy ").unwrap()).ok();
+    assert_eq!(Shell::start(cluster.file_path()).run(&example("sql")), "");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", &example("python")]).env("ONECOPY_CLUSTER", cluster.file_path());
+    let output = python.output().unwrap();
+    assert_eq!(output.stdout, b"hello\n", "{}", String::from_utf8_lossy(&output.stderr));
+}
