@@ -125,7 +125,10 @@ impl Load {
             if worker == 0 {
                 self.victim.store(shell.pid(), SeqCst);
             }
-            while !self.stop.load(SeqCst) && self.transfer(&mut shell, &mut rng, worker).is_some() {
+            while self.transfer(&mut shell, &mut rng, worker).is_some() {
+                if self.stop.load(SeqCst) {
+                    return;
+                }
             }
         }
     }
