@@ -66,13 +66,13 @@ pub enum Guard {
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or crawls leaves service.
     HungDiskFails,
-    /// 21: while either of two followers may be the mirror, a primary needs the leases of both.
+    /// 25: while either of two followers may be the mirror, a primary needs the leases of both.
     LeaseFromEveryFollower,
-    /// 21: a commit waits for the newcomer's disk as well as the mirror's.
+    /// 25: a commit waits for the newcomer's disk as well as the mirror's.
     CommitAfterNewcomer,
-    /// 22: a server stops freeing a shard that is given back to it.
+    /// 26: a server stops freeing a shard that is given back to it.
     ReturningShardSpared,
-    /// 24: a scrub never overwrites a live write on the mirror.
+    /// 29: a scrub never overwrites a live write on the mirror.
     MendYieldsToWrite,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,

@@ -1,6 +1,6 @@
 //! Gives a shard to the mirror, if that should lead it or this server leaves, leaving nothing to fence.
 //!
-//! The primary ends every session, finishes every write, empties its RAM and gives up its lease. The
+//! The primary empties its RAM, ends every session, finishes every write and gives up its lease. The
 //! mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
 
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub(in crate::server) fn listing_time(ram: &Ram) -> Duration {
 enum Step {
     #[default]
     Idle,
-    /// Telling the mirror what RAM holds, from this slot on.
+    /// Telling the mirror what RAM holds and dropping it, from this slot on.
     Listing(usize),
     /// Granting nothing, until every session has ended.
     Releasing,
@@ -51,6 +51,10 @@ pub(super) struct HandOver {
 }
 
 impl HandOver {
+    pub fn allows_populations(&self) -> bool {
+        self.step == Step::Idle
+    }
+
     pub fn allows_grants(&self) -> bool {
         matches!(self.step, Step::Idle | Step::Listing(_))
     }
@@ -88,7 +92,6 @@ impl Primary {
             Step::Draining if self.log.is_empty() => {
                 self.set_lease(cx, Time::ZERO);
                 self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
-                self.empty_ram(cx);
                 cx.host.beat_now(self.partner);
                 Step::Yielded(cx.now)
             }
@@ -97,14 +100,19 @@ impl Primary {
         cx.host.review_due = true;
     }
 
+    /// Emptying a large RAM in one step would stall the server for seconds.
     pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
         let Step::Listing(from) = self.hand_over.step else { return };
-        let ram = &cx.host.ram;
+        let (ram, shards) = (&mut cx.host.ram, cx.host.shard_count);
         let to = ram.high_water().min(from + LIST_STEP);
         let is_last = to == ram.high_water();
-        let addrs = (from..to).filter_map(|slot| Some(ram.resident(slot as u32)?.addr));
-        let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
-        let blocks = addrs.map(|addr| (addr, ram.policy.bequest(addr))).collect();
+        let mut blocks = Vec::new();
+        for slot in from as u32..to as u32 {
+            if let Some(it) = ram.resident(slot).filter(|it| it.addr.shard(shards) == self.shard) {
+                blocks.push((it.addr, ram.policy.bequest(it.addr)));
+                ram.remove(cx.net, slot);
+            }
+        }
         self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {

@@ -230,8 +230,9 @@ impl Primary {
             legacy.note_yield(self.log.committed());
         }
         self.set_lease(cx, Time::ZERO);
-        if Guard::DeposedEmptiesRam.holds() {
-            self.empty_ram(cx);
+        if !self.hand_over.has_yielded() && Guard::DeposedEmptiesRam.holds() {
+            let shards = cx.host.shard_count;
+            cx.host.ram.remove_where(cx.net, |addr| addr.shard(shards) == self.shard);
         }
         let mut callers: Vec<_> = self.transits.readers().collect();
         for write in self.log.into_pending() {
@@ -244,11 +245,6 @@ impl Primary {
             cx.reply(caller, None, Reply::NotPrimary(*entry));
         }
         legacy
-    }
-
-    fn empty_ram(&self, cx: &mut Cx<'_>) {
-        let shards = cx.host.shard_count;
-        cx.host.ram.remove_where(cx.net, |addr| addr.shard(shards) == self.shard);
     }
 
     /// The record that starts the term.
