@@ -1,0 +1,89 @@
+//! Times onecopy beside memcached, Valkey and a bare echo on this machine, and draws the plots.
+//!
+//! ```text
+//! cargo run --release -p onecopy-compare
+//! ```
+//!
+//! The caches all get the same load from the same code, and every answer is checked. The systems
+//! take turns, so that a noisy minute does not fall on one of them. Every run is kept.
+
+mod laps;
+mod peers;
+mod plots;
+mod programs;
+mod suite;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Parser, ValueEnum};
+use serde::{Deserialize, Serialize};
+
+use crate::programs::Programs;
+
+/// Needs `memcached` and `valkey-server` on the PATH. The load test wants 32 cores and 24 GiB.
+#[derive(Parser)]
+struct Options {
+    /// Where runs.csv and the plots go
+    #[arg(long, default_value = "docs/performance")]
+    out: PathBuf,
+    /// How often each is run
+    #[arg(long, default_value_t = 3)]
+    runs: usize,
+    /// Which tests to run
+    #[arg(long, value_delimiter = ',', default_value = "single,batched,load")]
+    tests: Vec<Test>,
+    /// Measure nothing, and draw the runs.csv that is there
+    #[arg(long)]
+    redraw: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+enum Test {
+    /// One hit at a time.
+    Single,
+    /// Hits for each server core, 16 to a batch.
+    Batched,
+    /// The Larkspur cluster in an open loop, at rising rates.
+    Load,
+}
+
+/// What one run of one system measured.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Figures {
+    reads_per_s: u32,
+    p50_us: u32,
+    p99_us: u32,
+    /// The CPU that the servers used, as a percentage of one core.
+    server_cpu: u32,
+}
+
+/// A line of `runs.csv`.
+#[derive(Serialize, Deserialize)]
+struct Run(Test, String, Figures);
+
+const HEADER: [&str; 6] = ["test", "system", "reads_per_s", "p50_us", "p99_us", "server_cpu"];
+
+fn main() -> Result<()> {
+    let Options { out, runs, tests, redraw } = Options::parse();
+    let path = out.join("runs.csv");
+    if !redraw {
+        let programs = Programs::build()?;
+        std::fs::create_dir_all(&out)?;
+        let mut table = csv::WriterBuilder::new().has_headers(false).from_path(&path)?;
+        table.write_record(HEADER)?;
+        for &test in tests.iter().cycle().take(runs * tests.len()) {
+            suite::run(&programs, test, &mut |system, it| {
+                let Figures { reads_per_s, p50_us, p99_us, .. } = it;
+                eprintln!("{system}: {reads_per_s} reads/s, p50 {p50_us} µs, p99 {p99_us} µs");
+                table.serialize(Run(test, system.to_owned(), it))?;
+                Ok(table.flush()?)
+            })?;
+        }
+    }
+    let table = csv::Reader::from_path(&path);
+    let mut table = table.with_context(|| format!("cannot read {}", path.display()))?;
+    let runs = table.records().map(|record| record?.deserialize(None));
+    plots::draw(&runs.collect::<Result<Vec<Run>, _>>()?, &out)
+}
