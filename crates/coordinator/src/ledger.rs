@@ -134,10 +134,8 @@ impl Ledger {
                 self.state = MapState::new(map);
             }
             Command::Propose(proposals) => {
-                for proposal in &proposals {
-                    let update = self.state.propose(proposal, unix_seconds);
-                    self.note_changes(&update);
-                }
+                let update = self.state.propose(&proposals, unix_seconds);
+                self.note_changes(&update);
             }
             Command::Execute(order) => return Some(self.execute(&order, unix_seconds)),
         }

@@ -101,7 +101,9 @@ pub enum Refusal {
     OutOfVolumeIds,
     #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
     NoSuchServer(ServerId),
-    #[error("the cluster already has a server {0}; choose another id")]
+    #[error(
+        "the cluster already has server {0}; only a drained one can be added again, in its own domain"
+    )]
     ServerExists(ServerId),
     #[error("server {0} has that address; give each server its own port")]
     AddressTaken(ServerId),
@@ -135,18 +137,26 @@ impl MapState {
         &self.map
     }
 
-    /// Applies a server's proposal if it may. Returns what watchers must hear of.
-    pub fn propose(&mut self, proposal: &Proposal, unix_seconds: u64) -> MapUpdate {
+    /// Applies those of the servers' proposals that it may. Returns what watchers must hear of.
+    pub fn propose(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
         let mut update = MapUpdate::default();
+        proposals.iter().for_each(|proposal| self.apply(proposal, unix_seconds, &mut update));
+        if !update.shards.is_empty() {
+            moves::plan(&mut self.map, &mut update);
+        }
+        update
+    }
+
+    fn apply(&mut self, proposal: &Proposal, unix_seconds: u64, update: &mut MapUpdate) {
         let Proposal { shard, revision, change } = *proposal;
         let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
         match (change, entry) {
-            (Change::Returned(server), _) => self.set_absent(server, false, &mut update),
+            (Change::Returned(server), _) => self.set_absent(server, false, update),
             (_, None) => {}
             (Change::Floor(floor), Some(entry)) => entry.floor = entry.floor.max(floor),
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {
-                    self.set_absent(server, true, &mut update);
+                    self.set_absent(server, true, update);
                 }
             }
             (Change::Members { primary, mirror, position }, Some(entry)) => {
@@ -155,11 +165,9 @@ impl MapState {
                 if !is_lost && admits(entry, primary, mirror, position) {
                     set_members(entry, primary, mirror, unix_seconds);
                     update.shards.push(*entry);
-                    moves::plan(&mut self.map, &mut update);
                 }
             }
         }
-        update
     }
 
     /// A number that rises whenever the part of the map that `action` concerns changes.

@@ -97,24 +97,24 @@ fn proposal(state: &MapState, primary: Member, mirror: Option<Member>, at: u64) 
     Proposal { shard: SHARD, revision: entry(state).revision, change }
 }
 
-trait Apply {
+trait Attempt {
     /// The entry, if the proposal changed it.
-    fn apply(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry>;
+    fn attempt(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry>;
 }
 
-impl Apply for MapState {
-    fn apply(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry> {
-        self.propose(proposal, unix_seconds).shards.pop()
+impl Attempt for MapState {
+    fn attempt(&mut self, proposal: &Proposal, unix_seconds: u64) -> Option<ShardEntry> {
+        self.propose(&[*proposal], unix_seconds).shards.pop()
     }
 }
 
 fn swap(state: &mut MapState, primary: Member, mirror: Option<Member>) -> Option<ShardEntry> {
-    state.apply(&proposal(state, primary, mirror, 0), 0)
+    state.attempt(&proposal(state, primary, mirror, 0), 0)
 }
 
 fn raise_floor(state: &mut MapState, floor: u64) {
     let (revision, change) = (entry(state).revision, Change::Floor(Version(floor)));
-    assert_eq!(state.apply(&Proposal { shard: SHARD, revision, change }, 0), None);
+    assert_eq!(state.attempt(&Proposal { shard: SHARD, revision, change }, 0), None);
 }
 
 #[test]
@@ -122,9 +122,9 @@ fn of_two_partners_that_drop_each_other_one_wins() {
     let (mut state, a, b) = cluster();
     swap(&mut state, a, Some(b)).unwrap();
     let (takeover, drop_mirror) = (proposal(&state, b, None, 0), proposal(&state, a, None, 0));
-    let won = state.apply(&takeover, 50).unwrap();
+    let won = state.attempt(&takeover, 50).unwrap();
     assert_eq!((won.primary, won.mirror, won.unprotected_since), (Some(b), None, Some(50)));
-    assert_eq!([state.apply(&drop_mirror, 51), state.apply(&takeover, 52)], [None; 2]);
+    assert_eq!([state.attempt(&drop_mirror, 51), state.attempt(&takeover, 52)], [None; 2]);
     assert_eq!(entry(&state), won);
 }
 
@@ -147,7 +147,7 @@ fn only_a_shards_two_home_servers_can_be_in_sync() {
         assert_eq!(swap(&mut state, primary, mirror), None);
     }
     let nowhere = Proposal { shard: ShardId(u32::MAX), ..proposal(&state, a, None, 0) };
-    assert_eq!(state.apply(&nowhere, 0), None);
+    assert_eq!(state.attempt(&nowhere, 0), None);
 }
 
 #[test]
@@ -156,8 +156,8 @@ fn a_disk_behind_the_floor_cannot_lead() {
     swap(&mut state, a, None).unwrap();
     raise_floor(&mut state, 10);
     raise_floor(&mut state, 5);
-    assert_eq!(state.apply(&proposal(&state, restarted(a), None, 9), 0), None);
-    assert_eq!(state.apply(&proposal(&state, restarted(a), None, 10), 0).unwrap().revision, 2);
+    assert_eq!(state.attempt(&proposal(&state, restarted(a), None, 9), 0), None);
+    assert_eq!(state.attempt(&proposal(&state, restarted(a), None, 10), 0).unwrap().revision, 2);
 }
 
 fn order(state: &MapState, action: Action) -> Order {

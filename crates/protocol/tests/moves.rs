@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     fn propose(&mut self, entry: ShardEntry, change: Change) {
-        self.state.propose(&Proposal { shard: entry.shard, revision: entry.revision, change }, 0);
+        self.state.propose(&[Proposal { shard: entry.shard, revision: entry.revision, change }], 0);
         for entry in self.shards() {
             let domain = |id: ServerId| id.0 % self.domains;
             let mut others = entry.peers_of(entry.home[0]);

@@ -62,9 +62,8 @@ impl MapState {
             if id != new.id && seat.address == new.address && !self.map.has_retired(id) {
                 return Err(Refusal::AddressTaken(id));
             }
-            // Shards were placed by its domain, and processes know it by its address.
-            let is_same = (&seat.address, &seat.domain) == (&new.address, &new.domain);
-            if id == new.id && !(is_same && seat.is_draining) {
+            // The shards that it still has were placed by its domain.
+            if id == new.id && !(seat.is_draining && seat.domain == new.domain) {
                 return Err(Refusal::ServerExists(id));
             }
         }

@@ -106,12 +106,7 @@ impl World {
         }
         self.coordinators.calls += 1;
         let state = &mut self.coordinators.state;
-        let mut changed = MapUpdate::default();
-        for proposal in proposals {
-            let MapUpdate { shards, servers, .. } = state.propose(proposal, 0);
-            changed.shards.extend(shards);
-            changed.servers = servers.or(changed.servers);
-        }
+        let changed = state.propose(proposals, 0);
         let shards = proposals.iter().map(|it| state.map().shards[it.shard.0 as usize]).collect();
         if self.process(from.host) == Some(from) && !self.mishap() {
             self.tell(from.host, &Rc::new(MapUpdate { shards, ..MapUpdate::default() }));
