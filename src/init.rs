@@ -27,6 +27,9 @@ pub struct Options {
     /// The 1, 3 or 5 coordinators [default: three of the servers' hosts, far apart]
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
+    /// Serve metrics to other machines too, and not only on loopback. They need no credential
+    #[arg(long)]
+    expose_metrics: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -49,6 +52,9 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     };
     let mut file = plan(&parse(&list)?, parse(&options.coordinators.join("\n"))?)?;
     options.settings.spec().apply(&mut file);
+    for (address, metrics) in file.addresses_mut() {
+        *metrics = address.for_metrics(options.expose_metrics);
+    }
     let mut file = file.at(path);
     if file.credentials.exists() {
         // Another cluster's file may be in the same directory.

@@ -26,6 +26,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use onecopy_cluster::Role;
 use onecopy_wire::ServerId;
 use tracing_subscriber::EnvFilter;
 
@@ -108,10 +109,14 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Up(options) => up::run(options),
         Command::Init(options) => init::run(options, global),
         Command::Server(Process { id, data }) => {
-            Ok(onecopy_server::run(&global.cluster_file()?, ServerId(id), &data)?)
+            let file = global.cluster_file()?;
+            onecopy_monitor::start(&file, Role::Server(ServerId(id)));
+            Ok(onecopy_server::run(&file, ServerId(id), &data)?)
         }
         Command::Coordinator(Process { id, data }) => {
-            Ok(onecopy_coordinator::run(&global.cluster_file()?, id, &data)?)
+            let file = global.cluster_file()?;
+            onecopy_monitor::start(&file, Role::Coordinator(id));
+            Ok(onecopy_coordinator::run(&file, id, &data)?)
         }
         Command::Volume(command) => volume::run(command, global),
         Command::Read(target) => block::read(target, global),

@@ -50,7 +50,12 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
     let known = file.servers.iter().position(|entry| entry.address == address);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
-    let entry = ServerEntry { id, address, domain };
+    // It serves metrics as `init` made the first server do.
+    let first = &file.servers[0];
+    let is_exposed =
+        [false, true].into_iter().find(|&it| first.address.for_metrics(it) == first.metrics);
+    let metrics = is_exposed.and_then(|it| address.for_metrics(it));
+    let entry = ServerEntry { id, address, domain, metrics };
     if known.is_none() {
         file.servers.push(entry.clone());
         file.validate()?;

@@ -34,6 +34,24 @@ impl Address {
             _ => (Ipv4Addr::UNSPECIFIED, port).into(),
         }
     }
+
+    /// The usual address for its owner's metrics: 2,000 ports up, on its host or on loopback.
+    pub fn for_metrics(&self, is_exposed: bool) -> Option<Self> {
+        let (host, port) = split(&self.0)?;
+        let host = if is_exposed { host } else { "127.0.0.1" };
+        Some(Self(format!("{host}:{}", port.checked_add(2000)?)))
+    }
+
+    /// Where the owner of this address can dial itself.
+    pub fn for_itself(&self) -> Self {
+        match self.listen_on() {
+            own if !own.ip().is_unspecified() => own.into(),
+            SocketAddr::V4(own) => SocketAddr::from((Ipv4Addr::LOCALHOST, own.port())).into(),
+            SocketAddr::V6(own) => {
+                SocketAddr::from((std::net::Ipv6Addr::LOCALHOST, own.port())).into()
+            }
+        }
+    }
 }
 
 fn split(text: &str) -> Option<(&str, u16)> {

@@ -62,6 +62,8 @@ pub struct CoordinatorEntry {
     pub id: u32,
     /// Where to dial it.
     pub address: Address,
+    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
+    pub metrics: Option<Address>,
 }
 
 /// A storage server's entry.
@@ -74,6 +76,8 @@ pub struct ServerEntry {
     pub address: Address,
     /// What it may fail together with, such as a rack. Without one, it fails alone.
     pub domain: Option<String>,
+    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
+    pub metrics: Option<Address>,
 }
 
 /// Everything that the processes of a cluster are told.
@@ -174,8 +178,9 @@ impl ClusterFile {
         coordinators: impl IntoIterator<Item = Address>,
         servers: impl IntoIterator<Item = Address>,
     ) -> Self {
-        let coordinator = |(id, address)| CoordinatorEntry { id, address };
-        let server = |(id, address)| ServerEntry { id: ServerId(id), address, domain: None };
+        let coordinator = |(id, address)| CoordinatorEntry { id, address, metrics: None };
+        let server =
+            |(id, address)| ServerEntry { id: ServerId(id), address, domain: None, metrics: None };
         Self {
             id: ClusterId(rand::random()),
             credentials: default_credentials(),
@@ -279,7 +284,8 @@ impl ClusterFile {
         let known: BTreeSet<_> = self.servers.iter().map(|entry| entry.id).collect();
         for (&id, seat) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
             if let Ok(address) = seat.address.parse() {
-                self.servers.push(ServerEntry { id, address, domain: seat.domain.clone() });
+                let domain = seat.domain.clone();
+                self.servers.push(ServerEntry { id, address, domain, metrics: None });
             }
         }
     }
@@ -297,6 +303,13 @@ impl ClusterFile {
     pub fn roles(&self) -> impl Iterator<Item = Role> {
         let coordinators = self.coordinators.iter().map(|entry| Role::Coordinator(entry.id));
         coordinators.chain(self.servers.iter().map(|entry| Role::Server(entry.id)))
+    }
+
+    /// Each process's address and its address for metrics, in the order of [`Self::roles`].
+    pub fn addresses_mut(&mut self) -> impl Iterator<Item = (&mut Address, &mut Option<Address>)> {
+        let coordinators =
+            self.coordinators.iter_mut().map(|it| (&mut it.address, &mut it.metrics));
+        coordinators.chain(self.servers.iter_mut().map(|it| (&mut it.address, &mut it.metrics)))
     }
 
     /// The entry of server `id`.

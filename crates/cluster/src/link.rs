@@ -176,7 +176,7 @@ impl Shared {
                 (pause, warned) = (FIRST_PAUSE, None);
             }
             if failure.needs_operator() && warned != Some(failure.to_string()) {
-                let CoordinatorEntry { id, address } = &self.coordinators[index];
+                let CoordinatorEntry { id, address, .. } = &self.coordinators[index];
                 tracing::warn!("coordinator {id} at {address}: {failure}");
                 warned = Some(failure.to_string());
             }

@@ -5,6 +5,7 @@ use std::io;
 use onecopy_cluster::{Address, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::ServerId;
+use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
 use serde::Serialize;
 
@@ -32,6 +33,9 @@ pub struct ServerReport {
     /// Totals since it started.
     #[serde(flatten)]
     pub counters: Counters,
+    /// Its waits and its busiest blocks.
+    #[serde(skip)]
+    pub activity: Activity,
     /// The CPU time that its process has used.
     pub cpu_seconds: f64,
     /// What its data is on.
@@ -76,6 +80,7 @@ impl ServerReport {
             ram_capacity: status.map_or(0, |status| status.ram_capacity),
             ram_blocks: status.map_or(0, |status| status.ram_blocks),
             counters: status.map(|status| status.counters).unwrap_or_default(),
+            activity: status.map(|status| status.activity.clone()).unwrap_or_default(),
             cpu_seconds: status.map_or(0.0, |status| status.cpu_micros as f64 / 1e6),
             device: status.map(|status| status.device.clone()),
         }
@@ -83,7 +88,8 @@ impl ServerReport {
 }
 
 impl ServerState {
-    fn of(status: &ServerStatus) -> Self {
+    /// The state of a server that answered.
+    pub fn of(status: &ServerStatus) -> Self {
         let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
         let states = [
             (status.disk_hung, Self::DiskHung),

@@ -103,9 +103,11 @@ fn lock(dir: &Path) -> Result<File, LaunchError> {
 
 fn create(dir: &Path, spec: &Spec) -> Result<(ClusterFile, Vec<Port>), LaunchError> {
     let servers = spec.servers.unwrap_or(DEFAULT_SERVERS) as usize;
-    let ports = Port::claim_any(COORDINATORS + servers).map_err(LaunchError::Ports)?;
-    let addresses = ports.iter().map(|port| Address::from(port.address()));
-    let file = ClusterFile::new(addresses.clone().take(COORDINATORS), addresses.skip(COORDINATORS));
+    let ports = Port::claim_any(2 * (COORDINATORS + servers)).map_err(LaunchError::Ports)?;
+    let mut addresses = ports.iter().map(|port| Address::from(port.address()));
+    let coordinators = Vec::from_iter(addresses.by_ref().take(COORDINATORS));
+    let mut file = ClusterFile::new(coordinators, addresses.by_ref().take(servers));
+    file.addresses_mut().for_each(|(_, metrics)| *metrics = addresses.next());
     if file.roles().any(|role| data_dir(dir, role).exists()) {
         return Err(LaunchError::NoClusterFile(dir.into()));
     }
@@ -123,22 +125,22 @@ fn reopen(
         return Err(LaunchError::OtherSize { dir: dir.into(), found, wanted });
     }
     let (cluster, roles) = (file.id, Vec::from_iter(file.roles()));
-    let addresses = file.coordinators.iter_mut().map(|entry| &mut entry.address);
-    let addresses = addresses.chain(file.servers.iter_mut().map(|entry| &mut entry.address));
     let (mut ports, mut taken) = (Vec::new(), Vec::new());
-    for (role, address) in roles.into_iter().zip(addresses) {
-        let local = address.as_str().parse::<SocketAddr>().ok();
-        let Some(local) = local.filter(|local| local.ip() == Ipv4Addr::LOCALHOST) else {
+    for (role, (address, metrics)) in roles.into_iter().zip(file.addresses_mut()) {
+        if local_port(address).is_none() {
             return Err(LaunchError::NotLocal { role, address: address.to_string() });
-        };
+        }
         // This waits for a process that is just ending, which may still have the port.
         DataDir::open(data_dir(dir, role), cluster, role).map_err(|error| match error {
             DataDirError::InUse { path } => LaunchError::StillRunning { role, path },
             other => other.into(),
         })?;
-        match Port::claim(local.port()) {
-            Ok(port) => ports.push(port),
-            Err(_) => taken.push(address),
+        for address in [address].into_iter().chain(metrics) {
+            match local_port(address).map(Port::claim) {
+                Some(Ok(port)) => ports.push(port),
+                Some(Err(_)) => taken.push(address),
+                None => {}
+            }
         }
     }
     let fresh = Port::claim_any(taken.len()).map_err(LaunchError::Ports)?;
@@ -147,4 +149,9 @@ fn reopen(
         ports.push(port);
     }
     Ok((file, ports))
+}
+
+fn local_port(address: &Address) -> Option<u16> {
+    let literal = address.as_str().parse::<SocketAddr>().ok()?;
+    (literal.ip() == Ipv4Addr::LOCALHOST).then_some(literal.port())
 }

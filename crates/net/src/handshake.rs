@@ -1,7 +1,7 @@
 //! Both sides of the exchange that opens a connection to a storage server, and the refusal that
 //! may end it later.
 
-use onecopy_auth::{AuthError, Holder};
+use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_wire::frame::{self, Caller, FrameError, Greeting, Hello, WIRE_VERSION};
 use onecopy_wire::{ClusterId, Member, ServerId};
 
@@ -31,7 +31,8 @@ pub fn hello(cluster: ClusterId, caller: Caller) -> Hello {
 }
 
 /// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
-pub fn read_hello(body: &[u8], cluster: ClusterId, holder: &Holder) -> Result<Caller, NetError> {
+pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Caller, NetError> {
+    let cluster = own.cluster();
     // The rest of another version's hello may not decode.
     let (version, _) = postcard::take_from_bytes(body).map_err(FrameError::from)?;
     if version != WIRE_VERSION {
@@ -49,6 +50,8 @@ pub fn read_hello(body: &[u8], cluster: ClusterId, holder: &Holder) -> Result<Ca
             return Ok(Caller::Server(member));
         }
         (Caller::Admin, Holder::Admin(_)) => return Ok(Caller::Admin),
+        // A server asks itself for its metrics.
+        (Caller::Admin, _) if *holder == own.holder() => return Ok(Caller::Admin),
         (Caller::Node { .. }, _) => "being a database node".to_owned(),
         (Caller::Server(member), _) => format!("being server {}", member.server),
         (Caller::Admin, _) => "inspecting servers; use an administrator's".to_owned(),

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Activity;
 use crate::map::ShardEntry;
 use crate::{BlockAddr, Member, NodeId, ServerId, ShardId, Token, Version, VolumeId};
 
@@ -130,6 +131,8 @@ pub struct ServerStatus {
     pub ram_blocks: u64,
     /// Totals since it started.
     pub counters: Counters,
+    /// Its waits and its busiest blocks.
+    pub activity: Activity,
     /// The shards that it stores.
     pub shards: Vec<ShardStatus>,
     /// The nodes that are connected, or still hold a lease.

@@ -4,6 +4,7 @@
 //! borrowed slice, so the read path allocates nothing. Any change to a message's encoding raises
 //! [`frame::WIRE_VERSION`].
 
+pub mod activity;
 pub mod attachment;
 pub mod block;
 pub mod frame;

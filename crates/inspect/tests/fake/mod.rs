@@ -193,6 +193,7 @@ impl World {
             ram_capacity: 1 << 20,
             ram_blocks: 0,
             counters: Counters::default(),
+            activity: Default::default(),
             shards: stored.map(shard).collect(),
             nodes: (0..self.nodes).map(node).collect(),
         }

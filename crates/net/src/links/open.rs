@@ -120,7 +120,7 @@ impl<T: Copy> Links<T> {
         credential.check(peer)?;
         let event = match link.phase {
             Phase::AwaitingHello => {
-                let caller = handshake::read_hello(body, credential.cluster(), &peer.holder)?;
+                let caller = handshake::read_hello(body, credential, &peer.holder)?;
                 link.is_caller = !matches!(caller, Caller::Server(_));
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.

@@ -115,6 +115,11 @@ impl Device {
         self.loads.len() < RELOAD_BELOW
     }
 
+    /// How many blocks the population queue holds.
+    pub fn reloads_queued(&self) -> usize {
+        self.reloads.len()
+    }
+
     /// How many more blocks the population queue takes.
     pub fn reload_room(&self) -> usize {
         MAX_RELOADS - self.reloads.len()

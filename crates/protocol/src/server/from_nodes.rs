@@ -94,7 +94,8 @@ impl Shards {
     }
 
     fn on_request(&mut self, cx: &mut Cx<'_>, sender: Sender, request: Request<'_>) {
-        let caller = Caller { sender, id: request.id, addr: request.addr };
+        let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
+        cx.host.activity.note_request(request.addr);
         match self.of(request.addr) {
             Some(shard) => shard.on_request(cx, caller, request),
             None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),

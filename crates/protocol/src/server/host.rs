@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use onecopy_wire::activity::Activity;
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Counters;
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
@@ -33,6 +34,9 @@ pub(super) struct Host {
     pub nodes: Nodes,
     pub partners: BTreeMap<ServerId, Partner>,
     pub counters: Counters,
+    pub activity: Activity,
+    /// How many RAM hits have had their wait noted.
+    pub timed_hits: u64,
     pub stalls: Stalls,
     /// How many blocks resyncs may still send before the next tick. A debt carries over.
     pub resync_budget: f64,
@@ -63,6 +67,8 @@ impl Host {
             nodes: Nodes::default(),
             partners: BTreeMap::new(),
             counters: Counters::default(),
+            activity: Activity::default(),
+            timed_hits: 0,
             stalls: Stalls::default(),
             resync_budget: 0.0,
             review_due: true,

@@ -1,5 +1,8 @@
 //! Answers tools' questions, a short page at a time.
 
+use std::time::Duration;
+
+use onecopy_wire::activity::Activity;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, PAGE, Query, Scope, ServerStatus, ShardStatus,
@@ -46,6 +49,16 @@ impl Server {
         }
     }
 
+    /// The RAM hits since the last call have been sent. They share one wait, since only the caller
+    /// knows when it woke up for them and when it had sent them.
+    pub fn note_hits_sent(&mut self, wait: impl FnOnce() -> Duration) {
+        let host = &mut self.host;
+        if host.counters.ram_hits > host.timed_hits {
+            host.activity.ram.add(wait(), host.counters.ram_hits - host.timed_hits);
+            host.timed_hits = host.counters.ram_hits;
+        }
+    }
+
     fn primary(&self, shard: ShardId) -> Option<&Primary> {
         self.shards.by_id.get(&shard)?.primary()
     }
@@ -70,6 +83,10 @@ impl Server {
             ram_capacity: host.ram.capacity() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,
+            activity: Activity {
+                queued: host.device.reloads_queued() as u64,
+                ..host.activity.clone()
+            },
             shards,
             nodes: host.nodes.statuses(),
         }

@@ -31,6 +31,7 @@ pub(super) struct Caller {
     pub sender: Sender,
     pub id: u64,
     pub addr: BlockAddr,
+    pub arrived: Time,
 }
 
 struct Listing {

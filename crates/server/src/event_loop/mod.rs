@@ -109,6 +109,7 @@ impl EventLoop {
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
+        let woke = clock::now();
         while let Ok(update) = self.machine.net.map_updates.try_recv() {
             if let Some(servers) = &update.servers {
                 self.machine.net.partners.file.learn_servers(servers);
@@ -131,6 +132,7 @@ impl EventLoop {
         }
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.links.flush(clock::now());
+        self.machine.server.note_hits_sent(|| clock::now() - woke);
         self.run_store()?;
         if self.gate.knocked {
             self.accept();

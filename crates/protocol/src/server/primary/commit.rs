@@ -60,6 +60,7 @@ impl Primary {
         }
         cx.publish(write.ticket, addr);
         cx.host.counters.writes += 1;
+        cx.host.activity.write.add(cx.now - caller.arrived, 1);
         cx.host.review_due |= !self.hand_over.allows_writes() || self.may_report_floor(cx);
 
         let mut grant = None;

@@ -1,5 +1,6 @@
 //! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
 
+use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Demand, Reply, Source};
 use onecopy_wire::{BlockAddr, Content, UNREAD, Version};
 
@@ -182,6 +183,9 @@ impl Primary {
             counters.loans += u64::from(grant.is_none());
             counters.peer_hits += u64::from(source == Source::Peer);
             counters.flash_reads += u64::from(source == Source::Flash);
+            let Activity { peer, flash, .. } = &mut cx.host.activity;
+            let waits = if source == Source::Peer { peer } else { flash };
+            waits.add(cx.now - caller.arrived, 1);
             cx.reply(caller, grant, Reply::Block { version, source, content });
         }
         if let Some(landing @ (Landing::ReaderOrRam | Landing::Shared)) = landing {

@@ -1,0 +1,61 @@
+//! A coordinator's health, and at the leader, the figures of the whole map.
+
+use std::time::Duration;
+
+use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, CoordinatorState, Role};
+use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+
+use crate::metrics::Metrics;
+use crate::{Health, Reading};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn reader(mut file: ClusterFile, entry: CoordinatorEntry) -> impl FnMut() -> Reading {
+    let id = entry.id;
+    file.coordinators = vec![CoordinatorEntry { address: entry.address.for_itself(), ..entry }];
+    move || {
+        let mut metrics = Metrics::of("coordinator", id);
+        let health = match file.credential_of(Role::Coordinator(id)) {
+            Ok(credential) => ask(
+                &Control::with_credential(&file, credential).with_timeout(PATIENCE),
+                &mut metrics,
+            ),
+            Err(error) => Health::Unready(error.to_string()),
+        };
+        (health, metrics)
+    }
+}
+
+fn ask(itself: &Control, metrics: &mut Metrics) -> Health {
+    let status = itself.coordinators().remove(0);
+    metrics.gauge(
+        "leader",
+        "Whether it leads a majority of the coordinators",
+        status.leader.into(),
+    );
+    if let Some(Ok(map)) = status.leader.then(|| itself.map()) {
+        add_map(metrics, &map);
+    }
+    match status.state {
+        CoordinatorState::Leader | CoordinatorState::Follower => Health::Ready,
+        CoordinatorState::NoMajority => Health::Unready("it hears no majority".into()),
+        CoordinatorState::Recovering => Health::Unready("it is catching up".into()),
+        CoordinatorState::Unreachable => Health::Stuck,
+    }
+}
+
+fn add_map(metrics: &mut Metrics, map: &ClusterMap) {
+    let shards = |which: fn(&&ShardEntry) -> bool| map.shards.iter().filter(which).count() as u64;
+    let volumes = map.volumes.by_id.values();
+    let size = volumes.clone().map(|it| it.blocks * BLOCK_SIZE as u64).fold(0, u64::saturating_add);
+    for (name, help, level) in [
+        ("shards", "The cluster's shards", shards(|_| true)),
+        ("unprotected_shards", "Shards with no mirror in sync", shards(|it| it.mirror.is_none())),
+        ("moving_shards", "Shards on their way to a server", shards(|it| it.newcomer.is_some())),
+        ("volumes", "The cluster's volumes", volumes.len() as u64),
+        ("volume_size_bytes", "The sum of their sizes, written or not", size),
+    ] {
+        metrics.gauge(name, help, level);
+    }
+}

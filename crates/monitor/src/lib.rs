@@ -1,0 +1,79 @@
+//! Serves `/metrics`, `/livez` and `/readyz` for a storage server or a coordinator.
+//!
+//! It has its own threads and port, and learns all that it shows by asking its process as a tool
+//! would. So it shares no lock with the data path, and it sees a stuck process as callers do. It
+//! shows counts and states only: no name of a volume or a node, and no block.
+
+mod coordinator;
+mod http;
+mod metrics;
+mod server;
+
+use std::io;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::{Address, ClusterFile, Role};
+use parking_lot::Mutex;
+
+use crate::http::Response;
+use crate::metrics::Metrics;
+
+/// However often it is asked, it asks its process no more often than this.
+const FRESH: Duration = Duration::from_millis(100);
+
+/// How a process is.
+enum Health {
+    Ready,
+    /// It runs, and this is why it should not be relied on yet.
+    Unready(String),
+    /// It does not answer, and a restart may help.
+    Stuck,
+}
+
+/// One look at a process.
+type Reading = (Health, Metrics);
+
+/// Serves for as long as the process lives, if its entry has a `metrics` address.
+///
+/// A failure is only logged. Storage must not stop for want of monitoring, which notices by itself.
+pub fn start(file: &ClusterFile, role: Role) {
+    let started = match role {
+        Role::Server(id) => file.server(id).ok().and_then(|entry| {
+            Some(serve(entry.metrics.as_ref()?, server::reader(file.clone(), entry.clone())))
+        }),
+        Role::Coordinator(id) => file.coordinator(id).ok().and_then(|entry| {
+            Some(serve(entry.metrics.as_ref()?, coordinator::reader(file.clone(), entry.clone())))
+        }),
+    };
+    if let Some(Err(cause)) = started {
+        tracing::warn!("{role} serves no metrics: {cause}; check `metrics` in the cluster file");
+    }
+}
+
+fn serve(address: &Address, read: impl FnMut() -> Reading + Send + 'static) -> io::Result<()> {
+    let listener = TcpListener::bind(address.listen_on())?;
+    let state = Mutex::new((read, None::<(Instant, Reading)>));
+    http::serve(listener, move |path| {
+        let (read, latest) = &mut *state.lock();
+        latest.take_if(|(taken, _)| taken.elapsed() > FRESH);
+        let (_, (health, metrics)) = latest.get_or_insert_with(|| {
+            let (health, mut metrics) = read();
+            let is_ready = matches!(health, Health::Ready);
+            metrics.gauge("ready", "Whether /readyz succeeds", u64::from(is_ready));
+            (Instant::now(), (health, metrics))
+        });
+        respond(path, health, metrics)
+    })
+}
+
+fn respond(path: &str, health: &Health, metrics: &Metrics) -> Response {
+    const UNAVAILABLE: &str = "503 Service Unavailable";
+    match (path, health) {
+        ("/metrics", _) => Response { status: "200 OK", kind: Metrics::KIND, body: metrics.text() },
+        ("/livez" | "/readyz", Health::Stuck) => Response::text(UNAVAILABLE, "it does not answer"),
+        ("/readyz", Health::Unready(why)) => Response::text(UNAVAILABLE, why),
+        ("/livez" | "/readyz", _) => Response::text("200 OK", "ok"),
+        _ => Response::text("404 Not Found", "try /metrics, /livez or /readyz"),
+    }
+}

@@ -1,0 +1,140 @@
+//! A storage server's health and figures.
+
+use onecopy_cluster::{ClusterFile, Role, ServerEntry};
+use onecopy_inspect::ServerState;
+use onecopy_net::NetError;
+use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::inspect::{Answer, Counters, Duty, Query, ServerStatus};
+
+use crate::metrics::{Figure, Metrics};
+use crate::{Health, Reading};
+
+const DUTIES: [(&str, Duty); 6] = [
+    ("serving", Duty::Serving),
+    ("starting", Duty::Starting),
+    ("mirroring", Duty::Mirroring),
+    ("catching_up", Duty::CatchingUp),
+    ("waiting", Duty::Waiting),
+    ("behind", Duty::Behind),
+];
+
+/// Keeps its connection, so that the server's thread is spared a handshake at each look.
+pub fn reader(file: ClusterFile, entry: ServerEntry) -> impl FnMut() -> Reading {
+    let mut link = None;
+    move || {
+        let mut metrics = Metrics::of("server", entry.id.0);
+        let health = match ask(&file, &entry, &mut link) {
+            Ok(status) => {
+                add_state(&mut metrics, &status);
+                add_totals(&mut metrics, &status.counters);
+                health(&status)
+            }
+            Err(health) => health,
+        };
+        (health, metrics)
+    }
+}
+
+fn ask(
+    file: &ClusterFile,
+    entry: &ServerEntry,
+    link: &mut Option<ServerClient>,
+) -> Result<ServerStatus, Health> {
+    let trouble = |error| match error {
+        NetError::TimedOut => Health::Stuck,
+        other => Health::Unready(format!("it is starting or stopping: {other}")),
+    };
+    let mut client = match link.take() {
+        Some(client) => client,
+        None => {
+            let credential = file.credential_of(Role::Server(entry.id));
+            let credential = credential.map_err(|error| Health::Unready(error.to_string()))?;
+            let address = entry.address.for_itself();
+            ServerClient::connect(address.as_str(), entry.id, &credential, DEFAULT_TIMEOUT)
+                .map_err(trouble)?
+        }
+    };
+    let Answer::Status(status) = client.ask(&Query::Status).map_err(trouble)? else {
+        return Err(Health::Unready("it gave no status".into()));
+    };
+    *link = Some(client);
+    Ok(*status)
+}
+
+fn health(status: &ServerStatus) -> Health {
+    let why = match ServerState::of(status) {
+        ServerState::Up if status.shards.iter().all(|it| it.duty != Duty::Starting) => {
+            return Health::Ready;
+        }
+        ServerState::Up => "it is taking shards over or handing them back",
+        ServerState::Resyncing => "it is being resynced",
+        ServerState::Behind => "its disk has lost acknowledged writes",
+        ServerState::DiskFull => "its disk is full",
+        ServerState::DiskHung => "its disk has stopped answering",
+        _ => "it waits for a partner or for the coordinators",
+    };
+    Health::Unready(why.into())
+}
+
+fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
+    let ServerStatus { activity, shards, .. } = status;
+    let in_duty = |duty| Figure::Gauge(shards.iter().filter(|it| it.duty == duty).count() as u64);
+    let duties = DUTIES.map(|(name, duty)| (name, in_duty(duty)));
+    metrics.add_by(("server_shards", "duty"), "Its shards, by what it does for them", duties);
+    let waits = activity.waits().map(|(tier, it)| (tier, Figure::Histogram(Box::new(*it))));
+    metrics.add_by(("wait_seconds", "tier"), "The time that requests spent in the server", waits);
+    let cpu = Figure::Counter(status.cpu_micros as f64 / 1e6);
+    metrics.add("cpu_seconds", "CPU time used, polling included", cpu);
+
+    let resyncs = shards.iter().filter_map(|shard| shard.resync);
+    let regions_left =
+        resyncs.map(|it| u64::from(it.regions.saturating_sub(it.regions_done))).sum();
+    let nodes = status.nodes.iter().filter(|node| node.connected).count() as u64;
+    let bytes = |blocks| blocks * BLOCK_SIZE as u64;
+    for (name, help, level) in [
+        ("ram_capacity_bytes", "Its cache RAM", bytes(status.ram_capacity)),
+        ("ram_used_bytes", "Cache RAM that holds blocks", bytes(status.ram_blocks)),
+        ("population_queue_blocks", "Evicted blocks that wait to be reloaded", activity.queued),
+        ("resync_regions_left", "Regions that it has yet to send to partners", regions_left),
+        ("database_nodes", "Database nodes that are connected", nodes),
+        ("disk_full", "Whether its disk has no room for writes", status.disk_full.into()),
+        ("disk_hung", "Whether its disk has stopped answering", status.disk_hung.into()),
+    ] {
+        metrics.gauge(name, help, level);
+    }
+}
+
+fn add_totals(metrics: &mut Metrics, it: &Counters) {
+    let counted = |(label, count)| (label, Figure::count(count));
+    let reads = [("ram", it.ram_hits), ("peer", it.peer_hits), ("flash", it.flash_reads)];
+    metrics.add_by(("reads", "tier"), "Reads answered", reads.map(counted));
+    let drops = [
+        ("overload", it.dropped_overload),
+        ("overtaken", it.dropped_overtaken),
+        ("checksum", it.dropped_checksum),
+    ];
+    let help = "Evicted blocks that did not reach RAM";
+    metrics.add_by(("dropped_populations", "reason"), help, drops.map(counted));
+    for (name, help, count) in [
+        ("disk_reads", "Reads of flash that fell through to the disk behind it", it.disk_reads),
+        ("loans", "Reads answered without a grant", it.loans),
+        ("writes", "Writes committed as primary", it.writes),
+        ("recalls", "Recalls sent to database nodes", it.recalls),
+        ("evictions", "Evictions heard of", it.evictions),
+        ("populations", "Blocks put in RAM", it.populations),
+        ("declined_populations", "Blocks valued below those in a full RAM", it.declined),
+        ("reloads", "Blocks read from flash in order to populate RAM", it.reloads),
+        ("busy_replies", "Requests pushed back", it.busy),
+        ("repairs", "Damaged blocks repaired from the other copy", it.repairs),
+        ("scrubbed_blocks", "Stored blocks that the scrub has read", it.scrubbed),
+        ("resync_blocks", "Blocks sent to resync partners", it.resync_copies),
+        (
+            "failovers",
+            "Shards carried on without a partner that seemed to have failed",
+            it.failovers,
+        ),
+    ] {
+        metrics.add(name, help, Figure::count(count));
+    }
+}

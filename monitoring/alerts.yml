@@ -1,0 +1,63 @@
+# Prometheus alert rules for one cluster, scraped as the job "onecopy".
+# docs/operations.md has the next step for each.
+groups:
+  - name: onecopy
+    rules:
+      - alert: OnecopyShardsNotServing
+        expr: (sum(onecopy_server_shards{duty="serving"}) or vector(0)) < max(onecopy_shards)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Only {{ $value }} shards have a primary in service. Reads and writes of the rest wait.
+      - alert: OnecopyNoLeader
+        expr: (max(onecopy_leader) or vector(0)) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The coordinators have no leader, so nothing can fail over or start.
+      - alert: OnecopyDiskBehind
+        expr: onecopy_server_shards{duty="behind"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Server {{ $labels.server }} lacks acknowledged writes that no other server has.
+      - alert: OnecopyDiskFull
+        expr: onecopy_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of server {{ $labels.server }} is full, so writes fail.
+      - alert: OnecopyDiskHung
+        expr: onecopy_disk_hung == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of server {{ $labels.server }} has stopped answering.
+      - alert: OnecopyUnprotected
+        expr: max(onecopy_unprotected_shards) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards have only one current copy."
+      - alert: OnecopyProcessDown
+        expr: up{job="onecopy"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: OnecopyNotReady
+        expr: onecopy_ready == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs but is not ready. Its /readyz says why."
+      - alert: OnecopyDamagedBlocks
+        expr: increase(onecopy_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Server {{ $labels.server }} has repaired damaged blocks. Its disk may be failing.
+      - alert: OnecopyPopulationsDropped
+        expr: >
+          sum(rate(onecopy_dropped_populations_total{reason="overload"}[5m]))
+          > 0.05 * sum(rate(onecopy_evictions_total[5m]))
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Overload keeps over 5% of evicted blocks out of storage RAM.

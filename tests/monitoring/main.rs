@@ -1,0 +1,90 @@
+//! `/metrics`, `/livez` and `/readyz` of real processes, and what Prometheus makes of them.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod prometheus;
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use common::{TestCluster, assert_holds, eventually, fill, server};
+use onecopy_client::Placement;
+use onecopy_cluster::Address;
+use onecopy_launch::Role;
+
+/// The status and the body of the answer to `request`.
+fn send(address: &Address, request: &[u8]) -> io::Result<(u16, String)> {
+    let (mut stream, mut answer) = (TcpStream::connect(address)?, String::new());
+    stream.write_all(request)?;
+    stream.read_to_string(&mut answer)?;
+    let (head, body) = answer.split_once("\r\n\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok((head[9..12].parse().unwrap(), body.into()))
+}
+
+fn get(address: &Address, path: &str) -> io::Result<(u16, String)> {
+    send(address, format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
+}
+
+fn answers(address: &Address, path: &str, status: u16) -> bool {
+    get(address, path).is_ok_and(|answer| answer.0 == status)
+}
+
+/// The coordinators' addresses for metrics, then the servers'.
+fn targets(cluster: &TestCluster) -> Vec<Address> {
+    cluster.file().clone().addresses_mut().map(|(_, metrics)| metrics.clone().unwrap()).collect()
+}
+
+/// The sum over all processes of the series of `name` that have `label`.
+fn total(cluster: &TestCluster, name: &str, label: &str) -> f64 {
+    let pages: String = targets(cluster).iter().map(|it| get(it, "/metrics").unwrap().1).collect();
+    let series = pages.lines().filter(|it| it.starts_with(&format!("onecopy_{name}{{")));
+    let series = series.filter(|line| line.contains(label));
+    series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+#[test]
+fn every_read_and_write_is_counted_and_timed_by_its_tier() {
+    let cluster = TestCluster::start(3);
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..100, 1, Placement::Evict);
+    fill(&volume, 100..130, 1, Placement::Uncached);
+    assert_holds(&volume, 0..130, 1);
+    eventually("the figures are fresh", || total(&cluster, "reads_total", "") == 130.0);
+    for (tier, count) in [("ram", 100.0), ("flash", 30.0), ("write", 130.0)] {
+        let label = format!("tier=\"{tier}\"");
+        assert_eq!(total(&cluster, "wait_seconds_count", &label), count, "{tier}");
+        assert!(total(&cluster, "wait_seconds_sum", &label) > 0.0, "{tier}");
+    }
+    assert_eq!(total(&cluster, "volume_size_bytes", ""), f64::from(1 << 30));
+}
+
+#[test]
+fn a_process_without_coordinators_is_live_but_not_ready() {
+    let mut cluster = TestCluster::start(2);
+    let all = targets(&cluster);
+    eventually("all are ready", || all.iter().all(|it| answers(it, "/readyz", 200)));
+    [Role::Coordinator(1), Role::Coordinator(2), server(0)]
+        .into_iter()
+        .for_each(|role| cluster.kill(role));
+    cluster.restart(server(0)).unwrap();
+    for waiting in [&all[0], &all[3]] {
+        eventually("it is not ready", || answers(waiting, "/readyz", 503));
+        eventually("it is live", || answers(waiting, "/livez", 200));
+    }
+    [1, 2].into_iter().for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
+    eventually("all are ready again", || all.iter().all(|it| answers(it, "/readyz", 200)));
+}
+
+#[test]
+fn bad_and_idle_callers_get_a_refusal_and_keep_nobody_out_for_long() {
+    let cluster = TestCluster::start(2);
+    let address = &targets(&cluster)[3];
+    assert!(answers(address, "/nothing", 404));
+    let endless = format!("GET /{}", "a".repeat(8192 - 5));
+    for request in ["POST /metrics HTTP/1.1\r\n\r\n", "\x16\x03\x01", &endless] {
+        assert_eq!(send(address, request.as_bytes()).unwrap().0, 400);
+    }
+    let _idle = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    eventually("it answers again", || answers(address, "/livez?verbose", 200));
+}
