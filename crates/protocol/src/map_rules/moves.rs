@@ -5,7 +5,7 @@
 //! The newcomer's domain differs from its domain, so no in-sync set ever shares one.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::ServerId;
 use onecopy_wire::block::mix;
@@ -93,8 +93,10 @@ impl<'a> Plan<'a> {
         let mut takers: Vec<_> = self.partners.iter().map(|(&id, it)| (it.len(), id)).collect();
         takers.sort_unstable();
         let most = takers.last().map_or(0, |&(load, _)| load);
-        let mut takers = takers.iter().take_while(|(load, _)| load + 2 <= most);
-        let found = takers.find_map(|&(load, id)| {
+        // What the emptiest of a domain cannot take, no other there can.
+        let mut tried = BTreeSet::new();
+        takers.retain(|&(load, id)| load + 2 <= most && tried.insert(self.domain(id)));
+        let found = takers.iter().find_map(|&(load, id)| {
             let helpful = self.shards.iter().flat_map(offers).filter(|&(entry, leaver, giver)| {
                 self.load(giver) >= Some(load + 2) && self.fits(entry, leaver, id)
             });
@@ -132,9 +134,13 @@ impl<'a> Plan<'a> {
     }
 
     fn fits(&self, entry: &ShardEntry, leaver: ServerId, newcomer: ServerId) -> bool {
-        let domain = |id| self.servers.by_id.get(&id).and_then(|seat| seat.domain.as_ref());
         !entry.home.contains(&newcomer)
-            && domain(newcomer).is_none_or(|it| Some(it) != domain(entry.partner_of(leaver)))
+            && self.domain(newcomer) != self.domain(entry.partner_of(leaver))
+    }
+
+    /// A server that has no domain is its own.
+    fn domain(&self, id: ServerId) -> Result<&str, ServerId> {
+        self.servers.by_id.get(&id).and_then(|seat| seat.domain.as_deref()).ok_or(id)
     }
 
     /// Whether the shard has given up waiting for this server.
