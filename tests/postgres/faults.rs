@@ -115,20 +115,3 @@ fn pgbench_stays_right_through_a_kill_a_freeze_unruly_notices_and_crashes() {
     let is_bad = |line: &&str| ["ERROR:", "PANIC:", "WARNING:"].iter().any(|it| line.contains(it));
     assert_eq!(log.lines().find(is_bad), None);
 }
-
-#[test]
-#[ignore = "builds PostgreSQL"]
-fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
-    let site = Site::new("1GiB");
-    let mut postgres = site.set_up("autovacuum = off");
-    site.sql("CHECKPOINT; CREATE TABLE t AS SELECT generate_series(1, 100000) AS n");
-
-    // A checkpoint also waits for its stamp in block 1, so the server must not have that.
-    let stamp = site.cluster.onecopy("where pg 1").json();
-    let other = (0..3).find(|&id| stamp["primary"] != id && stamp["mirror"] != id).unwrap();
-    site.cluster.freeze(server(other)).unwrap();
-    site.sql("CHECKPOINT");
-    postgres.crash(&site, "onecopy-postgres-agent");
-    assert_eq!(site.sql("SELECT sum(n) FROM t"), "5000050000");
-    site.cluster.thaw(server(other)).unwrap();
-}

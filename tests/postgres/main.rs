@@ -6,6 +6,7 @@ mod common;
 
 mod faults;
 mod instance;
+mod outages;
 mod refusals;
 mod regression;
 mod second_instance;

@@ -1,0 +1,74 @@
+//! Storage that stalls or refuses writes.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::common::{eventually, server};
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, run};
+
+const TABLE: &str = "CREATE TABLE t AS SELECT generate_series(1, 100000) AS n";
+const SUM: &str = "5000050000";
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_checkpoint_waits_for_writes_that_a_frozen_server_holds_up() {
+    let site = Site::new("1GiB");
+    let mut postgres = site.set_up("autovacuum = off");
+    site.sql(&format!("CHECKPOINT; {TABLE}"));
+
+    // A checkpoint also waits for its stamp in block 1, so the server must not have that.
+    let stamp = site.cluster.onecopy("where pg 1").json();
+    let other = (0..3).find(|&id| stamp["primary"] != id && stamp["mirror"] != id).unwrap();
+    site.cluster.freeze(server(other)).unwrap();
+    site.sql("CHECKPOINT");
+    postgres.crash(&site, "onecopy-postgres-agent");
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), SUM);
+    site.cluster.thaw(server(other)).unwrap();
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
+    let mut site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off");
+    let sql = |site: &Site, statements: &str| run(&mut site.psql(FIRST, "postgres", statements));
+    sql(&site, &format!("SET default_tablespace = volume; {TABLE}")).unwrap();
+    let query = "BEGIN; SET statement_timeout = '1s'; SELECT sum(n) FROM t";
+    let outage = |site: &mut Site, meanwhile: &mut dyn FnMut()| {
+        // The commit is left out, as its wait cannot be cancelled.
+        assert_eq!(sql(site, query).unwrap(), SUM);
+        (0..3).for_each(|id| site.cluster.freeze(server(id)).unwrap());
+        eventually("the query waits", || sql(site, query).is_err_and(|it| it.contains("timeout")));
+        meanwhile();
+        (0..3).for_each(|id| site.cluster.thaw(server(id)).unwrap());
+        site.cluster.settle();
+    };
+
+    outage(&mut site, &mut || {});
+    assert_eq!(sql(&site, "SELECT sum(n) FROM t").unwrap(), SUM);
+    assert!(!postgres.log().contains("reinitializing"), "the outage crashed PostgreSQL");
+
+    let mut postgres = Some(postgres);
+    outage(&mut site, &mut || postgres.take().unwrap().end(Signal::QUIT));
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql(&site, "SELECT sum(n) FROM t").unwrap(), SUM);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn full_disks_fail_a_checkpoint_and_nothing_is_lost() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off");
+    site.sql(TABLE);
+    let switches = [0, 1, 2].map(|id| site.cluster.data_dir(server(id)).join("fault"));
+    switches.iter().for_each(|switch| fs::write(switch, "full").unwrap());
+    eventually("a checkpoint fails", || run(&mut site.psql(FIRST, "db", "CHECKPOINT")).is_err());
+    eventually("PostgreSQL restarts", || postgres.log().contains("reinitializing"));
+
+    switches.iter().for_each(|switch| fs::remove_file(switch).unwrap());
+    let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
+    eventually("PostgreSQL has recovered", || sum().is_ok());
+    assert_eq!(sum().unwrap(), SUM);
+}
