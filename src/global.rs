@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use onecopy_cluster::{ClusterFile, Control};
+use onecopy_cluster::{ClusterFile, Control, ControlError};
 use serde::Serialize;
 
 use crate::output::write_out;
@@ -33,11 +33,22 @@ impl Global {
         Ok(ClusterFile::load(self.cluster_path()?)?)
     }
 
+    /// The cluster file, for a command that asks servers. With the wrong credential, they would
+    /// all seem to be down.
+    pub fn cluster_file_to_inspect(&self) -> Result<ClusterFile> {
+        let file = self.cluster_file()?;
+        file.client_credential()?.holder().check_inspector()?;
+        Ok(file)
+    }
+
     /// The cluster file with the servers that the map lists now, if the coordinators answer.
     pub fn current_cluster_file(&self) -> Result<ClusterFile> {
-        let file = self.cluster_file()?;
-        let map = Control::new(&file).with_timeout(Duration::from_secs(1)).map();
-        Ok(map.map_or_else(|_| file.clone(), |map| file.as_of(&map)))
+        let file = self.cluster_file_to_inspect()?;
+        match Control::new(&file).with_timeout(Duration::from_secs(1)).map() {
+            Ok(map) => Ok(file.as_of(&map)),
+            Err(ControlError::Unavailable(_)) => Ok(file),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Prints a command's result: `value` for programs, or `text` for people.

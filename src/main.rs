@@ -7,6 +7,7 @@ mod bench;
 mod block;
 mod chaos;
 mod copies;
+mod credential;
 mod demo;
 mod global;
 mod init;
@@ -28,6 +29,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use onecopy_cluster::Role;
 use onecopy_wire::ServerId;
+use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::global::Global;
@@ -57,6 +59,9 @@ enum Command {
     /// Make, list, resize and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// Issue, list and revoke credentials
+    #[command(subcommand)]
+    Credential(credential::Command),
     /// Copy one block to standard output
     Read(block::Target),
     /// Write one block of 8192 bytes from standard input
@@ -119,6 +124,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
             Ok(onecopy_coordinator::run(&file, id, &data)?)
         }
         Command::Volume(command) => volume::run(command, global),
+        Command::Credential(command) => credential::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),
         Command::Nbd(options) => nbd::run(&options, global),
@@ -139,6 +145,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
 
 fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
+    forbid_core_dumps();
     let is_service = matches!(command, Command::Server(_) | Command::Coordinator(_));
     log_to_stderr(if is_service { "warn,onecopy=info,openraft=off" } else { "warn" });
     match run(command, &global) {
@@ -148,6 +155,14 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// Blocks pass through socket buffers, the heap and the stack, so no memory may be dumped.
+fn forbid_core_dumps() {
+    let none = Rlimit { current: Some(0), maximum: Some(0) };
+    setrlimit(Resource::Core, none).expect("a limit can always be lowered");
+    // The kernel ignores that limit if it pipes dumps to a program. Without /proc it is all we have.
+    let _ = std::fs::write("/proc/self/coredump_filter", "0");
 }
 
 fn log_to_stderr(usual_filter: &str) {

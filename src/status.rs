@@ -26,7 +26,7 @@ pub struct Options {
 }
 
 pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
-    let (file, started) = (global.cluster_file()?, Instant::now());
+    let (file, started) = (global.cluster_file_to_inspect()?, Instant::now());
     let mut status = onecopy_inspect::status(&file);
     while !status.healthy && started.elapsed() < wait.unwrap_or_default() {
         thread::sleep(POLL);
@@ -38,7 +38,7 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
     let pids = status.servers.iter().map(|it| it.pid);
     ensure!(
         pids.chain(status.coordinators.iter().map(|it| it.pid)).any(|pid| pid.is_some()),
-        "no process of this cluster answers; start it, or check --cluster"
+        "no process of this cluster answers; start it, or check --cluster and the credential"
     );
     ensure!(status.healthy || wait.is_none(), "the cluster is not healthy: {}", status.summary());
     Ok(())

@@ -12,12 +12,16 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, DnType, IsCa, KeyPair,
     KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::credential::read_private;
 use crate::pass::CLAIMS_OID;
 use crate::{CredentialError, Holder, Pass, tls};
 
 const KEY_FILE: &str = "authority.key";
+/// Every certificate that was issued, so that a replaced or lost one can still be revoked.
+const REGISTER: &str = "issued.crt";
 
 /// The key that signs a cluster's credentials, and the directory that they are written to.
 pub struct Authority {
@@ -29,8 +33,10 @@ pub struct Authority {
 impl Authority {
     /// Makes the directory `dir`, which must not exist, with a new authority in it.
     pub fn create(dir: &Path, cluster: ClusterId) -> Result<Self, CredentialError> {
-        let made = DirBuilder::new().mode(0o700).create(dir);
-        made.map_err(|cause| CredentialError::Write { path: dir.into(), cause })?;
+        DirBuilder::new().mode(0o700).create(dir).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AlreadyExists => CredentialError::Exists(dir.into()),
+            _ => CredentialError::Write { path: dir.into(), cause },
+        })?;
         write_private(&dir.join(KEY_FILE), &new_key().serialize_pem())?;
         Self::open(dir, cluster)
     }
@@ -72,9 +78,27 @@ impl Authority {
 
         let key = new_key();
         let certificate = params.signed_by(&key, &self.issuer).expect("the parameters are valid");
+        self.register(&certificate.pem())?;
         let path = self.dir.join(pass.holder.file_name());
         write_private(&path, &(certificate.pem() + &self.issuer.pem() + &key.serialize_pem()))?;
         Ok((path, pass))
+    }
+
+    /// Everything that it has issued, oldest first.
+    pub fn issued(&self) -> Result<Vec<Pass>, CredentialError> {
+        let path = self.dir.join(REGISTER);
+        let register =
+            fs::read(&path).map_err(|cause| CredentialError::Unreadable { path, cause })?;
+        // An entry that a crash tore was never handed out.
+        let certificates = CertificateDer::pem_slice_iter(&register).flatten();
+        Ok(certificates.filter_map(|certificate| Pass::of(&certificate)).collect())
+    }
+
+    fn register(&self, certificate: &str) -> Result<(), CredentialError> {
+        let path = self.dir.join(REGISTER);
+        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path);
+        let written = file.and_then(|mut file| file.write_all(certificate.as_bytes()));
+        written.map_err(|cause| CredentialError::Write { path, cause })
     }
 }
 

@@ -39,7 +39,7 @@ impl Channel {
     }
 
     /// For a connection from `remote`. The caller may hold a revoked credential: look with
-    /// [`Credential::check`] at its first message, so that it can be told.
+    /// [`Self::check_peer`] at its first message, so that it can be told.
     pub fn accept(credential: &Credential, remote: IpAddr) -> Self {
         let tls = ServerConnection::new(credential.accepting(remote));
         Self::new(tls.expect("the settings are valid").into(), credential, None)
@@ -63,6 +63,11 @@ impl Channel {
     /// Who is at the other end, once the handshake is done.
     pub fn peer(&self) -> Option<&Pass> {
         self.peer.as_ref()
+    }
+
+    /// Fails if the other end's credential is revoked or has expired by now.
+    pub fn check_peer(&self) -> Result<(), AuthError> {
+        self.peer.as_ref().map_or(Ok(()), |pass| self.credential.check(pass))
     }
 
     /// Whether it has nothing left to do but to copy bytes.

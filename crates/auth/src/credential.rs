@@ -88,7 +88,7 @@ impl Credential {
     }
 
     /// Takes these credentials as revoked from now on.
-    pub fn note_revoked(&self, serials: impl IntoIterator<Item = Serial>) {
+    pub fn note_revoked(&self, serials: &BTreeSet<Serial>) {
         self.0.revoked.write().extend(serials);
     }
 
@@ -134,13 +134,6 @@ impl Shared {
     }
 }
 
-impl Pass {
-    /// That of the credential in a file, whether or not it still holds.
-    pub fn read(path: &Path) -> Result<Self, CredentialError> {
-        Ok(read_settings(path)?.pass)
-    }
-}
-
 impl fmt::Debug for Credential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Credential({})", self.0.path.display())
@@ -148,7 +141,11 @@ impl fmt::Debug for Credential {
 }
 
 fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialError> {
-    let settings = read_settings(path)?;
+    let text = read_private(path)?;
+    let settings =
+        Settings::parse(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text)).map_err(
+            |cause| CredentialError::Damaged { path: path.into(), cause: cause.to_string() },
+        )?;
     let found = settings.pass.cluster;
     if found != wanted {
         return Err(CredentialError::OtherCluster { path: path.into(), found, wanted });
@@ -157,12 +154,6 @@ fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialEr
         return Err(CredentialError::Expired(path.into()));
     }
     Ok(settings)
-}
-
-fn read_settings(path: &Path) -> Result<Settings, CredentialError> {
-    let text = read_private(path)?;
-    Settings::parse(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text))
-        .map_err(|cause| CredentialError::Damaged { path: path.into(), cause: cause.to_string() })
 }
 
 /// Reads a file that holds a key. Its owner may share it with a group, but not with everyone.

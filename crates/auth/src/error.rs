@@ -37,6 +37,8 @@ pub enum CredentialError {
     Expired(PathBuf),
     #[error("there is no authority at {0}; issue credentials where `onecopy init` ran")]
     NoAuthority(PathBuf),
+    #[error("{0} exists; move it away first, and keep it until the new credentials are in use")]
+    Exists(PathBuf),
     #[error("cannot write {path}: {cause}")]
     Write { path: PathBuf, cause: io::Error },
 }

@@ -9,7 +9,7 @@ use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 use x509_parser::oid_registry::Oid;
 
-use crate::calendar;
+use crate::{AuthError, calendar};
 
 /// The certificate extension that holds the claims. The arc 2.25 needs no registration.
 pub(crate) const CLAIMS_OID: &[u64] = &[2, 25, 0x6f6e_6563_6f70_7931];
@@ -36,6 +36,16 @@ pub struct Access {
     pub read_only: bool,
 }
 
+impl Access {
+    /// The most volumes that a credential names. So many fit a handshake.
+    pub const MAX_VOLUMES: usize = 256;
+
+    /// Whether it may change the volume of this name.
+    pub fn may_write(&self, volume: &str) -> bool {
+        !self.read_only && self.volumes.contains(volume)
+    }
+}
+
 impl Holder {
     /// The administrator that a new cluster has.
     pub fn first_admin() -> Self {
@@ -47,8 +57,38 @@ impl Holder {
         match self {
             Self::Server(id) => format!("server-{id}.pem"),
             Self::Coordinator(id) => format!("coordinator-{id}.pem"),
-            Self::Admin(name) | Self::Node(name, _) => format!("{name}.pem"),
+            Self::Admin(_) if *self == Self::first_admin() => "admin.pem".into(),
+            Self::Admin(name) => format!("admin-{name}.pem"),
+            Self::Node(name, _) => format!("node-{name}.pem"),
         }
+    }
+
+    /// Whether it is a database node that may only read.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Self::Node(_, access) if access.read_only)
+    }
+
+    /// Fails if it is a database node that may not use the volume of this name.
+    pub fn check_volume(&self, name: &str) -> Result<(), AuthError> {
+        match self {
+            Self::Node(_, access) if !access.volumes.contains(name) => {
+                Err(self.may_not(format!("using volume {name:?}; see `onecopy credential issue`")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless it may ask servers what they hold.
+    pub fn check_inspector(&self) -> Result<(), AuthError> {
+        match self {
+            Self::Admin(_) => Ok(()),
+            _ => Err(self.may_not("inspecting servers; use an administrator's")),
+        }
+    }
+
+    /// The error for something that its credential does not allow.
+    pub fn may_not(&self, what: impl Into<String>) -> AuthError {
+        AuthError::Forbidden { holder: self.clone(), what: what.into() }
     }
 
     /// The id of a node that says hello with `seed`. A limited node's id depends on its name, so it

@@ -87,7 +87,9 @@ impl Stream {
             Err((ErrorKind::WouldBlock | ErrorKind::Interrupted, _)) => return Ok(()),
             Err((_, error)) => return Err(error),
         };
-        let opened = self.channel.lock().open(&wire[..count], received);
+        let mut channel = self.channel.lock();
+        let opened = channel.open(&wire[..count], received).and_then(|()| channel.check_peer());
+        drop(channel);
         let answered = self.send(&[]);
         opened?;
         answered

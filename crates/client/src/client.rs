@@ -8,11 +8,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fmt, io};
 
+use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_protocol::node::{Node, NodeSettings};
+use onecopy_protocol::server::Population;
 use onecopy_wire::NodeId;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use parking_lot::Mutex;
@@ -38,6 +40,7 @@ pub(crate) struct Shared {
     /// The hits that never reached the engine.
     pub hits: Striped<AtomicU64>,
     id: NodeId,
+    credential: Credential,
     pub control: Control,
     threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
 }
@@ -80,8 +83,9 @@ impl Client {
             pool,
             hits: Striped::default(),
             id,
-            control: Control::with_credential(file, credential)
+            control: Control::with_credential(file, credential.clone())
                 .with_timeout(options.connect_timeout),
+            credential,
             threads: Mutex::new(None),
         };
         let control = client.brief_control();
@@ -92,6 +96,11 @@ impl Client {
         Ok(Self(Arc::new(client)))
     }
 
+    /// Whether its credential lets it only read.
+    pub fn is_read_only(&self) -> bool {
+        self.0.credential.holder().is_read_only()
+    }
+
     /// What `where` and `audit` call this node.
     pub fn id(&self) -> NodeId {
         self.0.id
@@ -100,7 +109,8 @@ impl Client {
     /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
     /// it blocks. While they are down, it opens the volumes that the node last heard of.
     pub fn volume(&self, name: &str) -> Result<Volume> {
-        let Shared { hub, control, .. } = &*self.0;
+        let Shared { hub, control, credential, .. } = &*self.0;
+        credential.holder().check_volume(name)?;
         let known = || hub.with_engine(|engine| engine.volumes().named(name).map(|it| it.id));
         if hub.with_engine(|engine| engine.is_closed()) {
             return Err(Error::Closed);
@@ -153,7 +163,11 @@ fn engine(
     let pool = Pool::new(options.frames(), map.shards.len()).map_err(reserving())?;
     let reader = pool.reader();
     let frames = frames(pool, map.shards.len()).map_err(reserving())?;
-    let population = options.population.unwrap_or(file.population);
+    let population = match identity.credential.holder().is_read_only() {
+        // No server would take its bytes.
+        true => Population::Reload,
+        false => options.population.unwrap_or(file.population),
+    };
     let file = &file.as_of(&map);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
     let engine = Engine::new(file, identity, node, doubt);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use onecopy_auth::CredentialError;
+use onecopy_auth::{AuthError, CredentialError};
 use onecopy_cluster::ControlError;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{BLOCK_SIZE, Version};
@@ -63,6 +63,12 @@ pub enum Error {
     /// The node has no credential that it can use.
     #[error(transparent)]
     Credential(#[from] CredentialError),
+    /// The node's credential does not name the volume.
+    #[error(transparent)]
+    Forbidden(#[from] AuthError),
+    /// The block's servers did not answer, and this is why one has turned the node away.
+    #[error("{0}")]
+    Refused(String),
     /// The coordinators did not answer.
     #[error(transparent)]
     Coordinators(#[from] ControlError),

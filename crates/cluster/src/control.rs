@@ -10,7 +10,7 @@ use onecopy_protocol::map_rules::{
 };
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
-use onecopy_wire::{NodeId, ServerId, ShardId};
+use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
@@ -204,6 +204,11 @@ impl Control {
             Outcome::Moving(shards) => Ok(shards),
             _ => Err(wrong_answer()),
         }
+    }
+
+    /// Makes everyone refuse a credential for good, and close the connections that showed it.
+    pub fn revoke(&self, serial: Serial) -> Result<(), ControlError> {
+        self.order(Action::Revoke(serial)).map(drop)
     }
 
     /// Asks every coordinator at once how it is. Takes about a second at most.

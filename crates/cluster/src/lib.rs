@@ -15,7 +15,7 @@ pub mod messages;
 mod race;
 pub mod units;
 
-pub use onecopy_protocol::map_rules::{LossReport, Refusal};
+pub use onecopy_protocol::map_rules::{LossReport, Refusal, check_volume_name};
 
 pub use self::address::Address;
 pub use self::control::{Control, ControlError, CoordinatorState, CoordinatorStatus};

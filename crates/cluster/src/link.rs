@@ -74,6 +74,7 @@ struct State {
 impl MapLink {
     /// Starts the threads and returns at once. They call `on_update` with every change that follows
     /// the first map, possibly before [`Self::first_map`] has returned. It must not block for long.
+    /// `credential` and its clones hear of every revocation.
     pub fn start(
         file: &ClusterFile,
         credential: Credential,
@@ -222,12 +223,13 @@ impl Shared {
     }
 
     fn deliver(&self, mark: Mark, update: MapUpdate) {
+        self.credential.note_revoked(&update.revoked);
         let mut state = self.state.lock();
         state.mark = state.mark.max(Some(mark));
         if state.first_map.is_none() {
-            let volumes = update.volumes.unwrap_or_default();
-            let servers = update.servers.unwrap_or_default();
-            state.first_map = Some(ClusterMap { shards: update.shards, volumes, servers });
+            let MapUpdate { shards, volumes, servers, revoked } = update;
+            let (volumes, servers) = (volumes.unwrap_or_default(), servers.unwrap_or_default());
+            state.first_map = Some(ClusterMap { shards, volumes, servers, revoked });
             self.changed.notify_all();
         } else {
             drop(state);

@@ -7,9 +7,13 @@ use crate::consensus::PATIENCE;
 use crate::framed::{Ended, Framed};
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
+use crate::rights;
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
+    if let Call::Execute(order) = &call {
+        rights::check_action(&framed.peer().holder, &order.action)?;
+    }
     framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
 }
 

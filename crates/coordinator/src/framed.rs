@@ -90,6 +90,7 @@ impl Framed {
     pub async fn body(&mut self, limit: usize) -> Result<Vec<u8>, Ended> {
         loop {
             if let Some(length) = frame::body(&self.received, limit)?.map(<[u8]>::len) {
+                self.channel.check_peer()?;
                 let rest = self.received.split_off(PREFIX + length);
                 return Ok(std::mem::replace(&mut self.received, rest).split_off(PREFIX));
             }
@@ -109,6 +110,7 @@ impl Framed {
     }
 
     pub async fn reply(&mut self, message: impl Serialize) -> Result<(), Ended> {
+        self.channel.check_peer()?;
         self.send(Reply::Message(message)).await
     }
 

@@ -69,6 +69,7 @@ pub struct Ledger {
     shard_moved: Vec<(Position, [Option<ServerId>; 3])>,
     volumes_changed: Position,
     servers_changed: Position,
+    revoked_changed: Position,
     /// The last entry of each recent stretch by one author, oldest first.
     authors: VecDeque<Mark>,
 }
@@ -85,6 +86,7 @@ impl Ledger {
             shard_moved: Vec::new(),
             volumes_changed: 0,
             servers_changed: 0,
+            revoked_changed: 0,
             authors: VecDeque::new(),
         }
     }
@@ -105,7 +107,7 @@ impl Ledger {
     /// Where the last change that watchers hear of was made.
     pub fn last_change(&self) -> Position {
         let shards = self.by_change.last().map_or(0, |(position, _)| *position);
-        shards.max(self.volumes_changed).max(self.servers_changed)
+        shards.max(self.volumes_changed).max(self.servers_changed).max(self.revoked_changed)
     }
 
     /// Where a watcher stands that has heard everything.
@@ -144,7 +146,7 @@ impl Ledger {
 
     /// What a watcher at `since` has missed, or with none the whole map.
     pub fn changes(&self, since: Option<Mark>, interest: Interest) -> MapUpdate {
-        let ClusterMap { shards, volumes, servers } = self.state.map();
+        let ClusterMap { shards, volumes, servers, revoked } = self.state.map();
         let Some(Mark { position: since, .. }) = since else {
             return self.state.map().clone().into();
         };
@@ -159,6 +161,7 @@ impl Ledger {
                 .collect(),
             volumes: (self.volumes_changed > since).then(|| volumes.clone()),
             servers: (self.servers_changed > since).then(|| servers.clone()),
+            revoked: revoked.iter().copied().take_while(|_| self.revoked_changed > since).collect(),
         }
     }
 
@@ -192,6 +195,9 @@ impl Ledger {
         }
         if update.servers.is_some() {
             self.servers_changed = now;
+        }
+        if !update.revoked.is_empty() {
+            self.revoked_changed = now;
         }
     }
 }

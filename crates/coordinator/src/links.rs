@@ -7,12 +7,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink};
-use onecopy_wire::ShardId;
 use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::{ServerId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
+use crate::rights;
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
@@ -40,7 +41,11 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     }
                     // They were meant for an earlier reign, or rest on another history.
                     FromLink::Propose(_) if link.watch.is_none() => {}
-                    FromLink::Propose(proposals) => in_flight.push(propose(node, proposals)),
+                    FromLink::Propose(proposals) => {
+                        let holder = &link.framed.peer().holder;
+                        let server = rights::check_proposals(holder, &proposals)?;
+                        in_flight.push(propose(node, server, proposals));
+                    }
                 }
             }
             () = sleep_until(link.last_sent + KEEPALIVE) => link.keep_alive().await?,
@@ -49,8 +54,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 }
 
 /// Returns the shards whose entries answer the proposals: none, unless a majority has seen them.
-async fn propose(node: &Node, proposals: Vec<Proposal>) -> BTreeSet<ShardId> {
+async fn propose(node: &Node, server: ServerId, mut proposals: Vec<Proposal>) -> BTreeSet<ShardId> {
     let shards = proposals.iter().map(|proposal| proposal.shard).collect();
+    proposals.retain(|it| rights::concerns(server, it, node.machine.ledger.borrow().state.map()));
     if node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
 }
 

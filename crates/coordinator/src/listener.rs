@@ -86,7 +86,6 @@ impl Door {
             framed.body(MAX_HELLO).await
         };
         let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
-        self.node.credential.check(framed.peer())?;
         rights::check_purpose(&framed.peer().holder, purpose)?;
         let full = |_| {
             Ended::Rejected(format!(

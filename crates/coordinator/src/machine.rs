@@ -3,6 +3,8 @@
 use std::io;
 
 use futures_util::{Stream, TryStreamExt};
+use onecopy_auth::Credential;
+use onecopy_protocol::map_rules::Outcome;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{
@@ -18,6 +20,16 @@ use crate::store::Store;
 pub struct Machine {
     pub ledger: watch::Sender<Ledger>,
     pub store: Store,
+    /// It is told of every revocation in the ledger.
+    pub credential: Credential,
+}
+
+impl Machine {
+    /// Replaces the whole ledger.
+    pub fn adopt(&self, ledger: Ledger) {
+        self.credential.note_revoked(&ledger.state.map().revoked);
+        self.ledger.send_replace(ledger);
+    }
 }
 
 /// A ledger is its own snapshot.
@@ -53,6 +65,9 @@ impl RaftStateMachine<Types> for Machine {
             let mut applied = None;
             self.ledger.send_if_modified(|ledger| {
                 applied = ledger.apply(entry.log_id, command);
+                if applied == Some(Ok(Outcome::Revoked)) {
+                    self.credential.note_revoked(&ledger.state.map().revoked);
+                }
                 ledger.last_change() == ledger.position()
             });
             if let Some(responder) = responder {
@@ -68,7 +83,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, new: Ledger) -> io::Result<()> {
         self.store.save_snapshot(new.clone()).await?;
-        self.ledger.send_replace(new);
+        self.adopt(new);
         Ok(())
     }
 

@@ -41,12 +41,13 @@ pub struct Node {
 impl Node {
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
+        credential.note_revoked(&ledger.borrow().state.map().revoked);
         Self {
             file: Arc::new(file),
             id,
-            credential,
             run: rand::random(),
-            machine: Machine { ledger, store },
+            machine: Machine { ledger, store, credential: credential.clone() },
+            credential,
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
             proposals: Proposals::default(),
@@ -63,7 +64,7 @@ impl Node {
             store.image().clone()
         };
         tracing::info!("coordinator {} starts from entry {}", self.id, image.last());
-        self.machine.ledger.send_replace(image.snapshot.clone());
+        self.machine.adopt(image.snapshot.clone());
         store.adopt(image).await.map_err(fatal)?;
 
         let config = Arc::new(consensus::config(self.file.coordinators.len()));

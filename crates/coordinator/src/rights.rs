@@ -2,16 +2,46 @@
 
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::Purpose;
+use onecopy_protocol::map_rules::{Action, VolumeEdit};
+use onecopy_wire::ServerId;
+use onecopy_wire::map::{Change, ClusterMap, Proposal};
 
 pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError> {
-    let may = purpose != Purpose::Peer || matches!(holder, Holder::Coordinator(_));
-    require(may, holder, "being a coordinator")
+    match (purpose, holder) {
+        (Purpose::Call | Purpose::Link, _) | (Purpose::Peer, Holder::Coordinator(_)) => Ok(()),
+        _ => Err(holder.may_not("being a coordinator")),
+    }
 }
 
-fn require(may: bool, holder: &Holder, what: &str) -> Result<(), AuthError> {
-    if may {
-        Ok(())
-    } else {
-        Err(AuthError::Forbidden { holder: holder.clone(), what: what.into() })
+/// Administrators give the orders, except that an engine attaches the volumes that it may write.
+pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
+    use VolumeEdit::{Attach, Detach};
+    match (holder, action) {
+        (Holder::Admin(_), _) => Ok(()),
+        (Holder::Node(_, access), Action::Volume { name, edit: Attach { .. } | Detach(_) }) => {
+            let refusal = || holder.may_not(format!("writing to volume {name:?}"));
+            access.may_write(name).then_some(()).ok_or_else(refusal)
+        }
+        _ => Err(holder.may_not("changing the cluster; use an administrator's")),
     }
+}
+
+/// Only a server proposes, and only in its own name. Returns the server.
+pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<ServerId, AuthError> {
+    let is_by = |server, proposal: &Proposal| match proposal.change {
+        Change::Members { primary, .. } => primary.server == server,
+        Change::Returned(returned) => returned == server,
+        Change::Floor(_) | Change::Absent(_) => true,
+    };
+    match *holder {
+        Holder::Server(server) if proposals.iter().all(|it| is_by(server, it)) => Ok(server),
+        _ => Err(holder.may_not("proposing in another's name")),
+    }
+}
+
+/// Whether a proposal is about the server or one of its shards. If not, the shard may just have
+/// moved away, so that is no reason to hang up.
+pub fn concerns(server: ServerId, proposal: &Proposal, map: &ClusterMap) -> bool {
+    matches!(proposal.change, Change::Returned(_))
+        || map.shards.get(proposal.shard.0 as usize).is_some_and(|entry| entry.involves(server))
 }

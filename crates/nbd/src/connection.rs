@@ -43,7 +43,8 @@ fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<(
     let size = volume.blocks() * BLOCK_SIZE as u64;
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
-    if !handshake::negotiate(&stream, &Export { name: volume.name(), size })? {
+    let export = Export { name: volume.name(), size, read_only: volume.client().is_read_only() };
+    if !handshake::negotiate(&stream, &export)? {
         return Ok(());
     }
     stream.set_nonblocking(true)?;

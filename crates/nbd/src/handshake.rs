@@ -14,6 +14,7 @@ const FIXED_NEWSTYLE: u16 = 1;
 const NO_ZEROES: u16 = 1 << 1;
 /// Has flags, flush, FUA, trim, write-zeroes and multi-conn.
 const TRANSMISSION_FLAGS: u16 = 1 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8;
+const READ_ONLY: u16 = 1 << 1;
 
 const EXPORT_NAME: u32 = 1;
 const ABORT: u32 = 2;
@@ -40,6 +41,7 @@ const MAX_OPTION: u64 = 8192;
 pub struct Export<'a> {
     pub name: &'a str,
     pub size: u64,
+    pub read_only: bool,
 }
 
 /// Returns whether the client goes on to send requests.
@@ -134,7 +136,8 @@ impl Export<'_> {
     }
 
     fn size_and_flags(&self) -> Vec<u8> {
-        [&self.size.to_be_bytes()[..], &TRANSMISSION_FLAGS.to_be_bytes()].concat()
+        let flags = TRANSMISSION_FLAGS | if self.read_only { READ_ONLY } else { 0 };
+        [&self.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }
 }
 

@@ -30,6 +30,7 @@ pub enum Command {
 /// The error numbers that NBD allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errno {
+    Forbidden = 1,
     Io = 5,
     Invalid = 22,
     NoSpace = 28,
@@ -40,6 +41,7 @@ impl From<&Error> for Errno {
     fn from(error: &Error) -> Self {
         match error {
             Error::Failed { cause: Failure::DiskFull, .. } => Self::NoSpace,
+            Error::Failed { cause: Failure::Forbidden | Failure::ReadOnly, .. } => Self::Forbidden,
             Error::Closed => Self::Shutdown,
             _ => Self::Io,
         }

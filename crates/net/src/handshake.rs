@@ -42,21 +42,19 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
     if hello.cluster != cluster {
         return Err(NetError::WrongCluster { wanted: hello.cluster, actual: cluster });
     }
-    let what = match (hello.caller, holder) {
+    match (hello.caller, holder) {
         (Caller::Node { node, dial, label }, Holder::Node(..) | Holder::Admin(_)) => {
-            return Ok(Caller::Node { node: holder.node_id(node), dial, label });
+            Ok(Caller::Node { node: holder.node_id(node), dial, label })
         }
-        (Caller::Server(member), Holder::Server(id)) if member.server == *id => {
-            return Ok(Caller::Server(member));
+        (Caller::Node { .. }, _) => Err(holder.may_not("being a database node").into()),
+        (Caller::Server(it), Holder::Server(id)) if it.server == *id => Ok(Caller::Server(it)),
+        (Caller::Server(it), _) => {
+            Err(holder.may_not(format!("being server {}", it.server)).into())
         }
-        (Caller::Admin, Holder::Admin(_)) => return Ok(Caller::Admin),
         // A server asks itself for its metrics.
-        (Caller::Admin, _) if *holder == own.holder() => return Ok(Caller::Admin),
-        (Caller::Node { .. }, _) => "being a database node".to_owned(),
-        (Caller::Server(member), _) => format!("being server {}", member.server),
-        (Caller::Admin, _) => "inspecting servers; use an administrator's".to_owned(),
-    };
-    Err(AuthError::Forbidden { holder: holder.clone(), what }.into())
+        (Caller::Admin, _) if *holder == own.holder() => Ok(Caller::Admin),
+        (Caller::Admin, _) => Ok(holder.check_inspector().map(|()| Caller::Admin)?),
+    }
 }
 
 /// Who answered, if it let us in.

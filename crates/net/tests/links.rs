@@ -316,7 +316,7 @@ fn an_encrypted_link_carries_frames_of_every_size_both_ways() {
 fn an_open_link_ends_when_the_other_end_is_revoked() {
     let mut server = Loop::new();
     let (_socket, link) = server.caller();
-    server.credential.note_revoked([server.links.peer(link).unwrap().serial]);
+    server.credential.note_revoked(&[server.links.peer(link).unwrap().serial].into());
     server.links.check_credentials(clock::now());
     assert!(matches!(server.next_error(), NetError::Auth(AuthError::Revoked { .. })));
 }

@@ -11,7 +11,7 @@ mod volumes;
 use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
-use onecopy_wire::{Member, ServerId, ShardId, Term, Version};
+use onecopy_wire::{Member, Serial, ServerId, ShardId, Term, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
@@ -49,6 +49,8 @@ pub enum Action {
         /// Servers to empty.
         drain: Vec<ServerId>,
     },
+    /// Makes everyone refuse a credential, for good.
+    Revoke(Serial),
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -71,6 +73,8 @@ pub enum Outcome {
     Loss(LossReport),
     /// The shards that are moving now.
     Moving(Vec<ShardId>),
+    /// The credential is revoked.
+    Revoked,
 }
 
 /// Why an order changed nothing.
@@ -179,6 +183,7 @@ impl MapState {
                 homed.map(|entry| entry.revision).sum()
             }
             Action::Servers { .. } => self.map.servers.revision,
+            Action::Revoke(_) => self.map.revoked.len() as u64,
         }
     }
 
@@ -214,6 +219,11 @@ impl MapState {
             }
             Action::Servers { ref add, ref drain } => {
                 Outcome::Moving(self.change_servers(add.as_ref(), drain, &mut update)?)
+            }
+            Action::Revoke(serial) => {
+                self.map.revoked.insert(serial);
+                update.revoked.insert(serial);
+                Outcome::Revoked
             }
         };
         if self.receipts.len() == RECEIPTS {

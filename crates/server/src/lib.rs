@@ -12,6 +12,7 @@ mod gate;
 mod network;
 mod partners;
 mod relays;
+mod rights;
 mod start;
 
 use std::io;

@@ -1,12 +1,12 @@
 //! The cluster map: who leads and mirrors each shard, and which servers and volumes exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::Attachment;
-use crate::{BlockAddr, Member, ServerId, ShardId, Term, Version, VolumeId};
+use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 /// One shard's line in the map. Only committed entries ever leave a coordinator, so anyone may pass
 /// one on, and the higher revision is the newer.
@@ -191,6 +191,8 @@ pub struct ClusterMap {
     pub volumes: Volumes,
     /// The servers.
     pub servers: Servers,
+    /// The credentials that nobody accepts any more.
+    pub revoked: BTreeSet<Serial>,
 }
 
 impl ClusterMap {
@@ -216,11 +218,13 @@ pub struct MapUpdate {
     pub volumes: Option<Volumes>,
     /// The servers, if they may have changed.
     pub servers: Option<Servers>,
+    /// Some revoked credentials. None is ever restored.
+    pub revoked: BTreeSet<Serial>,
 }
 
 impl From<ClusterMap> for MapUpdate {
-    fn from(ClusterMap { shards, volumes, servers }: ClusterMap) -> Self {
-        Self { shards, volumes: Some(volumes), servers: Some(servers) }
+    fn from(ClusterMap { shards, volumes, servers, revoked }: ClusterMap) -> Self {
+        Self { shards, volumes: Some(volumes), servers: Some(servers), revoked }
     }
 }
 

@@ -303,4 +303,10 @@ pub enum Failure {
          or if it has crashed for good, run `onecopy volume detach`"
     )]
     Attached,
+    /// The node's credential does not name the volume.
+    #[error("this node's credential does not name the volume; see `onecopy credential issue`")]
+    Forbidden,
+    /// The node's credential lets it read only.
+    #[error("this node's credential is read-only; see `onecopy credential issue`")]
+    ReadOnly,
 }

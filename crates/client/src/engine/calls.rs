@@ -4,6 +4,7 @@ use std::mem;
 use std::task::Waker;
 
 use onecopy_protocol::node::{Grant, OpId, Outcome};
+use onecopy_wire::ServerId;
 use onecopy_wire::session::{Failure, Source};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -32,6 +33,8 @@ pub(super) struct Calls {
     /// With the block's number, for errors.
     open: Slab<(u64, Recipient, Option<Grant>)>,
     released: Released,
+    /// The server that last turned the node away, and why, until it lets it in.
+    pub refusal: Option<(ServerId, String)>,
 }
 
 impl Calls {
@@ -47,7 +50,12 @@ impl Calls {
         let (block, recipient, grant) = self.open.remove(op.0 as usize);
         self.released.permits += usize::from(recipient.has_permit);
         if let Some(mailbox) = recipient.mailbox {
-            let result = result_of(outcome, block, closed);
+            let result = match (result_of(outcome, block, closed), &self.refusal) {
+                (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
+                    Err(Error::Refused(format!("cannot use server {server}: {why}")))
+                }
+                (result, _) => result,
+            };
             let completion = Completion { tag: recipient.tag, result };
             self.released.wakers.extend(mailbox.deliver(Delivery { completion, grant }));
         }

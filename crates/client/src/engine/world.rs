@@ -60,6 +60,7 @@ impl World {
     }
 
     pub fn note_connected(&mut self, server: ServerId) {
+        self.calls.refusal.take_if(|(refuser, _)| *refuser == server);
         if self.reported.remove(&server) {
             tracing::info!("server {server} answers again");
         }
@@ -68,12 +69,12 @@ impl World {
     pub fn note_lost(&mut self, server: ServerId, error: &NetError) {
         self.disconnect(server);
         self.counters.disconnections += 1;
-        if !self.reported.insert(server) {
-            return;
-        }
+        let is_news = self.reported.insert(server);
         if error.is_mismatch() {
-            tracing::warn!("cannot use server {server}: {error}");
-        } else {
+            if self.calls.refusal.replace((server, error.to_string())).is_none() {
+                tracing::warn!("cannot use server {server}: {error}");
+            }
+        } else if is_news {
             tracing::info!("no connection to server {server}: {error}");
         }
     }

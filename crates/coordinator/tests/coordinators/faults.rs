@@ -74,8 +74,10 @@ impl Drop for StopOnDrop<'_> {
 
 fn history_stays_single(coordinators: usize) {
     let mut cluster = Cluster::running(coordinators, 2);
-    let watchers: Vec<_> =
-        (0..6).map(|_| Watcher::new(&cluster.file, Interest::Everything)).collect();
+    let shards = cluster.file.initial_map().unwrap().shards;
+    let watcher =
+        |run: usize| Watcher::of(shards[run / 2].home[0], &cluster.file, Interest::Everything);
+    let watchers: Vec<_> = (0..6).map(watcher).collect();
     let (control, stop) = (&cluster.control.clone(), &AtomicBool::new(false));
     let created = thread::scope(|scope| {
         let stopper = StopOnDrop(stop);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
+use onecopy_auth::Credential;
 use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest, MapLink, Role};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
@@ -174,8 +175,15 @@ pub fn start_link(
     interest: Interest,
     on_update: impl FnMut(MapUpdate) + Send + 'static,
 ) -> MapLink {
-    let server = if let Interest::Server(id) = interest { id } else { ServerId(0) };
-    MapLink::start(file, file.credential_of(Role::Server(server)).unwrap(), interest, on_update)
+    MapLink::start(file, credential_of(file, server_of(interest)), interest, on_update)
+}
+
+fn server_of(interest: Interest) -> ServerId {
+    if let Interest::Server(id) = interest { id } else { ServerId(0) }
+}
+
+fn credential_of(file: &ClusterFile, server: ServerId) -> Credential {
+    file.credential_of(Role::Server(server)).unwrap()
 }
 
 /// A link, with a record of all that it has delivered.
@@ -187,9 +195,14 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn new(file: &ClusterFile, interest: Interest) -> Self {
+        Self::of(server_of(interest), file, interest)
+    }
+
+    /// One that may propose as `server`.
+    pub fn of(server: ServerId, file: &ClusterFile, interest: Interest) -> Self {
         let heard = Arc::new((Mutex::new(Vec::new()), Condvar::new()));
         let record = Arc::clone(&heard);
-        let link = start_link(file, interest, move |update| {
+        let link = MapLink::start(file, credential_of(file, server), interest, move |update| {
             record.0.lock().push(update);
             record.1.notify_all();
         });

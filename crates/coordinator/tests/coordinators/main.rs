@@ -6,4 +6,5 @@ mod faults;
 mod harness;
 mod links;
 mod recovery;
+mod rights;
 mod timings;

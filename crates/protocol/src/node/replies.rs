@@ -138,8 +138,10 @@ impl<F: Frames + ?Sized> Node<F> {
         if failure == Failure::Attached && self.is_attached() {
             self.note_superseded();
         }
-        // A disk that is behind cannot vouch for earlier attempts, as other refusals do.
-        if failure == Failure::DiskBehind && it.request.covers > 0 {
+        // These refusals cannot vouch for earlier attempts, as the others do.
+        let is_blind =
+            matches!(failure, Failure::DiskBehind | Failure::Forbidden | Failure::ReadOnly);
+        if is_blind && it.request.covers > 0 {
             it.not_ordered();
             failure = it.queue.waiters[0].failure(failure);
         }

@@ -30,7 +30,7 @@ mod shards;
 use std::ops::DerefMut;
 
 pub use io::{ConnId, ServerIo, ServerNet};
-use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{Member, NodeId};
 pub use primary::{Readership, Rivalry};
 pub use settings::{Fence, Population, ServerSettings, Sharing};
@@ -65,6 +65,11 @@ impl Server {
     /// A node's connection, if it has one.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
         self.host.nodes.connection_of(node)
+    }
+
+    /// The volumes, as far as it knows them.
+    pub fn volumes(&self) -> &Volumes {
+        &self.host.volumes
     }
 
     /// The coordinators sent part of the map.

@@ -1,5 +1,6 @@
 //! What nodes, partners and tools say on an open link.
 
+use onecopy_auth::{Holder, Pass};
 use onecopy_net::{LinkId, clock};
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
@@ -10,6 +11,7 @@ use onecopy_wire::session::ToServer;
 
 use super::EventLoop;
 use crate::network::Remote;
+use crate::rights::{self, Ruling};
 
 impl EventLoop {
     pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
@@ -25,7 +27,15 @@ impl EventLoop {
         }
     }
 
-    fn on_node_message(&mut self, link: LinkId, message: ToServer<'_>) {
+    fn on_node_message(&mut self, link: LinkId, mut message: ToServer<'_>) {
+        let links = &mut self.machine.net.links;
+        if let Some(Pass { holder: Holder::Node(_, access), .. }) = links.peer(link) {
+            match rights::screen(access, self.machine.server.volumes(), &mut message) {
+                Ruling::Pass => {}
+                Ruling::Ignore => return,
+                Ruling::Answer(refusal) => return links.send(link, &refusal),
+            }
+        }
         if let ToServer::Inspected(number, page) = message {
             return self.relays.answer(link, number, page, &mut self.machine.net.links);
         }

@@ -52,7 +52,13 @@ impl Primary {
             return cx.reply(caller, None, Reply::Busy);
         }
         let since = if Guard::JoinOnlyCurrentLoad.holds() { version } else { Version::ZERO };
-        self.transits.begin(addr).readers.push(Reader { caller, since, wants_grant });
+        let readers = &mut self.transits.begin(addr).readers;
+        // A node waits for a block once, so asking again and again takes no memory.
+        if let Some(at) = readers.iter().position(|it| it.caller.sender.conn == caller.sender.conn)
+        {
+            cx.reply(readers.remove(at).caller, None, Reply::Busy);
+        }
+        readers.push(Reader { caller, since, wants_grant });
         let sharing = cx.host.settings.sharing;
         let demand = self.holdings.get_mut(addr).and_then(|holding| match wants_grant {
             true => holding.rivalry.contest(sharing, caller.sender.node),

@@ -1,0 +1,51 @@
+//! Holds a database node to what its credential allows, before the state machine hears from it.
+//!
+//! A checksum catches accidents, but anyone can make other bytes fit one. So a node's bytes are
+//! taken only for a volume that it could write anyway, and otherwise the block is reloaded.
+
+use onecopy_auth::Access;
+use onecopy_wire::map::Volumes;
+use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
+use onecopy_wire::{Version, VolumeId};
+
+/// What becomes of a message.
+pub enum Ruling {
+    /// The machine gets it, perhaps with less in it.
+    Pass,
+    Ignore,
+    Answer(ToNode<'static>),
+}
+
+pub fn screen(access: &Access, volumes: &Volumes, message: &mut ToServer<'_>) -> Ruling {
+    let name = |id: VolumeId| volumes.by_id.get(&id).map(|volume| volume.name.as_str());
+    let may_write = |id| name(id).is_some_and(|name| access.may_write(name));
+    // The machine itself turns away whatever is about a volume that it does not know.
+    let is_foreign = |id| name(id).is_some_and(|name| !access.volumes.contains(name));
+    match message {
+        ToServer::Request(request) => {
+            let failure = match request.action {
+                _ if is_foreign(request.addr.volume()) => Failure::Forbidden,
+                Action::Write(_) | Action::Claim if access.read_only => Failure::ReadOnly,
+                _ => return Ruling::Pass,
+            };
+            let (id, addr, reply) = (request.id, request.addr, Reply::Failed(failure));
+            return Ruling::Answer(ToNode::Reply { id, addr, grant: None, reply });
+        }
+        ToServer::Notice(notice) => {
+            notice.bytes = notice.bytes.filter(|_| may_write(notice.addr.volume()))
+        }
+        ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Ruling::Ignore,
+        ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
+        ToServer::Attend(attend) if !may_write(attend.volume) => return Ruling::Ignore,
+        // A reader must not be able to depose a server, or to make a sound disk refuse.
+        ToServer::CannotReach(_) if access.read_only => return Ruling::Ignore,
+        ToServer::Witness { seen, .. } if access.read_only => *seen = Version::ZERO,
+        ToServer::Attend(_)
+        | ToServer::CannotReach(_)
+        | ToServer::Witness { .. }
+        | ToServer::Renew { .. }
+        | ToServer::Left(..)
+        | ToServer::Inspected(..) => {}
+    }
+    Ruling::Pass
+}

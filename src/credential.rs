@@ -1,0 +1,174 @@
+//! `credential`: issuing, listing and revoking credentials.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use onecopy_auth::{Access, Holder, Pass};
+use onecopy_cluster::{ClusterFile, Control, check_volume_name, parse_time};
+use onecopy_wire::{Serial, ServerId};
+use serde::Serialize;
+
+use crate::global::Global;
+use crate::output::{or_dash, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a credential. One that it replaces stays valid until you revoke it
+    #[command(subcommand)]
+    Issue(Recipient),
+    /// Show every credential that was issued
+    List,
+    /// Make every process refuse a credential for good, and close the connections that use it
+    Revoke {
+        /// Its serial, as `credential list` shows it
+        #[arg(value_parser = parse_serial)]
+        serial: Serial,
+    },
+    /// Make a new authority, and a new credential for each process and for an administrator
+    Init,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Recipient {
+    /// For database nodes, limited to some volumes
+    Node {
+        #[command(flatten)]
+        user: User,
+        /// The volumes that they may use, which need not exist yet
+        #[arg(long, required = true, value_name = "NAME,..", value_delimiter = ',')]
+        #[arg(value_parser = parse_name)]
+        volumes: Vec<String>,
+        /// They may not write
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// For an administrator, who may do everything but be a server or a coordinator
+    Admin(User),
+    /// For one storage server
+    Server {
+        /// Its id
+        id: u32,
+    },
+    /// For one coordinator
+    Coordinator {
+        /// Its id
+        id: u32,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct User {
+    /// Who it is for: up to 64 letters, digits, '-', '_' or '.'
+    #[arg(value_parser = parse_name)]
+    name: String,
+    /// How long it lasts, such as 90d [default: until it is revoked]
+    #[arg(long, value_name = "T", value_parser = parse_time)]
+    valid_for: Option<Duration>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    serial: String,
+    holder: String,
+    access: Option<Access>,
+    expires: Option<String>,
+    state: &'static str,
+}
+
+pub fn run(command: Command, global: &Global) -> Result<()> {
+    let file = global.cluster_file()?;
+    match command {
+        Command::Issue(recipient) => issue(&file, recipient, global),
+        Command::List => {
+            let (issued, revoked) =
+                (file.authority()?.issued()?, Control::new(&file).map()?.revoked);
+            let rows = issued.iter().map(|pass| Row::of(pass, revoked.contains(&pass.serial)));
+            let rows = Vec::from_iter(rows);
+            let header = ["serial", "holder", "volumes", "expires", "state"];
+            global.print(&rows, table(header, header.len(), rows.iter().map(Row::cells)))
+        }
+        Command::Revoke { serial } => {
+            let pass = file.authority()?.issued()?.into_iter().find(|pass| pass.serial == serial);
+            let pass = pass.with_context(|| {
+                format!("no credential has serial {serial}; see `onecopy credential list`")
+            })?;
+            Control::new(&file).revoke(serial)?;
+            global.print(&Row::of(&pass, true), format!("Revoked {serial} of {}.", pass.holder))
+        }
+        Command::Init => {
+            file.create_credentials()?;
+            global.print(&file.credentials, format!("Wrote {}.", file.credentials.display()))
+        }
+    }
+}
+
+fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()> {
+    let (holder, valid_for) = match recipient {
+        Recipient::Node { user, volumes, read_only } => {
+            let access = Access { volumes: volumes.into_iter().collect(), read_only };
+            ensure!(
+                access.volumes.len() <= Access::MAX_VOLUMES,
+                "a credential may name {} volumes at most; issue several",
+                Access::MAX_VOLUMES
+            );
+            (Holder::Node(user.name, access), user.valid_for)
+        }
+        Recipient::Admin(user) => (Holder::Admin(user.name), user.valid_for),
+        Recipient::Server { id } => (Holder::Server(ServerId(id)), None),
+        Recipient::Coordinator { id } => (Holder::Coordinator(file.coordinator(id)?.id), None),
+    };
+    let authority = file.authority()?;
+    let is_same = |pass: &Pass| pass.holder.file_name() == holder.file_name();
+    let replaced = authority.issued()?.into_iter().rfind(is_same).map(|it| it.serial.to_string());
+    let (path, pass) = authority.issue(holder, valid_for)?;
+    let serial = pass.serial.to_string();
+    let mut text = format!("Wrote {}: serial {serial}, for {}.", path.display(), pass.holder);
+    if let Some(old) = &replaced {
+        text += &format!(
+            "\nCopy it over the old file on each host that has one. Running processes take it up \
+             within a second.\nThen run: onecopy credential revoke {old}"
+        );
+    }
+    global.print(&serde_json::json!({ "file": path, "serial": serial, "replaces": replaced }), text)
+}
+
+impl Row {
+    fn of(pass: &Pass, is_revoked: bool) -> Self {
+        let access = if let Holder::Node(_, access) = &pass.holder { Some(access) } else { None };
+        // The last date that can be written with four digits.
+        let end = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_799);
+        let expires = pass.expires().map(|at| humantime::format_rfc3339_seconds(at.min(end)));
+        let state = match (is_revoked, pass.has_expired()) {
+            (true, _) => "revoked",
+            (false, true) => "expired",
+            (false, false) => "valid",
+        };
+        Self {
+            serial: pass.serial.to_string(),
+            holder: pass.holder.to_string(),
+            access: access.cloned(),
+            expires: expires.map(|at| at.to_string()),
+            state,
+        }
+    }
+
+    fn cells(&self) -> [String; 5] {
+        let volumes = self.access.as_ref().map(|access| {
+            let names = Vec::from_iter(access.volumes.iter().map(String::as_str)).join(",");
+            if access.read_only { names + " (read-only)" } else { names }
+        });
+        let (serial, holder) = (self.serial.clone(), self.holder.clone());
+        [serial, holder, or_dash(volumes), or_dash(self.expires.as_ref()), self.state.into()]
+    }
+}
+
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    let name = text.trim();
+    let rule = "use 1 to 64 letters, digits, '-', '_' or '.', starting with a letter or a digit";
+    check_volume_name(name).map(|()| name.to_owned()).map_err(|_| rule)
+}
+
+fn parse_serial(text: &str) -> Result<Serial, &'static str> {
+    let serial = u64::from_str_radix(text.trim(), 16);
+    serial.map(Serial).map_err(|_| "a serial is 16 hexadecimal digits")
+}

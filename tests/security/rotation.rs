@@ -1,0 +1,69 @@
+//! Every credential is replaced and revoked under load, with encryption on.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
+
+use onecopy_auth::Encryption;
+use onecopy_client::{Client, Options, Placement};
+use onecopy_cluster::{ClusterFile, Role};
+
+use crate::common::{TestCluster, assert_holds, eventually, fill};
+use crate::{file_for, issue};
+
+fn start_encrypted() -> TestCluster {
+    let mut cluster = TestCluster::start(3);
+    cluster.stop();
+    let file = ClusterFile { encryption: Encryption::Always, ..cluster.file().clone() };
+    file.save(cluster.file_path()).unwrap();
+    cluster.start_all().unwrap();
+    cluster.settle();
+    cluster
+}
+
+/// Issues a new credential, waits until `is_in_use`, and revokes the old one.
+fn rotate(cluster: &TestCluster, what: &str, mut is_in_use: impl FnMut(&str) -> bool) {
+    let issued = cluster.onecopy(&format!("credential issue {what}")).json();
+    eventually("the new credential is in use", || is_in_use(issued["serial"].as_str().unwrap()));
+    cluster.onecopy(&format!("credential revoke {}", issued["replaces"].as_str().unwrap())).ok();
+}
+
+#[test]
+fn every_credential_is_rotated_under_load_without_an_error_or_a_restart() {
+    let mut cluster = start_encrypted();
+    cluster.onecopy("volume create db --size 8MiB").ok();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let client = Client::connect(&file, Options { cache: 1 << 20, ..Options::default() }).unwrap();
+    let (volume, rounds, is_done) =
+        (client.volume("db").unwrap(), AtomicU32::new(0), AtomicBool::new(false));
+    let load = || {
+        while !is_done.load(Relaxed) {
+            let round = rounds.fetch_add(1, Relaxed);
+            fill(&volume, 0..512, round, Placement::Keep);
+            assert_holds(&volume, 0..512, round);
+        }
+    };
+    let rotate_all = || {
+        let before = client.counters().disconnections;
+        rotate(&cluster, "node app --volumes db", |_| true);
+        eventually("its old connections end", || client.counters().disconnections > before);
+        for role in cluster.processes() {
+            let log = || fs::read_to_string(cluster.log_path(role)).unwrap();
+            rotate(&cluster, &role.to_string(), |serial| log().contains(serial));
+            if let Role::Server(_) = role {
+                eventually("its old connections end", || log().contains("is revoked"));
+                cluster.onecopy("status --wait 90s").ok();
+            }
+        }
+        rotate(&cluster, "admin admin", |_| true);
+        let round = rounds.load(Relaxed);
+        eventually("the load goes on", || rounds.load(Relaxed) > round + 1);
+    };
+    thread::scope(|scope| {
+        let (load, rotation) = (scope.spawn(load), scope.spawn(rotate_all).join());
+        is_done.store(true, Relaxed);
+        load.join().and(rotation).unwrap();
+    });
+    cluster.settle();
+    cluster.onecopy("audit").ok();
+}
