@@ -111,6 +111,7 @@ impl Rig {
         rig.members = members.zip((7300..).map(|port| (host, port).into())).collect();
         rig.cli.file = rig.dir.path().join("cluster.toml").into();
         fs::write(&rig.cli.file, rig.cluster_file(|_, address| address)).unwrap();
+        assert!(rig.cli.command("credential init").output().unwrap().status.success());
         rig.restart_cluster();
         rig
     }
