@@ -14,7 +14,10 @@ taken over. Options:
 The third needs nothing new, because rolling back a hot journal already rewrites every page that the dead writer may
 have touched. The rest are free pages or lie past the end, where a late write does no harm. The commit itself is a
 compare-and-swap on the block that lists the lock holders. `journal_mode = PERSIST` commits by an ordinary write to the
-journal instead, so it is refused.
+journal instead, so the VFS turns that write into the same compare-and-swap.
+
+Refusing a pragma is not enough. SQLite shows one that names no schema only to the main database's VFS, so a volume
+attached to another database took `PERSIST` with `synchronous = OFF`, and lost a commit. The writes are now checked too.
 
 A conditional write needs no read first. Any guess at the version will do, since a conflict returns the right one.
 

@@ -229,6 +229,55 @@ fn a_writer_that_froze_is_rolled_back_by_another_node_and_cannot_commit() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn a_reader_that_froze_is_not_given_zeros_for_pages_that_have_gone() {
+    let (cluster, mut frozen) = bank("");
+    assert_eq!(frozen.run("CREATE TABLE notes AS SELECT 'kept' AS body;"), "");
+    assert_eq!(frozen.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    signal(frozen.pid(), Signal::STOP);
+    assert_eq!(Shell::open(cluster.file_path()).run("DROP TABLE accounts; VACUUM;"), "");
+    signal(frozen.pid(), Signal::CONT);
+    // Long enough for its own thread to find the lock gone, and the file shorter.
+    thread::sleep(Duration::from_millis(500));
+    let said = frozen.run("SELECT body FROM notes;");
+    assert!(said.contains("another took its lock"), "{said}");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_database_in_wal_mode_can_be_restored() {
+    let (cluster, mut shell) = bank("");
+    let path = cluster.dir().join("wal.db").display().to_string();
+    let make = format!(".open {path}\nPRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 7;");
+    assert_eq!(Shell::start(cluster.file_path()).run(&make), "wal");
+    assert_eq!(shell.run(&format!(".restore {path}\nSELECT * FROM t;")), "7");
+    cluster.onecopy("volume create copy --size 1GiB").ok();
+    let copy = "VACUUM INTO 'copy'; ATTACH 'copy' AS copy; SELECT * FROM copy.t;";
+    assert_eq!(Shell::open(cluster.file_path()).run(copy), "7");
+}
+
+/// SQLite asks only the main database's VFS about a pragma that names no schema.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_journal_mode_set_through_another_database_loses_nothing() {
+    let (cluster, mut other) = bank("");
+    let run = |mode: &str, change: &str| {
+        Shell::start(cluster.file_path()).run(&format!(
+            ".load {}\nATTACH 'file:db?vfs=onecopy' AS db; PRAGMA db.synchronous = OFF;
+             PRAGMA journal_mode = {mode}; {change}",
+            library()
+        ))
+    };
+    assert_eq!(run("PERSIST", "INSERT INTO transfers VALUES (1);"), "memory");
+    assert_eq!(other.run("SELECT id FROM transfers;"), "1");
+    for mode in ["MEMORY", "OFF", "WAL"] {
+        let said = run(mode, "INSERT INTO transfers VALUES (NULL);");
+        assert!(mode == "WAL" || said.contains("DELETE or TRUNCATE"), "{said}");
+        assert_sound(&mut other);
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn a_live_holder_keeps_its_lock_however_long_it_takes() {
     let (cluster, mut reader) = bank("");
     let mut writer = Shell::open(cluster.file_path());

@@ -14,13 +14,17 @@ use onecopy_client::{
 use rustc_hash::FxHashMap;
 
 use crate::control::File;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::lock::Lock;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 /// Writes are sent when this many blocks wait, if no sync comes first.
 const BATCH: usize = 256;
 const MAX_VERSIONS: usize = 4096;
+/// Where a database's header says which kind of journal it has.
+const FORMATS: Range<usize> = 18..20;
+const ROLLBACK_FORMATS: [u8; 2] = [1, 1];
+const WAL_FORMATS: [u8; 2] = [2, 2];
 
 /// Writes that have not been sent. Those to the other file are sent first, which keeps their order.
 struct Unsent {
@@ -67,6 +71,10 @@ impl Database {
                 None => into[in_buffer].copy_from_slice(&self.load(file, index)?[in_block]),
             }
         }
+        // The length may be that of a later transaction, if the lock was broken.
+        if present < into.len() && self.lock.is_held() {
+            self.lock.seat().confirm()?;
+        }
         into[present..].fill(0);
         Ok(present == into.len())
     }
@@ -85,7 +93,26 @@ impl Database {
         Ok(Some(page))
     }
 
+    /// Takes care of the writes by which other journal modes would escape the fence.
     pub fn write(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
+        match file {
+            // That is how `PERSIST` commits.
+            File::Journal if offset == 0 && bytes.iter().all(|&byte| byte == 0) => {
+                self.truncate(file, 0)
+            }
+            File::Database if self.length(File::Journal) == 0 => {
+                self.lock.seat().confirm().and(Err(Error::NoJournal))
+            }
+            // A restore copies this mark, and SQLite could then never open the database.
+            File::Database if offset == 0 && bytes.get(FORMATS) == Some(&WAL_FORMATS) => {
+                self.buffer(file, 0, bytes)?;
+                self.buffer(file, FORMATS.start as u64, &ROLLBACK_FORMATS)
+            }
+            _ => self.buffer(file, offset, bytes),
+        }
+    }
+
+    fn buffer(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
         if self.unsent.as_ref().is_some_and(|it| it.file != file || it.blocks.len() >= BATCH) {
             self.sync()?;
         }

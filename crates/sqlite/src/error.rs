@@ -20,6 +20,8 @@ pub enum Error {
     LaterLayout(u8),
     #[error("a transaction cannot write this database together with another")]
     SeveralDatabases,
+    #[error("a write needs a journal on the volume; set journal_mode to DELETE or TRUNCATE")]
+    NoJournal,
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error(transparent)]

@@ -166,7 +166,9 @@ unsafe fn vet_pragma([error, name, value]: &mut [*mut c_char; 3]) -> c_int {
         (!it.is_null()).then(|| CStr::from_ptr(it).to_bytes().to_ascii_lowercase())
     };
     let message = match (text(*name).as_deref(), text(*value).as_deref()) {
-        (Some(b"journal_mode"), Some(b"delete" | b"truncate")) => return SQLITE_NOTFOUND,
+        (Some(b"journal_mode"), Some(b"delete" | b"truncate" | b"persist")) => {
+            return SQLITE_NOTFOUND;
+        }
         (Some(b"journal_mode"), Some(_)) => c"onecopy needs journal_mode DELETE or TRUNCATE",
         (Some(b"locking_mode"), Some(b"exclusive")) => c"onecopy needs locking_mode NORMAL",
         _ => return SQLITE_NOTFOUND,
