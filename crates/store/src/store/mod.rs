@@ -145,6 +145,11 @@ impl Store {
         self.catalog.states.keys().copied().collect()
     }
 
+    /// Whether the block's published version takes up a slot.
+    pub(crate) fn has_bytes(&self, shard: ShardId, addr: BlockAddr) -> bool {
+        self.catalog.index.get(shard, addr).slot().is_some()
+    }
+
     /// Every published block.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = (ShardId, BlockAddr)> {
         self.catalog.index.stripes(Cursor::default()).flat_map(|(at, places)| {

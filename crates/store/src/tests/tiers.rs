@@ -243,6 +243,28 @@ fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 200);
+    fs::write(dir.path().join(DISK_DIR).join("fault"), "full").unwrap();
+    while !rig.tiers.is_full() {
+        rig.poll(DISK);
+    }
+    for number in 0..100 {
+        rig.stage(Change::Write(block(number), (Version(1000 + number), None)));
+        rig.poll(STEP);
+        rig.publish_oldest();
+    }
+    rig.settle();
+    rig.assert_contents();
+    rig.tiers.close().unwrap();
+    let disk = crate::Store::open(&dir.path().join(DISK_DIR), StoreOptions::default()).unwrap();
+    let version = |number| disk.version(block(number).shard(SHARDS), block(number));
+    assert!((0..100).all(|number| version(number) == Version(1000 + number)));
+}
+
+#[test]
 fn a_deleted_volume_leaves_both_tiers_even_in_the_middle_of_a_round() {
     for polls in 0..12 {
         let dir = directory();

@@ -56,7 +56,7 @@ impl Backing {
             credit: 0,
         };
         for (shard, addr) in flash.blocks() {
-            backing.admit(shard, addr);
+            backing.admit(shard, addr, flash.has_bytes(shard, addr));
             backing.shadows.toggle(flash, &backing.disk, shard, addr);
         }
         backing
@@ -66,10 +66,15 @@ impl Backing {
         self.residents.len() > self.capacity
     }
 
-    /// The block's entry, which counts as dirty if it is new.
-    pub fn admit(&mut self, shard: ShardId, addr: BlockAddr) -> &mut Resident {
+    /// The block's entry, which counts as dirty if it is new. A discard is the first to leave, since
+    /// it frees the disk's space only once it gets there.
+    pub fn admit(&mut self, shard: ShardId, addr: BlockAddr, has_bytes: bool) -> &mut Resident {
         self.residents.entry(addr).or_insert_with(|| {
-            self.clock.push_back(addr);
+            if has_bytes {
+                self.clock.push_back(addr)
+            } else {
+                self.clock.push_front(addr)
+            }
             Resident { shard, unpublished: 0, is_clean: false, is_referenced: false }
         })
     }
@@ -81,9 +86,9 @@ impl Backing {
             }
             _ => flash.stage(shard, record),
         };
-        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
+        if let Record::Write { addr, content, .. } | Record::Copy { addr, content, .. } = *record {
             let was_resident = self.residents.contains_key(&addr);
-            let resident = self.admit(shard, addr);
+            let resident = self.admit(shard, addr, content.is_some());
             (resident.is_clean, resident.is_referenced) = (false, was_resident);
             resident.unpublished += 1;
             self.unpublished.insert(ticket, addr);
@@ -148,9 +153,10 @@ impl Backing {
         None
     }
 
+    /// A full disk sets no pace: writes are refused then, and discards must get through.
     fn may_acknowledge(&self, flash: &Store) -> bool {
         self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
-            && (self.credit > 0 || !self.is_over_limit())
+            && (self.credit > 0 || !self.is_over_limit() || self.disk.is_full())
     }
 }
 

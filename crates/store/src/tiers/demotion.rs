@@ -53,7 +53,10 @@ impl Backing {
 
     pub fn can_demote(&self, flash: &Store) -> bool {
         match self.round.as_ref().map(|round| round.step) {
-            None => self.excess() > 0 && !self.disk.is_full(),
+            None if self.disk.is_full() => {
+                self.clock.front().is_some_and(|it| self.is_discard(flash, it))
+            }
+            None => self.excess() > 0,
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads)) => reads == 0,
             Some(Step::Syncing(ticket)) => ticket <= self.disk.durable(),
@@ -66,7 +69,11 @@ impl Backing {
             return;
         }
         let Some(mut round) = self.round.take() else {
-            let victims = self.choose_victims();
+            let victims = if self.disk.is_full() {
+                self.choose_discards(flash)
+            } else {
+                self.choose_victims()
+            };
             let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
             self.round = Some(Round { stamp, step: Step::Announcing(ticket), victims });
             return;
@@ -99,6 +106,21 @@ impl Backing {
         self.shadows.toggle(flash, &self.disk, shard, addr);
         put(&mut self.disk, shard, addr, version, read.loaded().to_copy());
         self.shadows.toggle(flash, &self.disk, shard, addr);
+    }
+
+    fn is_discard(&self, flash: &Store, addr: &BlockAddr) -> bool {
+        let resident = &self.residents[addr];
+        resident.unpublished == 0 && !flash.has_bytes(resident.shard, *addr)
+    }
+
+    /// They are all that a full disk can take.
+    fn choose_discards(&mut self, flash: &Store) -> Vec<Option<Victim>> {
+        let first = self.clock.iter().take(ROUND_BLOCKS);
+        let count = first.take_while(|addr| self.is_discard(flash, addr)).count();
+        self.clock
+            .drain(..count)
+            .map(|addr| Some(Victim { addr, version: Version::ZERO }))
+            .collect()
     }
 
     fn choose_victims(&mut self) -> Vec<Option<Victim>> {

@@ -88,7 +88,7 @@ impl Backing {
             && !flash.is_full()
         {
             put(flash, shard, addr, version, Some(content));
-            self.admit(shard, addr).is_clean = true;
+            self.admit(shard, addr, true).is_clean = true;
         }
         tag
     }
