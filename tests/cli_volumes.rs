@@ -135,6 +135,47 @@ fn an_interrupted_shrink_is_finished_and_leaves_no_old_block_in_any_cache() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn a_shrink_that_slept_through_its_end_discards_nothing_written_since() {
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    let map = Control::new(cluster.file()).map().unwrap();
+    let is_first =
+        |&block: &u64| map.locate(onecopy_wire::BlockAddr::new(volume.id(), block)).shard.0 == 0;
+    let blocks: Vec<_> = (128..).filter(is_first).take(1000).collect();
+    let fill = |round| {
+        let pages: Vec<_> = blocks.iter().map(|&block| (block, pattern(block, round))).collect();
+        volume.write_many(pages.iter().map(|it| (it.0, &it.1[..])), Placement::Uncached).unwrap();
+    };
+    fill(0);
+    // While the mirror's disk hangs, the primary turns away the discards that it has no room for.
+    let fault = cluster.data_dir(common::server(map.shards[0].home[1].0)).join("fault");
+    std::fs::write(&fault, "hang").unwrap();
+    let busy = || {
+        let status = cluster.onecopy("status").json();
+        status["servers"][map.shards[0].home[0].0 as usize]["busy"].as_u64().unwrap()
+    };
+    let before = busy();
+    let mut sleeper = cluster.onecopy("volume resize db --size 1MiB").spawn();
+    eventually("it is turned away", || busy() > before);
+    let signal = |signal| kill_process(Pid::from_child(&sleeper), signal).unwrap();
+    signal(Signal::STOP);
+    std::fs::remove_file(fault).unwrap();
+
+    cluster.onecopy("volume resize db --size 1MiB").ok();
+    cluster.onecopy("volume resize db --size 1GiB").ok();
+    fill(1);
+    signal(Signal::CONT);
+    sleeper.wait().unwrap();
+    let pages = volume.read_many(blocks.iter().copied()).unwrap();
+    let lost = blocks.iter().zip(pages).filter(|(block, page)| page[..] != pattern(**block, 1));
+    assert_eq!(lost.count(), 0);
+}
+
+#[test]
 fn where_follows_a_block_from_cache_to_cache() {
     let cluster = TestCluster::start(3);
     cluster.onecopy("volume create db --size 1MiB").ok();

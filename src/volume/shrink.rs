@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
-use onecopy_client::Request;
+use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::{ClusterMap, Volume};
-use onecopy_wire::{BlockAddr, ShardId};
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -61,8 +61,12 @@ impl Sweep<'_> {
                 if left.is_empty() {
                     break;
                 }
-                let discards = left.iter().map(|addr| Request::Discard(addr.block()));
-                volume.batch(discards).into_iter().try_for_each(|result| result.map(drop))?;
+                // If this process stalls, another may finish the shrink and grow the volume again.
+                let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
+                volume.batch(discards).into_iter().try_for_each(|result| match result {
+                    Err(Error::Conflict { .. }) => Ok(()),
+                    result => result.map(drop),
+                })?;
                 progress.inc(left.len() as u64);
             }
         }
@@ -70,7 +74,7 @@ impl Sweep<'_> {
     }
 
     /// Some of the blocks still to discard, from whichever server leads the shard by now.
-    fn left_in(&mut self, shard: ShardId) -> Result<Vec<BlockAddr>> {
+    fn left_in(&mut self, shard: ShardId) -> Result<Vec<(BlockAddr, Version)>> {
         let started = Instant::now();
         loop {
             match self.ask_primary(shard) {
@@ -83,7 +87,7 @@ impl Sweep<'_> {
         }
     }
 
-    fn ask_primary(&self, shard: ShardId) -> Result<Vec<BlockAddr>> {
+    fn ask_primary(&self, shard: ShardId) -> Result<Vec<(BlockAddr, Version)>> {
         let primary = self.map.shards[shard.0 as usize].primary.context("it has no primary")?;
         let file = self.file.as_of(&self.map);
         let address = &file.server(primary.server)?.address;

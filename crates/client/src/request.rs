@@ -40,6 +40,8 @@ pub enum Request<'a> {
     Write(u64, &'a [u8], WriteOptions),
     /// See [`crate::Volume::discard`].
     Discard(u64),
+    /// Discards a block if it is at this version, or else fails with [`crate::Error::Conflict`].
+    DiscardIf(u64, Version),
 }
 
 /// What a [`Request`] got.

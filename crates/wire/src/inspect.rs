@@ -65,8 +65,8 @@ pub enum Answer {
     Versions(Vec<Option<Version>>),
     /// See [`Query::Digests`].
     Digests(Vec<u64>),
-    /// See [`Query::PastEnd`].
-    Blocks(Vec<BlockAddr>),
+    /// See [`Query::PastEnd`]. Each has its version.
+    Blocks(Vec<(BlockAddr, Version)>),
     /// Why there is no answer just now.
     Unavailable(String),
 }

@@ -122,7 +122,7 @@ impl Volume {
             Request::Read(block) => ('R', block),
             Request::Scan(block) => ('S', block),
             Request::Write(block, ..) => ('W', block),
-            Request::Discard(_) => return,
+            Request::Discard(_) | Request::DiscardIf(..) => return,
         };
         if self.addr(block).is_some() {
             recording.note(op, block);
@@ -130,6 +130,11 @@ impl Volume {
     }
 
     fn validate<'a>(&self, request: Request<'a>) -> Result<(BlockAddr, Operation<&'a Block>)> {
+        let discard = |if_version| Operation::Write {
+            page: None,
+            if_version,
+            placement: Placement::Uncached,
+        };
         let (block, operation) = match request {
             Request::Read(block) => (block, Operation::Read),
             Request::Scan(block) => (block, Operation::Scan),
@@ -137,10 +142,8 @@ impl Volume {
                 let page = Some(bytes.try_into().map_err(|_| Error::WrongLength(bytes.len()))?);
                 (block, Operation::Write { page, if_version, placement })
             }
-            Request::Discard(block) => {
-                let placement = Placement::Uncached;
-                (block, Operation::Write { page: None, if_version: None, placement })
-            }
+            Request::Discard(block) => (block, discard(None)),
+            Request::DiscardIf(block, version) => (block, discard(Some(version))),
         };
         Ok((self.addr(block).ok_or_else(|| self.out_of_range(block))?, operation))
     }

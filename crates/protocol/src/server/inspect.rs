@@ -182,7 +182,7 @@ impl Server {
         io: &ServerIo<'_>,
         shard: ShardId,
         volume: VolumeId,
-    ) -> Option<Vec<BlockAddr>> {
+    ) -> Option<Vec<(BlockAddr, Version)>> {
         let blocks = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
         let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= blocks;
         self.primary(shard)
@@ -197,7 +197,7 @@ impl Server {
                 let page = io.disk.list(shard, region, start, PAGE - found.len());
                 from = page.last().map(|last| BlockAddr(last.addr.0.wrapping_add(1)));
                 let with_data = page.iter().filter(|it| is_past(it.addr) && !it.discarded);
-                found.extend(with_data.map(|it| it.addr));
+                found.extend(with_data.map(|it| (it.addr, it.version)));
             }
         }
         Some(found)
