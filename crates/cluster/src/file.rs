@@ -333,6 +333,7 @@ impl ClusterFile {
             resync_blocks_per_s: u32::try_from(blocks).unwrap_or(u32::MAX),
             remirror_after: self.remirror_after,
             scrub_period: self.scrub_period,
+            ..ServerSettings::default()
         }
     }
 

@@ -48,7 +48,7 @@ pub enum Guard {
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.
     DropMirrorInMap,
-    /// 15 (F3): a deposed primary empties its RAM.
+    /// 15 (F3): a deposed primary voids what it has in RAM.
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
     CopyYieldsToWrite,

@@ -119,6 +119,8 @@ impl Config {
                 population,
                 fence: dice.pick(&[Fence::Timed, Fence::Fast]),
                 resync_blocks_per_s: dice.pick(&[100, 8192, 8192]),
+                // So void copies linger for over a second, as they do in a large RAM.
+                swept_slots: 1,
                 ..ServerSettings::default()
             },
             node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]) },

@@ -62,7 +62,7 @@ impl Host {
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(me.server, &map.servers),
-            ram: Ram::new(arena, &map.volumes),
+            ram: Ram::new(arena, &map.volumes, map.shards.len()),
             device: Device::new(),
             nodes: Nodes::default(),
             partners: BTreeMap::new(),
@@ -131,16 +131,13 @@ pub(super) struct Cx<'a> {
 }
 
 impl Cx<'_> {
-    /// Takes in a list of volumes, and drops the blocks that it no longer allows.
+    /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
         let Host { ram, volumes, device, .. } = self.host;
-        let Some(old) = merge_volumes(volumes, heard) else { return };
-        device.purge_due = true;
-        // Scanning all of RAM is slow, and most changes give no cause.
-        if old.by_id.values().any(|it| it.victim_cache && !has_victim_cache(volumes, it.id)) {
-            ram.remove_where(self.net, |addr| !has_victim_cache(volumes, addr.volume()));
+        if merge_volumes(volumes, heard).is_some() {
+            device.purge_due = true;
+            ram.set_limits(volumes);
         }
-        ram.set_limits(self.net, volumes);
     }
 
     /// Keeps a link with each server that a shard needs one with.

@@ -126,7 +126,8 @@ impl Server {
                 addr: it.addr,
                 token: it.token,
                 version: it.version,
-                readable: self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+                readable: !ram.is_void(&it)
+                    && self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
                 intact: ram.content(slot, it).is_intact(),
             })
         };
@@ -151,7 +152,8 @@ impl Server {
                 (in_ram(addr).into_iter().chain(held).collect(), None)
             }
             Scope::Page(from @ ..HOLDINGS) => {
-                let row = |slot| in_ram(ram.resident(slot as u32)?.addr);
+                let row =
+                    |slot| in_ram(ram.resident(slot as u32).filter(|it| !ram.is_void(it))?.addr);
                 let (rows, next) = scan_slots(from, ram.high_water(), row);
                 (rows, next.or(Some(HOLDINGS)))
             }

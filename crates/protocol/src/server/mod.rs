@@ -26,6 +26,7 @@ mod ram;
 mod settings;
 mod shard;
 mod shards;
+mod sweep;
 
 use std::ops::DerefMut;
 
@@ -111,6 +112,7 @@ impl Server {
     pub fn tick(&mut self, io: &mut ServerIo<'_>) {
         self.handle(io, |shards, cx| {
             cx.host.tick(cx.now);
+            cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
             cx.object_to_absence();
             shards.leftovers.tick(cx);

@@ -61,6 +61,8 @@ pub struct ServerSettings {
     pub remirror_after: Duration,
     /// How often every stored block is read and compared. Zero is never.
     pub scrub_period: Duration,
+    /// How many slots of RAM are searched in a tick for copies that have been given up.
+    pub swept_slots: usize,
 }
 
 impl Default for ServerSettings {
@@ -72,6 +74,7 @@ impl Default for ServerSettings {
             resync_blocks_per_s: 8192,
             remirror_after: Duration::from_secs(600),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
+            swept_slots: 32_768,
         }
     }
 }

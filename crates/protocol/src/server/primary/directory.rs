@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::Primary;
 use super::sharing::Rivalry;
 use crate::server::nodes::Caller;
+use crate::server::sweep::Sweep;
 
 /// A grant that is out.
 #[derive(Clone, Copy)]
@@ -26,43 +27,58 @@ impl Holding {
     pub fn row(&self, addr: BlockAddr) -> DirectoryRow {
         DirectoryRow { addr, token: self.token, holder: Some(self.node) }
     }
+
+    fn stands(&self, sweep: &Sweep<NodeId>) -> bool {
+        !sweep.is_void(self.node, self.token)
+    }
 }
 
 /// The grants that are out, in many small tables so that none is slow to grow or to list.
-pub(in crate::server) struct Holdings(Vec<FxHashMap<BlockAddr, Holding>>);
+pub(in crate::server) struct Holdings {
+    parts: Vec<FxHashMap<BlockAddr, Holding>>,
+    sweep: Sweep<NodeId>,
+}
 
 impl Default for Holdings {
     fn default() -> Self {
-        Self(vec![FxHashMap::default(); Self::PARTS])
+        Self { parts: vec![FxHashMap::default(); Self::PARTS], sweep: Sweep::new(Self::PARTS) }
     }
 }
 
 impl Holdings {
     pub const PARTS: usize = 512;
+    const SWEPT_PER_TICK: usize = 8;
 
     pub fn get(&self, addr: BlockAddr) -> Option<&Holding> {
-        self.0[Self::part_of(addr)].get(&addr)
+        self.parts[Self::part_of(addr)].get(&addr).filter(|it| it.stands(&self.sweep))
     }
 
     pub fn part(&self, part: usize) -> impl Iterator<Item = (&BlockAddr, &Holding)> {
-        self.0[part].iter()
+        self.parts[part].iter().filter(|(_, it)| it.stands(&self.sweep))
     }
 
     pub(super) fn get_mut(&mut self, addr: BlockAddr) -> Option<&mut Holding> {
-        self.0[Self::part_of(addr)].get_mut(&addr)
+        self.parts[Self::part_of(addr)].get_mut(&addr).filter(|it| it.stands(&self.sweep))
     }
 
     pub(super) fn insert(&mut self, addr: BlockAddr, holding: Holding) {
-        self.0[Self::part_of(addr)].insert(addr, holding);
+        self.parts[Self::part_of(addr)].insert(addr, holding);
     }
 
     pub(super) fn remove(&mut self, addr: BlockAddr) {
-        self.0[Self::part_of(addr)].remove(&addr);
+        self.parts[Self::part_of(addr)].remove(&addr);
     }
 
-    pub(super) fn remove_node(&mut self, node: NodeId) {
-        for part in &mut self.0 {
-            part.retain(|_, holding| holding.node != node);
+    /// Voids a node's grants whose tokens are older than `token`.
+    pub(super) fn void_node(&mut self, node: NodeId, token: Token) {
+        self.sweep.void(node, token);
+    }
+
+    /// Forgets some of the void grants.
+    pub(super) fn sweep(&mut self) {
+        for _ in 0..Self::SWEPT_PER_TICK {
+            let Some(part) = self.sweep.next_place() else { return };
+            self.parts[part].retain(|_, holding| holding.stands(&self.sweep));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Gives a shard to the mirror, if that should lead it or this server leaves, leaving nothing to fence.
 //!
-//! The primary empties its RAM, ends every session, finishes every write and gives up its lease. The
-//! mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
+//! The primary ends every session, finishes every write and gives up its lease, which hides its RAM.
+//! The mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ pub(in crate::server) fn listing_time(ram: &Ram) -> Duration {
 enum Step {
     #[default]
     Idle,
-    /// Telling the mirror what RAM holds and dropping it, from this slot on.
+    /// Telling the mirror what RAM holds, from this slot on.
     Listing(usize),
     /// Granting nothing, until every session has ended.
     Releasing,
@@ -51,10 +51,6 @@ pub(super) struct HandOver {
 }
 
 impl HandOver {
-    pub fn allows_populations(&self) -> bool {
-        self.step == Step::Idle
-    }
-
     pub fn allows_grants(&self) -> bool {
         matches!(self.step, Step::Idle | Step::Listing(_))
     }
@@ -100,19 +96,15 @@ impl Primary {
         cx.host.review_due = true;
     }
 
-    /// Emptying a large RAM in one step would stall the server for seconds.
     pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
         let Step::Listing(from) = self.hand_over.step else { return };
-        let (ram, shards) = (&mut cx.host.ram, cx.host.shard_count);
+        let ram = &cx.host.ram;
         let to = ram.high_water().min(from + LIST_STEP);
         let is_last = to == ram.high_water();
-        let mut blocks = Vec::new();
-        for slot in from as u32..to as u32 {
-            if let Some(it) = ram.resident(slot).filter(|it| it.addr.shard(shards) == self.shard) {
-                blocks.push((it.addr, ram.policy.bequest(it.addr)));
-                ram.remove(cx.net, slot);
-            }
-        }
+        let copies = (from..to).filter_map(|slot| ram.resident(slot as u32));
+        let addrs = copies.filter(|it| !ram.is_void(it)).map(|it| it.addr);
+        let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let blocks = addrs.map(|addr| (addr, ram.policy.bequest(addr))).collect();
         self.tell(cx, self.partner, ToMirror::Warm(blocks));
         self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
         if is_last && Guard::HandOverEndsSessions.holds() {

@@ -176,6 +176,7 @@ impl Primary {
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
         self.lease_itself(cx);
         self.expire_sessions(cx);
+        self.holdings.sweep();
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
@@ -230,9 +231,9 @@ impl Primary {
             legacy.note_yield(self.log.committed());
         }
         self.set_lease(cx, Time::ZERO);
-        if !self.hand_over.has_yielded() && Guard::DeposedEmptiesRam.holds() {
-            let shards = cx.host.shard_count;
-            cx.host.ram.remove_where(cx.net, |addr| addr.shard(shards) == self.shard);
+        if Guard::DeposedEmptiesRam.holds() {
+            let token = cx.host.next_token();
+            cx.host.ram.void_shard(self.shard, token);
         }
         let mut callers: Vec<_> = self.transits.readers().collect();
         for write in self.log.into_pending() {

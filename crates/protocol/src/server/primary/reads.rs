@@ -211,8 +211,7 @@ impl Primary {
         let Found { addr, version, content: Content { checksum, bytes } } = found;
         let resident =
             Resident { addr, version, token: cx.host.next_token(), checksum, readership };
-        let is_open = self.hand_over.allows_populations();
-        match is_open && cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {
+        match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {
             true => cx.host.counters.populations += 1,
             false => cx.host.counters.declined += 1,
         }

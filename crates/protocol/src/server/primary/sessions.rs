@@ -155,7 +155,7 @@ impl Primary {
         }
         let recalled = self.recalled().filter(|&(holder, ..)| holder == node);
         let recalled: Vec<_> = recalled.map(|(_, addr, _)| addr).collect();
-        self.holdings.remove_node(node);
+        self.holdings.void_node(node, cx.host.next_token());
         for addr in recalled {
             self.release(cx, addr);
         }

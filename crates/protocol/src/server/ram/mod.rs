@@ -5,14 +5,18 @@ mod index;
 mod quotas;
 
 use onecopy_wire::map::Volumes;
-use onecopy_wire::{Block, BlockAddr, Bytes, Content, Token, Version};
+use onecopy_wire::{Block, BlockAddr, Bytes, Content, ShardId, Token, Version};
 
 use self::index::Index;
 use self::quotas::Quotas;
 use super::primary::Readership;
+use super::sweep::Sweep;
 use super::{Arena, ServerNet};
 use crate::copies::{CopyEvent, LeaseKey};
 use crate::policy::{RamPolicy, Standing};
+
+/// The most slots that one step of the sweep frees, at a few cache misses each.
+const MAX_SWEPT_OUT: usize = 2048;
 
 /// What a slot holds.
 #[derive(Clone, Copy)]
@@ -40,21 +44,27 @@ pub(super) struct Ram {
     vacant: Vec<u32>,
     index: Index,
     quotas: Quotas,
+    sweep: Sweep<ShardId>,
+    shard_count: usize,
     pub policy: RamPolicy,
 }
 
 impl Ram {
-    pub fn new(arena: Arena, volumes: &Volumes) -> Self {
+    pub fn new(arena: Arena, volumes: &Volumes, shard_count: usize) -> Self {
         let capacity = arena.len() / size_of::<Block>();
         assert!(u32::try_from(capacity).is_ok(), "RAM is under 32 TiB");
-        Self {
+        let mut ram = Self {
             arena,
             slots: Vec::with_capacity(capacity),
             vacant: Vec::with_capacity(capacity),
             index: Index::new(capacity),
-            quotas: Quotas::new(volumes, capacity),
+            quotas: Quotas::default(),
+            sweep: Sweep::new(capacity),
+            shard_count,
             policy: RamPolicy::new(capacity),
-        }
+        };
+        ram.set_limits(volumes);
+        ram
     }
 
     pub fn capacity(&self) -> usize {
@@ -70,13 +80,21 @@ impl Ram {
         self.slots.len()
     }
 
+    /// What a slot holds, even if that is void.
     pub fn resident(&self, slot: u32) -> Option<Resident> {
         self.slots[slot as usize]
     }
 
+    /// Whether a copy is from a term that has ended, and only waits for the sweep.
+    pub fn is_void(&self, it: &Resident) -> bool {
+        self.sweep.is_void(it.addr.shard(self.shard_count), it.token)
+    }
+
     pub fn find(&self, addr: BlockAddr) -> Option<(u32, Resident)> {
-        let holds = |slot| Some((slot, self.resident(slot).filter(|it| it.addr == addr)?));
-        self.index.candidates(addr).find_map(holds)
+        let is_copy = |it: &Resident| it.addr == addr && !self.is_void(it);
+        self.index
+            .candidates(addr)
+            .find_map(|slot| Some((slot, self.resident(slot).filter(is_copy)?)))
     }
 
     /// A slot's bytes. They outlast the removal of its copy, until the next insert.
@@ -136,30 +154,33 @@ impl Ram {
         net.observe(CopyEvent::Removed { addr, token });
     }
 
-    pub fn remove_where(
-        &mut self,
-        net: &mut dyn ServerNet,
-        mut goes: impl FnMut(BlockAddr) -> bool,
-    ) {
-        for slot in 0..self.slots.len() as u32 {
-            if self.resident(slot).is_some_and(|resident| goes(resident.addr)) {
-                self.remove(net, slot);
-            }
+    /// Voids a shard's copies whose tokens are older than `token`.
+    pub fn void_shard(&mut self, shard: ShardId, token: Token) {
+        self.sweep.void(shard, token);
+    }
+
+    /// Takes in the volumes' limits. What is over them stays valid until it is swept.
+    pub fn set_limits(&mut self, volumes: &Volumes) {
+        if self.quotas.adopt(volumes, self.capacity()) {
+            self.sweep.add_lap();
         }
     }
 
-    /// Takes in the volumes' limits, and drops what is over them.
-    pub fn set_limits(&mut self, net: &mut dyn ServerNet, volumes: &Volumes) {
-        let mut quotas = Quotas::new(volumes, self.capacity());
-        if quotas.has_same_limits(&self.quotas) {
-            return;
+    /// Frees, among the next `slots`, those whose copies are void or over their volume's limit.
+    pub fn sweep(&mut self, net: &mut dyn ServerNet, slots: usize) {
+        let mut removals = 0;
+        for _ in 0..slots {
+            let Some(slot) = self.sweep.next_place() else { return };
+            if let Some(Some(it)) = self.slots.get(slot)
+                && (self.is_void(it) || self.quotas.is_exceeded(it.addr))
+            {
+                self.remove(net, slot as u32);
+                removals += 1;
+            }
+            if removals == MAX_SWEPT_OUT {
+                return;
+            }
         }
-        self.remove_where(net, |addr| {
-            let is_over = quotas.is_spent(addr);
-            quotas.count(addr, (!is_over).into());
-            is_over
-        });
-        self.quotas = quotas;
     }
 
     /// A volume at its limit can only replace its own blocks.

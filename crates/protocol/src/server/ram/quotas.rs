@@ -1,32 +1,42 @@
-//! How much of RAM each limited volume has, and may have.
+//! How much of RAM each volume has, and may have.
 
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{BlockAddr, VolumeId};
 use rustc_hash::FxHashMap;
 
-/// For each volume with a limit, its slots: how many it may have, and how many it has.
+/// In slots.
 #[derive(Default)]
-pub(super) struct Quotas(FxHashMap<VolumeId, (usize, usize)>);
+struct Quota {
+    limit: usize,
+    taken: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Quotas(FxHashMap<VolumeId, Quota>);
 
 impl Quotas {
-    /// The volumes' limits in a RAM of `slots`, with nothing counted yet.
-    pub fn new(volumes: &Volumes, slots: usize) -> Self {
-        let limited = volumes.by_id.values().filter_map(|it| Some((it.id, it.ram_limit?)));
-        Self(limited.map(|(id, limit)| (id, (limit.of(slots), 0))).collect())
-    }
-
-    pub fn has_same_limits(&self, other: &Self) -> bool {
-        let agrees = |(id, &(limit, _))| other.0.get(id).is_some_and(|it| it.0 == limit);
-        self.0.len() == other.0.len() && self.0.iter().all(agrees)
+    /// Takes in the volumes' limits in a RAM of `slots`. Says whether any volume is over its own.
+    /// One that is deleted, or has no victim cache, may have nothing.
+    pub fn adopt(&mut self, volumes: &Volumes, slots: usize) -> bool {
+        self.0.retain(|_, quota| quota.taken > 0);
+        self.0.values_mut().for_each(|quota| quota.limit = 0);
+        for volume in volumes.by_id.values().filter(|it| it.victim_cache) {
+            let limit = volume.ram_limit.map_or(usize::MAX, |limit| limit.of(slots));
+            self.0.entry(volume.id).or_default().limit = limit;
+        }
+        self.0.values().any(|quota| quota.taken > quota.limit)
     }
 
     pub fn is_spent(&self, addr: BlockAddr) -> bool {
-        self.0.get(&addr.volume()).is_some_and(|(limit, taken)| taken >= limit)
+        self.0.get(&addr.volume()).is_none_or(|quota| quota.taken >= quota.limit)
+    }
+
+    pub fn is_exceeded(&self, addr: BlockAddr) -> bool {
+        self.0.get(&addr.volume()).is_some_and(|quota| quota.taken > quota.limit)
     }
 
     pub fn count(&mut self, addr: BlockAddr, change: isize) {
-        if let Some((_, taken)) = self.0.get_mut(&addr.volume()) {
-            *taken = taken.strict_add_signed(change);
-        }
+        let quota = self.0.get_mut(&addr.volume()).expect("a volume in RAM has a quota");
+        quota.taken = quota.taken.strict_add_signed(change);
     }
 }
