@@ -50,6 +50,5 @@ partners. The search is quadratic, which does not matter for something that runs
 
 ## What it costs
 
-The number of shards is fixed when the cluster forms. Growing a cluster will mean moving a shard's home,
-which the map can express but nothing does yet. With 8 shards a server, such a move is an eighth of a
-server's data.
+The number of shards is fixed when the cluster forms. Growing a cluster means
+[moving shards](moving-shards.md), each a sixteenth of a server's data.
