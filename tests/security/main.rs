@@ -3,9 +3,11 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;
+mod nonsense;
 mod privacy;
 mod rights;
 mod rotation;
+mod timings;
 #[path = "../server/wire.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod wire;

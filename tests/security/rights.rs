@@ -237,3 +237,24 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     cluster.restart(server(1)).unwrap();
     cluster.wait_until_healthy(PATIENCE).unwrap();
 }
+
+#[test]
+fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let shards = || Control::new(&file).map().unwrap().shards;
+    cluster.kill(server(1));
+    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
+    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
+    let before = shards();
+    cluster.restart(server(0)).unwrap();
+    let reader = cluster.client(0).volume("db").unwrap();
+    assert_holds(&reader, 0..1, 0);
+
+    let mut witness = RawNode::connect(&file, "db");
+    let ShardEntry { shard, term, .. } = *witness.map.locate(witness.addr);
+    let seen = Version(Version::start_of(before[shard.0 as usize].term).0 + 1_000_000);
+    witness.wire.send(&ToServer::Witness { shard, term, seen });
+    witness.sync();
+    assert!(reader.read(0).unwrap_err().to_string().contains("missing acknowledged writes"));
+}

@@ -50,7 +50,7 @@ fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<(
     stream.set_nonblocking(true)?;
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
     let jobs = Jobs::new(volume).map_err(io::Error::other)?;
-    let (inbound, outbound) = (Inbound::new(), Outbound::default());
+    let (inbound, outbound) = (Inbound::default(), Outbound::default());
     Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(spin)
 }
 

@@ -39,8 +39,11 @@ const MAX_OPTION: u64 = 8192;
 
 /// What the gateway offers.
 pub struct Export<'a> {
+    /// The volume's name.
     pub name: &'a str,
+    /// In bytes.
     pub size: u64,
+    /// The gateway's credential lets it only read.
     pub read_only: bool,
 }
 

@@ -21,11 +21,13 @@ struct Partial {
     missing: usize,
 }
 
-impl Inbound {
-    pub fn new() -> Self {
+impl Default for Inbound {
+    fn default() -> Self {
         Self { buffer: vec![0; BUFFER].into(), unread: 0..0, partial: None }
     }
+}
 
+impl Inbound {
     /// Whether [`Self::next`] needs more bytes, as opposed to more room.
     pub fn is_hungry(&self) -> bool {
         self.unread.len() < REQUEST_HEADER

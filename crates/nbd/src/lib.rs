@@ -12,6 +12,13 @@ mod listener;
 mod message;
 mod outbound;
 
+/// What reads a client's bytes, for the fuzzer.
+#[doc(hidden)]
+pub mod parsers {
+    pub use crate::handshake::{Export, negotiate};
+    pub use crate::inbound::Inbound;
+}
+
 use std::fs::File;
 use std::io;
 use std::os::unix::net::UnixListener;

@@ -4,7 +4,7 @@
 //! taken only for a volume that it could write anyway, and otherwise the block is reloaded.
 
 use onecopy_auth::Access;
-use onecopy_wire::map::Volumes;
+use onecopy_protocol::server::Server;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
 use onecopy_wire::{Version, VolumeId};
 
@@ -16,8 +16,8 @@ pub enum Ruling {
     Answer(ToNode<'static>),
 }
 
-pub fn screen(access: &Access, volumes: &Volumes, message: &mut ToServer<'_>) -> Ruling {
-    let name = |id: VolumeId| volumes.by_id.get(&id).map(|volume| volume.name.as_str());
+pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> Ruling {
+    let name = |id: VolumeId| server.volumes().by_id.get(&id).map(|volume| volume.name.as_str());
     let may_write = |id| name(id).is_some_and(|name| access.may_write(name));
     // The machine itself turns away whatever is about a volume that it does not know.
     let is_foreign = |id| name(id).is_some_and(|name| !access.volumes.contains(name));
@@ -37,9 +37,15 @@ pub fn screen(access: &Access, volumes: &Volumes, message: &mut ToServer<'_>) ->
         ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Ruling::Ignore,
         ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
         ToServer::Attend(attend) if !may_write(attend.volume) => return Ruling::Ignore,
-        // A reader must not be able to depose a server, or to make a sound disk refuse.
+        // A reader must not be able to depose a server.
         ToServer::CannotReach(_) if access.read_only => return Ruling::Ignore,
-        ToServer::Witness { seen, .. } if access.read_only => *seen = Version::ZERO,
+        // A false version would stop the shard for every volume. So only a writer is believed, and
+        // only about a disk that may really have been set back.
+        ToServer::Witness { shard, seen, .. }
+            if access.read_only || !server.is_unconfirmed(*shard) =>
+        {
+            *seen = Version::ZERO;
+        }
         ToServer::Attend(_)
         | ToServer::CannotReach(_)
         | ToServer::Witness { .. }

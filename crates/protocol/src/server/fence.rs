@@ -79,6 +79,11 @@ impl Witnesses {
         }
     }
 
+    /// Forgets what nodes said of a disk that has since been made equal to another.
+    pub fn forget_versions(&mut self) {
+        self.highest_seen = Version::ZERO;
+    }
+
     /// Frees the list, once the fence that needed it has passed.
     pub fn dismiss(&mut self, term: Term) {
         if self.term <= term {

@@ -32,7 +32,7 @@ use std::ops::DerefMut;
 
 pub use io::{ConnId, ServerIo, ServerNet};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{Member, NodeId};
+use onecopy_wire::{ShardId, Member, NodeId};
 pub use primary::{Readership, Rivalry};
 pub use settings::{Fence, Population, ServerSettings, Sharing};
 
@@ -66,6 +66,11 @@ impl Server {
     /// A node's connection, if it has one.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
         self.host.nodes.connection_of(node)
+    }
+
+    /// Whether its copy of a shard is as it found it on disk, with no partner to vouch for it yet.
+    pub fn is_unconfirmed(&self, shard: ShardId) -> bool {
+        self.shards.by_id.get(&shard).is_some_and(|it| !it.was_paired)
     }
 
     /// The volumes, as far as it knows them.

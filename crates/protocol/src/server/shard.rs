@@ -37,6 +37,8 @@ pub(super) struct Shard {
     me: ServerId,
     stances: Stances,
     witnesses: Witnesses,
+    /// This process has been in sync with a partner, so its disk is no longer in doubt.
+    pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
 }
@@ -49,6 +51,7 @@ impl Shard {
             me,
             stances: Stances::new(),
             witnesses: Witnesses::default(),
+            was_paired: false,
             proposed: None,
         }
     }
@@ -99,6 +102,10 @@ impl Shard {
         (self.proposed, self.stances) = (None, Stances::new());
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
+        }
+        if !self.was_paired && entry.mirror.is_some() && entry.in_sync().any(|it| Some(it) == me) {
+            self.was_paired = true;
+            self.witnesses.forget_versions();
         }
         let is_planned = cx.host.partners[&old.partner_of(self.me)].is_leaving();
         if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() && !is_planned {

@@ -30,7 +30,7 @@ impl EventLoop {
     fn on_node_message(&mut self, link: LinkId, mut message: ToServer<'_>) {
         let links = &mut self.machine.net.links;
         if let Some(Pass { holder: Holder::Node(_, access), .. }) = links.peer(link) {
-            match rights::screen(access, self.machine.server.volumes(), &mut message) {
+            match rights::screen(access, &self.machine.server, &mut message) {
                 Ruling::Pass => {}
                 Ruling::Ignore => return,
                 Ruling::Answer(refusal) => return links.send(link, &refusal),

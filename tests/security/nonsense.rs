@@ -1,0 +1,85 @@
+//! A real server is sent seeded changes to real messages, all of which decode.
+
+use std::io::Write as _;
+use std::net::Shutdown;
+use std::thread;
+
+use onecopy_client::Placement;
+use onecopy_cluster::Control;
+use onecopy_fuzz::mutate;
+use onecopy_wire::attachment::Attend;
+use onecopy_wire::frame::{self, PREFIX};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
+use onecopy_wire::{
+    BlockAddr, Bytes, Content, ServerId, SessionId, Time, Token, Version, ZERO_BLOCK,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::common::{assert_holds, fill};
+use crate::wire::{Wire, framed, node};
+use crate::{cluster_with_volumes, file_for, issue};
+
+const CHANGES: usize = 200_000;
+
+/// The body of each kind of message, about block 0 of `volume`.
+fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
+    let volume = map.volumes.named(volume).unwrap().id;
+    let (addr, token, bytes) = (BlockAddr::new(volume, 0), Token(1), Some(Bytes(&ZERO_BLOCK)));
+    let (shard, term) = (map.locate(addr).shard, map.locate(addr).term);
+    let version = Version::start_of(term).next();
+    let write = |content| Write {
+        number: 5,
+        confirmed_below: 2,
+        retry_after: Some(version),
+        if_version: None,
+        placement: Placement::Keep,
+        content,
+    };
+    let writes = [None, Some(Content::of(&ZERO_BLOCK))].map(write).map(Action::Write);
+    let reads =
+        [Action::Read, Action::Scan, Action::Claim, Action::Reclaim { version, checksum: 0 }];
+    let volumes_revision = map.volumes.revision;
+    let request = |action| {
+        ToServer::Request(Request { id: 1, addr, term, volumes_revision, generation: None, action })
+    };
+    let others = [
+        ToServer::Notice(Notice { addr, token, reason: Reason::Evicted, hits: 1, bytes }),
+        ToServer::Lend { addr, token, hits: 1, bytes },
+        ToServer::Renew { asked: Time(1) },
+        ToServer::Left(shard, SessionId(1)),
+        ToServer::Witness { shard, term, seen: version },
+        ToServer::Attend(Attend { volume, asked: Time(1), uncleared: vec![shard] }),
+    ];
+    let all = reads.into_iter().chain(writes).map(request).chain(others);
+    all.map(|message| framed(&message).split_off(PREFIX)).collect()
+}
+
+#[test]
+fn no_message_from_a_limited_node_stops_a_server_or_changes_what_it_may_not() {
+    let cluster = cluster_with_volumes();
+    let volume = cluster.client(1 << 20).volume("db").unwrap();
+    fill(&volume, 0..256, 0, Placement::Keep);
+    let map = Control::new(cluster.file()).map().unwrap();
+    let samples = [samples(&map, "db"), samples(&map, "other")].concat();
+    let mut random = StdRng::seed_from_u64(1);
+    for holder in ["node reports --volumes db --read-only", "node app --volumes other"] {
+        let file = file_for(&cluster, &issue(&cluster, holder).0);
+        for server in [ServerId(0), ServerId(1)] {
+            let mut wire = Wire::open(&file, server, node(1, 1));
+            // The link is in the clear.
+            let mut socket = wire.stream.socket().try_clone().unwrap();
+            let reading = thread::spawn(move || wire.last_body());
+            for sample in samples.iter().cycle().take(CHANGES) {
+                if let Ok(message) = frame::decode::<ToServer<'_>>(&mutate(sample, &mut random)) {
+                    socket.write_all(&framed(&message)).unwrap();
+                }
+            }
+            socket.shutdown(Shutdown::Write).unwrap();
+            reading.join().unwrap();
+        }
+    }
+    assert_holds(&volume, 0..256, 0);
+    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..256, 0);
+}
