@@ -36,7 +36,8 @@ fn dial_all(cluster: &TestCluster, dial: u64) {
 #[ignore = "a measurement"]
 fn a_crowd_dials_one_server() {
     let cluster = TestCluster::start(2);
-    let (address, credential) = (&cluster.file().servers[0].address, cluster.file().client_credential());
+    let (address, credential) =
+        (&cluster.file().servers[0].address, cluster.file().client_credential());
     let tool = ServerClient::connect(address.as_str(), ServerId(0), &credential.unwrap(), PATIENCE);
     let mut tool = tool.unwrap();
     for dial in 1..=7 {
@@ -58,6 +59,8 @@ fn a_crowd_dials_one_server() {
             }
         });
         let all = started.elapsed();
-        println!("{each} us of the server's CPU each; all in {all:.0?}; longest wait {longest:.1?}");
+        println!(
+            "{each} us of the server's CPU each; all in {all:.0?}; longest wait {longest:.1?}"
+        );
     }
 }

@@ -32,7 +32,7 @@ use std::ops::DerefMut;
 
 pub use io::{ConnId, ServerIo, ServerNet};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{ShardId, Member, NodeId};
+use onecopy_wire::{Member, NodeId, ShardId};
 pub use primary::{Readership, Rivalry};
 pub use settings::{Fence, Population, ServerSettings, Sharing};
 
