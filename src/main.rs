@@ -18,6 +18,7 @@ mod plan;
 mod servers;
 mod status;
 mod stop;
+mod top;
 mod up;
 mod volume;
 
@@ -70,6 +71,8 @@ enum Command {
     Nbd(onecopy_nbd::Options),
     /// Show the cluster's health, and what to do about it
     Status(status::Options),
+    /// Watch hits, waits, evictions, hot blocks and resyncs, live
+    Top,
     /// Show a block's servers, its version and its cached copy
     Where(block::Target),
     /// Check that every cached copy is the only one and current, and that mirrors agree
@@ -129,6 +132,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Write(flags) => block::write(flags, global),
         Command::Nbd(options) => nbd::run(&options, global),
         Command::Status(options) => status::run(options, global),
+        Command::Top => top::run(global),
         Command::Where(target) => copies::locate(target, global),
         Command::Audit => copies::audit(global),
         Command::Bench(options) => bench::run(&options, global),

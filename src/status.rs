@@ -44,7 +44,7 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
     Ok(())
 }
 
-fn verdict(Status { verdict, shards, .. }: &Status) -> String {
+pub fn verdict(Status { verdict, shards, .. }: &Status) -> String {
     let total = shards.total;
     match verdict {
         Verdict::Healthy => format!("HEALTHY: all {total} shards have both copies in sync"),
@@ -64,7 +64,7 @@ fn warnings(status: &Status) -> String {
     Vec::from_iter(warnings.chain(status.resyncs.iter().take(ROWS).map(resync))).join("\n")
 }
 
-fn resync(&Resync { server, shards, regions, regions_done, blocks_copied }: &Resync) -> String {
+pub fn resync(&Resync { server, shards, regions, regions_done, blocks_copied }: &Resync) -> String {
     let copied = size(blocks_copied);
     format!(
         "resync of server {server}: {regions_done} of {regions} regions in {shards} shards, \
@@ -118,6 +118,6 @@ fn others(status: &Status) -> String {
 }
 
 /// A state's name, the same as in the JSON.
-fn word(state: impl Serialize) -> String {
+pub fn word(state: impl Serialize) -> String {
     or_dash(serde_json::to_value(state).unwrap_or_default().as_str())
 }
