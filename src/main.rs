@@ -12,6 +12,7 @@ mod demo;
 mod global;
 mod init;
 mod loss;
+mod manual;
 mod nbd;
 mod output;
 mod plan;
@@ -98,6 +99,14 @@ enum Command {
     DeclareLost(loss::DeclareOptions),
     /// Let a server go on from an old or empty disk, though it had the only current copy
     AcceptLoss(loss::Options),
+    /// Print a script that lets a shell complete these commands
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for each command into a directory
+    #[command(hide = true)]
+    ManPages { dir: PathBuf },
 }
 
 /// One process of the cluster file.
@@ -144,6 +153,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
+        Command::Completions { shell } => manual::completions(shell),
+        Command::ManPages { dir } => manual::man_pages(&dir),
     }
 }
 
