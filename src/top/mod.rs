@@ -27,8 +27,7 @@ pub fn run(global: &Global) -> Result<()> {
         io::stdout().is_terminal() && !global.json,
         "top needs a terminal; a script can read `onecopy status --json` or /metrics"
     );
-    let (file, stop) = (global.cluster_file()?, Stop::on_signal()?);
-    file.client_credential()?;
+    let (file, stop) = (global.cluster_file_to_inspect()?, Stop::on_signal()?);
     let statuses = watch(file);
     let view = View::new(statuses.recv()?);
     let shown = show(ratatui::try_init()?, view, &statuses, &stop);

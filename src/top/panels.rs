@@ -84,9 +84,9 @@ pub fn hot_blocks(view: &View) -> Table<'static> {
     let rows = view.hot_blocks().map(|(addr, heat)| {
         let volume = view.status.volumes.iter().flatten().find(|it| it.id == addr.volume());
         let name = volume.map_or_else(|| addr.volume().to_string(), |it| it.name.clone());
-        row([format!("{name:.8} {}", addr.block()), figure(heat)])
+        row([format!("{} {name}", addr.block()), figure(heat)])
     });
-    table("Hot blocks, sampled", ["", "a second"], rows)
+    table("Hot blocks, sampled", ["block and volume", "a second"], rows)
 }
 
 /// A column of names, and the figures to its right.

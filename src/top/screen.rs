@@ -16,7 +16,6 @@ const MAX_WARNINGS: usize = 3;
 const MAX_RESYNCS: usize = 3;
 /// From this width on, a second column of panels fits.
 const WIDE: u16 = 78;
-const SIDE: u16 = 28;
 /// From this height on, the chart fits.
 const TALL: u16 = 24;
 
@@ -45,7 +44,8 @@ pub fn draw(frame: &mut Frame<'_>, view: &View) {
 }
 
 fn columns(row: Rect) -> [Rect; 2] {
-    Layout::horizontal([Fill(1), Length(if row.width >= WIDE { SIDE } else { 0 })]).areas(row)
+    Layout::horizontal([Fill(1), Length(if row.width >= WIDE { row.width * 9 / 25 } else { 0 })])
+        .areas(row)
 }
 
 fn head(status: &Status) -> Vec<Line<'_>> {

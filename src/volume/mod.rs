@@ -1,8 +1,14 @@
-//! `volume`: making, listing, resizing and deleting volumes.
+//! `volume`: making, listing, resizing, copying and deleting volumes.
 
+mod export;
+mod import;
 mod shrink;
 
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
 use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use onecopy_client::{Access, EngineOptions, EngineVolume};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{Control, parse_size};
@@ -11,7 +17,12 @@ use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
 
 use crate::global::Global;
-use crate::output::{confirm, is_interactive, size, table};
+use crate::output::{confirm, is_interactive, remark, size, table};
+
+/// How long a shard may be without a primary that answers. A failover takes 5 s at most.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How many blocks an export or an import has in flight.
+const BATCH: usize = 512;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -61,6 +72,20 @@ pub enum Command {
         #[arg(long)]
         take_over: bool,
     },
+    /// Copy a volume to a raw image. It is consistent only if nothing writes meanwhile
+    Export {
+        /// The volume
+        name: String,
+        /// A new file, which will be sparse; a pipe or a device; or - for standard output
+        image: PathBuf,
+    },
+    /// Make a new volume from a raw image, and of its size
+    Import {
+        /// The new volume's name
+        name: String,
+        /// A file, a pipe or a device; or - for standard input
+        image: PathBuf,
+    },
     /// Delete a volume and its data
     Delete {
         /// The volume
@@ -85,11 +110,33 @@ struct Row<'a> {
     attached_to: Option<String>,
 }
 
+/// The result of an export or an import.
+#[derive(Serialize)]
+struct Copied<'a> {
+    #[serde(flatten)]
+    volume: Row<'a>,
+    data_blocks: u64,
+}
+
 pub fn run(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
     let control = Control::new(&file);
     let (done, volume) = match command {
         Command::List => return list(&control, global),
+        Command::Export { name, image } => {
+            let volume = control.volume(&name)?;
+            let blocks = export::run(&file, &name, &image)?;
+            // Anything else may be standard output under another name.
+            if image == Path::new("-") || !image.is_file() {
+                remark(Copied::of(&volume, blocks).text("exported"));
+                return Ok(());
+            }
+            return Copied::of(&volume, blocks).print("exported", global);
+        }
+        Command::Import { name, image } => {
+            let blocks = import::run(&file, &control, &name, &image)?;
+            return Copied::of(&control.volume(&name)?, blocks).print("imported", global);
+        }
         Command::Create { name, blocks } => ("created", control.create_volume(&name, blocks)?),
         Command::VictimCache { name, on } => ("changed", control.set_victim_cache(&name, on)?),
         Command::RamLimit { name, limit } => {
@@ -143,6 +190,20 @@ fn list(control: &Control, global: &Global) -> Result<()> {
     global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
 }
 
+/// Counts the bytes of so many blocks, if standard error is a terminal.
+fn progress(blocks: Option<u64>) -> Result<ProgressBar> {
+    let (bar, template) = match blocks {
+        Some(blocks) => (
+            ProgressBar::new(blocks * BLOCK_SIZE as u64),
+            "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left",
+        ),
+        None => (ProgressBar::no_length(), "{bytes}, {bytes_per_sec}"),
+    };
+    Ok(bar
+        .with_style(ProgressStyle::with_template(template)?)
+        .with_finish(ProgressFinish::AndClear))
+}
+
 fn parse_blocks(text: &str) -> Result<u64, UnitError> {
     Ok(parse_size(text)?.div_ceil(BLOCK_SIZE as u64))
 }
@@ -170,5 +231,20 @@ impl<'a> Row<'a> {
             shrinking,
             attached_to,
         }
+    }
+}
+
+impl<'a> Copied<'a> {
+    fn of(volume: &'a Volume, data_blocks: u64) -> Self {
+        Self { volume: Row::of(volume), data_blocks }
+    }
+
+    fn text(&self, done: &str) -> String {
+        let Row { name, blocks, .. } = self.volume;
+        format!("{done} {name}: {}, of which {} is data", size(blocks), size(self.data_blocks))
+    }
+
+    fn print(&self, done: &str, global: &Global) -> Result<()> {
+        global.print(self, self.text(done))
     }
 }

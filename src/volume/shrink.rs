@@ -4,33 +4,23 @@
 //! keeps the volume from growing until all are done, and each primary lists what is left. So a shrink
 //! can stop anywhere and be run again, and takes as long as there is data, whatever the size.
 
-use std::thread;
-use std::time::{Duration, Instant};
-
-use anyhow::{Context, Result, bail};
-use indicatif::{ProgressBar, ProgressStyle};
+use anyhow::{Context, Result, ensure};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
-use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::map::{ClusterMap, Volume};
-use onecopy_wire::{BlockAddr, ShardId, Version};
+use onecopy_inspect::Lister;
+use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::map::Volume;
 
-/// How long a shard may be without a primary that answers. A failover takes 5 s at most.
-const PATIENCE: Duration = Duration::from_secs(20);
-const RETRY: Duration = Duration::from_millis(50);
+use super::{PATIENCE, progress};
 
 /// Finishes the volume's shrink, if it has one under way.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {
-    let progress = ProgressBar::no_length()
-        .with_style(ProgressStyle::with_template("{human_pos} blocks discarded")?);
     while volume.shrinking {
         let map = control.map()?;
         let revision = map.volumes.revision;
         let now = map.volumes.by_id.get(&volume.id).cloned();
         volume = now.context("the volume was deleted meanwhile")?;
-        let sweep = Sweep { file, control, volume: &volume, revision, map };
-        sweep.run(&progress).context(
+        sweep(file, &volume, revision).context(
             "the volume has its new size, but cannot grow until the same command is run again \
              and finishes",
         )?;
@@ -43,63 +33,24 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
     Ok(volume)
 }
 
-struct Sweep<'a> {
-    file: &'a ClusterFile,
-    control: &'a Control,
-    volume: &'a Volume,
-    revision: u64,
-    map: ClusterMap,
-}
-
-impl Sweep<'_> {
-    fn run(mut self, progress: &ProgressBar) -> Result<()> {
-        let volume = crate::block::open(self.file, &self.volume.name)?;
-        anyhow::ensure!(volume.id() == self.volume.id, "the volume was deleted meanwhile");
-        for shard in (0..self.map.shards.len() as u32).map(ShardId) {
-            loop {
-                let left = self.left_in(shard)?;
-                if left.is_empty() {
-                    break;
-                }
-                // If this process stalls, another may finish the shrink and grow the volume again.
-                let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
-                volume.batch(discards).into_iter().try_for_each(|result| match result {
-                    Err(Error::Conflict { .. }) => Ok(()),
-                    result => result.map(drop),
-                })?;
-                progress.inc(left.len() as u64);
-            }
-        }
-        Ok(())
-    }
-
-    /// Some of the blocks still to discard, from whichever server leads the shard by now.
-    fn left_in(&mut self, shard: ShardId) -> Result<Vec<(BlockAddr, Version)>> {
-        let started = Instant::now();
+fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
+    let (volume, progress) = (crate::block::open(file, &shrunk.name)?, progress(None)?);
+    ensure!(volume.id() == shrunk.id, "the volume was deleted meanwhile");
+    let mut lister = Lister::new(file, PATIENCE)?;
+    for shard in lister.shards() {
         loop {
-            match self.ask_primary(shard) {
-                Err(_) if started.elapsed() < PATIENCE => thread::sleep(RETRY),
-                answer => {
-                    return answer.with_context(|| format!("shard {shard}; see `onecopy status`"));
-                }
+            let left = lister.past_end(shard, shrunk.id, revision)?;
+            if left.is_empty() {
+                break;
             }
-            self.map = self.control.map()?;
+            // If this process stalls, another may finish the shrink and grow the volume again.
+            let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
+            volume.batch(discards).into_iter().try_for_each(|result| match result {
+                Err(Error::Conflict { .. }) => Ok(()),
+                result => result.map(drop),
+            })?;
+            progress.inc((left.len() * BLOCK_SIZE) as u64);
         }
     }
-
-    fn ask_primary(&self, shard: ShardId) -> Result<Vec<(BlockAddr, Version)>> {
-        let primary = self.map.shards[shard.0 as usize].primary.context("it has no primary")?;
-        let file = self.file.as_of(&self.map);
-        let address = &file.server(primary.server)?.address;
-        let query =
-            Query::PastEnd { shard, volume: self.volume.id, volumes_revision: self.revision };
-        let credential = self.file.client_credential()?;
-        match ServerClient::connect(address.as_str(), primary.server, &credential, DEFAULT_TIMEOUT)?
-            .ask(&query)?
-        {
-            Answer::Blocks(blocks) => Ok(blocks),
-            Answer::Unavailable(reason) => bail!(reason),
-            _ => bail!("its primary answered another question"),
-        }
-    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ mod audit;
 mod census;
 mod findings;
 mod last_copies;
+mod lister;
 mod locate;
 mod parallel;
 mod plan;
@@ -19,6 +20,7 @@ mod warnings;
 
 pub use self::audit::{Audit, audit};
 pub use self::last_copies::last_copies;
+pub use self::lister::{ListError, Lister};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};

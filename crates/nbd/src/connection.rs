@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use onecopy_client::Volume;
+use onecopy_client::{ClusterFile, Volume};
 use onecopy_net::{clock, spin};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -31,15 +31,15 @@ struct Connection {
 }
 
 /// Serves a client until it leaves. After any work, it polls for `spin` before it sleeps.
-pub fn serve(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<()> {
-    converse(stream, volume, spin).or_else(|error| match error.kind() {
+pub fn serve(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Result<()> {
+    converse(stream, volume, file).or_else(|error| match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
         ErrorKind::WouldBlock => Err(io::Error::other("the client stalled in its handshake")),
         _ => Err(error),
     })
 }
 
-fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<()> {
+fn converse(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Result<()> {
     let size = volume.blocks() * BLOCK_SIZE as u64;
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
@@ -49,9 +49,9 @@ fn converse(stream: UnixStream, volume: &Volume, spin: Duration) -> io::Result<(
     }
     stream.set_nonblocking(true)?;
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-    let jobs = Jobs::new(volume).map_err(io::Error::other)?;
+    let jobs = Jobs::new(volume, file).map_err(io::Error::other)?;
     let (inbound, outbound) = (Inbound::default(), Outbound::default());
-    Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(spin)
+    Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(file.poll)
 }
 
 impl Connection {

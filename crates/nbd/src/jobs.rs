@@ -7,13 +7,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
-use onecopy_client::{Completion, Error, Page, Queue, Request, Response, Volume, WriteOptions};
+use onecopy_client::{
+    ClusterFile, Completion, Error, Page, Queue, Request, Response, Volume, WriteOptions,
+};
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::message::{Command, Errno, Header};
 use crate::outbound::Outbound;
+use crate::thin::{Thin, Visits};
 
 /// The most pieces of one connection that are under way.
 const DEPTH: usize = 256;
@@ -24,6 +27,8 @@ struct Job {
     /// What it writes, or has read.
     data: Vec<u8>,
     unstarted: Range<u64>,
+    /// If it clears a long range, the only blocks that need it.
+    visits: Option<Visits>,
     running: usize,
     error: Option<Errno>,
 }
@@ -48,6 +53,7 @@ struct Patches {
 pub struct Jobs {
     volume: Volume,
     queue: Queue,
+    thin: Thin,
     jobs: Slab<Job>,
     /// Jobs with pieces to start. They take turns, so a large one does not hold up small ones.
     turns: VecDeque<usize>,
@@ -56,10 +62,11 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn new(volume: &Volume) -> Result<Self, Error> {
+    pub fn new(volume: &Volume, file: &ClusterFile) -> Result<Self, Error> {
         Ok(Self {
             volume: volume.clone(),
             queue: volume.client().queue(DEPTH)?,
+            thin: Thin::new(file),
             jobs: Slab::new(),
             turns: VecDeque::new(),
             pieces: Slab::new(),
@@ -70,7 +77,9 @@ impl Jobs {
     /// Takes on a request for `range`, which is not empty.
     pub fn add(&mut self, header: Header, range: Range<u64>, payload: Vec<u8>) {
         let data = if header.command == Command::Read { vec![0; header.memory()] } else { payload };
-        let job = Job { header, data, unstarted: range, running: 0, error: None };
+        let clears = !matches!(header.command, Command::Read | Command::Write);
+        let visits = clears.then(|| self.thin.visits(self.volume.id(), &range)).flatten();
+        let job = Job { header, data, unstarted: range, visits, running: 0, error: None };
         self.turns.push_back(self.jobs.insert(job));
     }
 
@@ -204,6 +213,9 @@ impl Jobs {
 
 impl Job {
     fn cut_piece(&mut self, key: usize) -> Piece {
+        if let Some(visits) = &mut self.visits {
+            self.unstarted.start = visits.next(self.unstarted.start);
+        }
         let Range { start, end } = self.unstarted;
         let (block, skipped) = (start / BLOCK_SIZE as u64, start as usize % BLOCK_SIZE);
         let length = (BLOCK_SIZE - skipped).min((end - start) as usize);

@@ -11,6 +11,7 @@ mod jobs;
 mod listener;
 mod message;
 mod outbound;
+mod thin;
 
 /// What reads a client's bytes, for the fuzzer.
 #[doc(hidden)]
@@ -82,8 +83,8 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
     let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
-    let poll = file.poll;
-    thread::spawn(move || accept(&listener, volume, poll));
+    let file = file.clone();
+    thread::spawn(move || accept(&listener, volume, &file));
     on_ready();
     signals.forever().next();
     drop(socket_file);
@@ -91,7 +92,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)
 }
 
-fn accept(listener: &UnixListener, volume: Volume, poll: Duration) {
+fn accept(listener: &UnixListener, volume: Volume, file: &ClusterFile) {
     // Each connection's thread holds one count.
     let volume = Arc::new(volume);
     for stream in listener.incoming() {
@@ -99,10 +100,10 @@ fn accept(listener: &UnixListener, volume: Volume, poll: Duration) {
             tracing::warn!("refused a connection, as {MAX_CONNECTIONS} are open; close some");
             continue;
         }
-        let volume = volume.clone();
+        let (volume, file) = (volume.clone(), file.clone());
         let serve = |stream| {
             thread::Builder::new().name("nbd".into()).spawn(move || {
-                if let Err(error) = connection::serve(stream, &volume, poll) {
+                if let Err(error) = connection::serve(stream, &volume, &file) {
                     tracing::warn!("closed a connection: {error}");
                 }
             })

@@ -1,13 +1,15 @@
-//! Which slots are free, and whether the file must grow.
+//! Which slots are free, and whether the file needs more space or can give some back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::io;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use crate::device::Slot;
+use crate::device::{Buffer, Device, Slot};
 use crate::error::Unusable;
 use crate::format::{HEADS, PAGES_AHEAD};
+use crate::slot_set::{SlotSet, WORD};
 
 /// Free slots that the file keeps for writes on their way.
 pub const RESERVE: u64 = 2048;
@@ -20,19 +22,32 @@ const MAX_SLOTS: Slot = Slot::MAX - (1 << 24);
 const PREPARED_AHEAD: Slot = 32;
 /// Bounds the work of one turn.
 const RELEASES_PER_TURN: usize = 1024;
-const WORD: Slot = u64::BITS;
+/// Free slots beyond the reserve that are kept, so that a burst of overwrites gives nothing back.
+const SLACK: u64 = 2 * RESERVE;
+/// Each run of slots that is given back is one call, which commits wait behind.
+const RUNS_AT_ONCE: usize = 16;
 
-/// A slot is in use, then retired, then free.
+/// A change to the space that the file takes.
+pub enum Resize {
+    /// Sets space aside at its end.
+    Extend(Range<Slot>),
+    /// Sets space aside for these holes, in rising order.
+    Refill(Vec<Slot>),
+    /// Makes holes of these free slots, in rising order.
+    GiveBack(Vec<Slot>),
+}
+
+/// A slot is in use, then retired, then free, and a hole while its space is given back.
 pub struct Space {
-    /// The file's size.
+    /// Space is set aside for every slot below this, except the holes.
     capacity: Slot,
     /// Every slot from here on is free. It may be beyond the capacity.
     frontier: Slot,
     /// Slots below this have been written before, which makes writing them cheaper.
     prepared: Slot,
-    /// The free slots below the frontier: the words of a bitmap that are not zero.
-    free: BTreeMap<Slot, u64>,
-    free_count: Slot,
+    /// The free slots below the frontier.
+    free: SlotSet,
+    holes: SlotSet,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
     /// Counts the unfinished reads of a slot.
@@ -41,11 +56,16 @@ pub struct Space {
 
 impl Space {
     /// The slot that is taken for the journal's next page may lie a little past the file's end.
-    pub fn new(capacity: Slot, used: impl Iterator<Item = Slot>) -> Result<Self, Unusable> {
+    pub fn new(
+        size: Slot,
+        mut holes: Vec<Range<Slot>>,
+        used: impl Iterator<Item = Slot>,
+    ) -> Result<Self, Unusable> {
+        let capacity = holes.pop_if(|last| last.end == size).map_or(size, |last| last.start);
+        let mut frontier = capacity.min(MAX_SLOTS);
         let mut bitmap = Vec::new();
-        let mut frontier = 0;
         for slot in (0..HEADS).chain(used) {
-            if slot > capacity.min(MAX_SLOTS) + PAGES_AHEAD as Slot {
+            if slot > size.min(MAX_SLOTS) + PAGES_AHEAD as Slot {
                 return Err(Unusable::CUT_SHORT);
             }
             frontier = frontier.max(slot + 1);
@@ -59,30 +79,19 @@ impl Space {
         if let (Some(last), 1..) = (bitmap.last_mut(), frontier % WORD) {
             *last &= (1 << (frontier % WORD)) - 1;
         }
-        Ok(Self {
-            capacity,
-            frontier,
-            prepared: frontier,
-            free_count: bitmap.iter().map(|word| word.count_ones()).sum(),
-            free: (0..).zip(bitmap).filter(|&(_, word)| word != 0).collect(),
-            retired: VecDeque::new(),
-            pins: FxHashMap::default(),
-        })
+        let (mut free, mut hollow) = (SlotSet::of(bitmap), SlotSet::default());
+        let holes = holes.into_iter().flatten().take_while(|&slot| slot < capacity);
+        holes.filter(|&slot| free.remove(slot)).for_each(|slot| hollow.insert(slot));
+        let (retired, pins) = Default::default();
+        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired, pins })
     }
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.
     pub fn take(&mut self) -> Slot {
-        let Some(mut word) = self.free.first_entry() else {
+        self.free.pop_first().unwrap_or_else(|| {
             self.frontier += 1;
-            return self.frontier - 1;
-        };
-        let slot = word.key() * WORD + word.get().trailing_zeros();
-        *word.get_mut() &= word.get() - 1;
-        if *word.get() == 0 {
-            word.remove();
-        }
-        self.free_count -= 1;
-        slot
+            self.frontier - 1
+        })
     }
 
     /// If slots that were never written have been taken, the next ones to fill with zeros.
@@ -114,12 +123,7 @@ impl Space {
             match self.retired.pop_front_if(|&mut (commit, _)| commit < durable) {
                 None => return,
                 Some((_, slot)) if self.pins.contains_key(&slot) => self.retire(slot, durable),
-                Some((_, slot)) => {
-                    let (word, bit) = (self.free.entry(slot / WORD).or_default(), slot % WORD);
-                    assert!(*word >> bit & 1 == 0, "slot {slot} was freed twice");
-                    *word |= 1 << bit;
-                    self.free_count += 1;
-                }
+                Some((_, slot)) => self.free.insert(slot),
             }
         }
     }
@@ -139,19 +143,74 @@ impl Space {
         self.capacity
     }
 
-    /// Whether the reserve has been eaten into.
+    /// How many more slots are free than the reserve needs. `None` if it has been eaten into.
+    fn surplus(&self) -> Option<u64> {
+        let used = u64::from(self.frontier - self.free.len() - self.holes.len());
+        let spare = u64::from(self.capacity.checked_sub(self.frontier)? + self.free.len());
+        spare.checked_sub(RESERVE + used / USED_PER_RESERVED)
+    }
+
     pub fn is_short(&self) -> bool {
-        let used = u64::from(self.frontier - self.free_count);
-        self.frontier > self.capacity
-            || used + RESERVE + used / USED_PER_RESERVED > u64::from(self.capacity)
+        self.surplus().is_none()
     }
 
-    /// The file's next size, unless it is as large as it can be.
-    pub fn next_capacity(&self) -> Option<Slot> {
-        self.capacity.checked_add(GROWTH).filter(|&slots| slots <= MAX_SLOTS)
+    pub fn can_give_back(&self) -> bool {
+        self.free.len() > 0 && self.surplus().is_some_and(|slots| slots > SLACK)
     }
 
-    pub fn grown(&mut self, capacity: Slot) {
-        self.capacity = capacity;
+    /// The next step towards a whole reserve, unless the file is as large as it can be.
+    pub fn next_growth(&self) -> Option<Resize> {
+        if self.holes.len() > 0 && self.frontier <= self.capacity {
+            return Some(Resize::Refill(self.holes.iter().take(GROWTH as usize).collect()));
+        }
+        let end = self.capacity.checked_add(GROWTH).filter(|&slots| slots <= MAX_SLOTS)?;
+        Some(Resize::Extend(self.capacity..end))
     }
+
+    /// The highest free slots, which count as holes from now on, whatever becomes of the job.
+    pub fn give_back(&mut self) -> Resize {
+        let highest = Vec::from_iter(self.free.iter().rev().take(GROWTH as usize));
+        let runs = highest.chunk_by(|above, below| below + 1 == *above).take(RUNS_AT_ONCE);
+        let slots = Vec::from_iter(Vec::from_iter(runs).concat().into_iter().rev());
+        for &slot in &slots {
+            self.free.remove(slot);
+            self.holes.insert(slot);
+        }
+        Resize::GiveBack(slots)
+    }
+
+    pub fn resized(&mut self, resize: Resize) {
+        match resize {
+            Resize::Extend(slots) => self.capacity = slots.end,
+            Resize::Refill(slots) => {
+                for slot in slots {
+                    self.holes.remove(slot);
+                    self.free.insert(slot);
+                }
+            }
+            Resize::GiveBack(_) => {}
+        }
+    }
+}
+
+impl Resize {
+    /// Blocks. Refilled slots are written once, as new ones are, to make their next write cheaper.
+    pub fn apply(&self, device: &dyn Device) -> io::Result<()> {
+        match self {
+            Self::Extend(slots) => device.set_aside(slots.clone()),
+            Self::GiveBack(slots) => runs(slots).try_for_each(|run| device.give_back(run)),
+            Self::Refill(slots) => {
+                runs(slots).try_for_each(|run| device.set_aside(run))?;
+                if device.is_memory() {
+                    return Ok(());
+                }
+                device.write(slots, &vec![Buffer::ZERO; slots.len()])
+            }
+        }
+    }
+}
+
+/// The runs of neighbours among slots in rising order.
+pub fn runs(slots: &[Slot]) -> impl Iterator<Item = Range<Slot>> {
+    slots.chunk_by(|below, above| below + 1 == *above).map(|run| run[0]..run[run.len() - 1] + 1)
 }

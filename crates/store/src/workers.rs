@@ -8,9 +8,10 @@ use std::thread::{self, JoinHandle};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use rustix::event::{EventfdFlags, eventfd};
 
-use crate::device::{Device, Slot};
+use crate::device::Device;
 use crate::journal::Group;
 use crate::reads::FinishedRead;
+use crate::space::Resize;
 
 /// How many reads can be at a real device at once.
 const READERS: usize = 16;
@@ -18,13 +19,13 @@ const READERS: usize = 16;
 pub enum Job {
     Read(FinishedRead),
     Commit(Arc<Group>),
-    Grow(Slot),
+    Resize(Resize),
 }
 
 pub enum Done {
     Read(FinishedRead),
     Commit(io::Result<()>),
-    Grow(io::Result<Slot>),
+    Resize(io::Result<()>, Resize),
 }
 
 impl Job {
@@ -32,7 +33,7 @@ impl Job {
         match self {
             Self::Read(read) => Done::Read(read.load(device)),
             Self::Commit(group) => Done::Commit(group.commit_to(device)),
-            Self::Grow(slots) => Done::Grow(device.grow(slots).map(|()| slots)),
+            Self::Resize(resize) => Done::Resize(resize.apply(device), resize),
         }
     }
 }
@@ -42,7 +43,7 @@ struct Queues {
     writes: Sender<Job>,
 }
 
-/// The channels need no bound of their own: the store has out at most one commit, one growth and
+/// The channels need no bound of their own: the store has out at most one commit, one resize and
 /// its queue depth of reads.
 pub struct Workers {
     device: Arc<dyn Device>,

@@ -2,6 +2,8 @@
 //!
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
@@ -31,6 +33,17 @@ pub enum Query {
         volume: VolumeId,
         /// The revision of the volumes that shrank it.
         volumes_revision: u64,
+    },
+    /// A page of the blocks in a range that hold data. Answered by [`Answer::Blocks`].
+    Stored {
+        /// A shard that the server leads.
+        shard: ShardId,
+        /// The volume.
+        volume: VolumeId,
+        /// The range.
+        blocks: Range<u64>,
+        /// Where the page before ended.
+        after: Option<BlockAddr>,
     },
 }
 
@@ -65,8 +78,13 @@ pub enum Answer {
     Versions(Vec<Option<Version>>),
     /// See [`Query::Digests`].
     Digests(Vec<u64>),
-    /// See [`Query::PastEnd`]. Each has its version.
-    Blocks(Vec<(BlockAddr, Version)>),
+    /// See [`Query::PastEnd`] and [`Query::Stored`].
+    Blocks {
+        /// This page, with each block's version. It may be empty though more follow.
+        rows: Vec<(BlockAddr, Version)>,
+        /// Where it ended, if more may follow.
+        last: Option<BlockAddr>,
+    },
     /// Why there is no answer just now.
     Unavailable(String),
 }

@@ -161,7 +161,7 @@ impl World {
             Query::Digests(shard) => {
                 Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
             }
-            Query::PastEnd { .. } => unreachable!("only a shrink asks this"),
+            Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
         }
     }
 

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use onecopy_wire::activity::Activity;
-use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, PAGE, Query, Scope, ServerStatus, ShardStatus,
 };
-use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::primary::{Holdings, Primary};
 use super::shard::{Role, Shard};
@@ -22,6 +21,8 @@ impl Server {
     /// Answers a tool. The caller fills in the status's `pid`, `cpu_micros` and `device`, and passes
     /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
+        let not_ready =
+            |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
         match *query {
             Query::Status => Answer::Status(Box::new(self.status(io))),
             Query::Ram(scope) => Answer::Frames(self.ram_page(io, scope)),
@@ -41,11 +42,14 @@ impl Server {
             }
             Query::PastEnd { shard, volume, volumes_revision } => {
                 let is_informed = self.host.volumes.revision >= volumes_revision;
-                match is_informed.then(|| self.past_end(io, shard, volume)).flatten() {
-                    Some(addrs) => Answer::Blocks(addrs),
-                    None => Answer::Unavailable(format!("shard {shard} is not ready; try again")),
-                }
+                is_informed
+                    .then(|| self.past_end(io, shard, volume))
+                    .flatten()
+                    .unwrap_or_else(|| not_ready(shard))
             }
+            Query::Stored { shard, volume, ref blocks, after } => self
+                .stored(io, (shard, volume), blocks.clone(), after)
+                .unwrap_or_else(|| not_ready(shard)),
         }
     }
 
@@ -59,7 +63,7 @@ impl Server {
         }
     }
 
-    fn primary(&self, shard: ShardId) -> Option<&Primary> {
+    pub(super) fn primary(&self, shard: ShardId) -> Option<&Primary> {
         self.shards.by_id.get(&shard)?.primary()
     }
 
@@ -176,32 +180,5 @@ impl Server {
             }
         }
         (rows, None)
-    }
-
-    /// `None` while the answer could still change without another request.
-    fn past_end(
-        &self,
-        io: &ServerIo<'_>,
-        shard: ShardId,
-        volume: VolumeId,
-    ) -> Option<Vec<(BlockAddr, Version)>> {
-        let blocks = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
-        let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= blocks;
-        self.primary(shard)
-            .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
-        let mut found = Vec::new();
-        if blocks >= BlockAddr::MAX_BLOCKS {
-            return Some(found);
-        }
-        for region in 0..REGIONS {
-            let mut from = Some(BlockAddr::new(volume, blocks));
-            while let Some(start) = from.filter(|&it| is_past(it) && found.len() < PAGE) {
-                let page = io.disk.list(shard, region, start, PAGE - found.len());
-                from = page.last().map(|last| BlockAddr(last.addr.0.wrapping_add(1)));
-                let with_data = page.iter().filter(|it| is_past(it.addr) && !it.discarded);
-                found.extend(with_data.map(|it| (it.addr, it.version)));
-            }
-        }
-        Some(found)
     }
 }

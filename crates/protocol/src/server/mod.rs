@@ -16,6 +16,7 @@ mod inspect;
 mod io;
 mod leaving;
 mod leftovers;
+mod listing;
 mod mirror;
 mod nodes;
 mod pace;

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, statfs};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek, statfs};
+use rustix::io::Errno;
 
 use super::aio::Aio;
 use super::{Buffer, Device, Slot, byte_offset};
@@ -45,6 +47,11 @@ impl FileDevice {
         Ok(Self { file, kind, aio: direct.then(Aio::new).transpose()?.map(Mutex::new) })
     }
 
+    fn allocate(&self, how: FallocateFlags, slots: Range<Slot>) -> io::Result<()> {
+        let (from, length) = (byte_offset(slots.start), byte_offset(slots.end - slots.start));
+        Ok(fallocate(&self.file, how, from, length)?)
+    }
+
     /// Keeps other stores out for as long as the file is open.
     pub fn lock(&self) -> Result<(), Unusable> {
         self.file.try_lock().map_err(|error| match error {
@@ -68,12 +75,27 @@ impl Device for FileDevice {
             .map_err(|_| io::ErrorKind::FileTooLarge.into())
     }
 
-    fn grow(&self, slots: Slot) -> io::Result<()> {
-        let from = byte_offset(self.slots()?);
-        match byte_offset(slots).saturating_sub(from) {
-            0 => Ok(()),
-            more => Ok(fallocate(&self.file, FallocateFlags::empty(), from, more)?),
+    fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {
+        self.allocate(FallocateFlags::empty(), slots)
+    }
+
+    fn give_back(&self, slots: Range<Slot>) -> io::Result<()> {
+        self.allocate(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, slots)
+    }
+
+    fn holes(&self) -> io::Result<Vec<Range<Slot>>> {
+        let (size, end) = (BLOCK_SIZE as u64, byte_offset(self.slots()?));
+        let find = |what| match seek(&self.file, what) {
+            Err(Errno::NXIO) => Ok(end),
+            found => found.map(|offset| offset.min(end)),
+        };
+        let (mut holes, mut start) = (Vec::new(), find(SeekFrom::Hole(0))?);
+        while start < end {
+            let data = find(SeekFrom::Data(start))?;
+            holes.push((start / size) as Slot..data.div_ceil(size) as Slot);
+            start = find(SeekFrom::Hole(data))?;
         }
+        Ok(holes)
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod aio;
 mod file;
 
 use std::io;
+use std::ops::Range;
 
 pub use file::{FILE_NAME, FileDevice};
 use onecopy_wire::{BLOCK_SIZE, Block};
@@ -31,8 +32,14 @@ pub trait Device: Send + Sync {
     /// How many slots there are.
     fn slots(&self) -> io::Result<Slot>;
 
-    /// Sets space aside, so that no write below `slots` can run out of it.
-    fn grow(&self, slots: Slot) -> io::Result<()>;
+    /// Sets space aside, so that no write to `slots` can run out of it. They may lie past the end.
+    fn set_aside(&self, slots: Range<Slot>) -> io::Result<()>;
+
+    /// Gives the space of `slots` back to the file system. What they held is lost.
+    fn give_back(&self, slots: Range<Slot>) -> io::Result<()>;
+
+    /// Runs of slots that may have no space set aside, in order. Slots never written may be in them.
+    fn holes(&self) -> io::Result<Vec<Range<Slot>>>;
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()>;
 

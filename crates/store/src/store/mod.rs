@@ -90,7 +90,7 @@ impl Store {
         let Recovered { head, pages, catalog } = found;
         let places = catalog.index.stripes(Cursor::default()).flat_map(|(_, places)| places);
         let used = places.filter_map(Place::slot).chain(pages.iter().copied());
-        let space = Space::new(device.slots()?, used.chain([head.end.slot]))?;
+        let space = Space::new(device.slots()?, device.holes()?, used.chain([head.end.slot]))?;
         let fault_file = path.with_file_name("fault");
         let mut store = Self {
             fault: fault::injected(&fault_file),
@@ -138,6 +138,11 @@ impl Store {
     /// The file system: "tmpfs", "ext4" and so on.
     pub fn device_kind(&self) -> &'static str {
         self.workers.device().kind()
+    }
+
+    /// Gives no space back from now on. A cache would only take it again.
+    pub(crate) fn keep_space(&mut self) {
+        self.growth.give_back_at = Time::NEVER;
     }
 
     /// The shards that have a state.

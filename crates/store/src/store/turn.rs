@@ -6,26 +6,30 @@ use std::time::Duration;
 use onecopy_wire::Time;
 
 use super::Store;
-use crate::device::Slot;
 use crate::error::StoreError;
 use crate::fault::{self, Fault};
 use crate::format::Place;
+use crate::space::Resize;
 use crate::workers::{Done, Job};
 
 /// After this long without a commit, an empty one follows if it would do any good.
 pub const SEAL_DELAY: Duration = Duration::from_millis(10);
 const GROWTH_RETRY: Duration = Duration::from_millis(100);
+/// Leaves the device to commits and reads between two steps of giving space back.
+const GIVE_BACK_GAP: Duration = Duration::from_millis(10);
+const GIVE_BACK_RETRY: Duration = Duration::from_hours(1);
 /// A dropped volume is taken apart this many stripes a turn, while few slots wait to be freed.
 const REAPS_PER_TURN: usize = 64;
 const REAP_BELOW_RETIRED: usize = 1 << 16;
 
-/// Attempts to make the file larger.
+/// Attempts to make the file take more space, or less.
 #[derive(Default)]
 pub struct Growth {
     running: bool,
     /// The last one found no space.
     pub refused: bool,
     pub retry_at: Time,
+    pub give_back_at: Time,
 }
 
 impl Store {
@@ -46,6 +50,10 @@ impl Store {
             self.close_group();
         }
         self.submit_writes(now);
+        if self.give_back_deadline().is_some_and(|deadline| deadline <= now) {
+            self.growth.running = true;
+            self.workers.submit(Job::Resize(self.space.give_back()));
+        }
         // A device in memory has already answered.
         self.collect(now);
         self.check()
@@ -60,7 +68,8 @@ impl Store {
             || self.can_reap()
             || self.space.can_release(self.journal.durable_commit());
         let work = can_work.then_some(Time::ZERO);
-        let deadlines = [work, self.reads.deadline(), self.close_deadline(), self.grow_deadline()];
+        let resize = self.grow_deadline().or(self.give_back_deadline());
+        let deadlines = [work, self.reads.deadline(), self.close_deadline(), resize];
         deadlines.into_iter().flatten().min()
     }
 
@@ -99,6 +108,12 @@ impl Store {
         (self.space.is_short() && !self.growth.running).then_some(self.growth.retry_at)
     }
 
+    fn give_back_deadline(&self) -> Option<Time> {
+        let Growth { running, give_back_at, .. } = self.growth;
+        (!running && give_back_at < Time::NEVER && self.space.can_give_back())
+            .then_some(give_back_at)
+    }
+
     fn can_commit(&self) -> bool {
         !self.committing && self.journal.oldest().is_some_and(|g| g.fits(self.space.capacity()))
     }
@@ -126,8 +141,8 @@ impl Store {
         }
         if self.grow_deadline().is_some_and(|deadline| deadline <= now) {
             self.growth.running = true;
-            match self.space.next_capacity() {
-                Some(slots) => self.workers.submit(Job::Grow(slots)),
+            match self.space.next_growth() {
+                Some(resize) => self.workers.submit(Job::Resize(resize)),
                 None => self.grown(Err(io::ErrorKind::FileTooLarge.into()), now),
             }
         }
@@ -153,17 +168,24 @@ impl Store {
                 (self.committing, self.last_commit) = (false, now);
             }
             Done::Commit(Err(cause)) => self.failure = Some(cause.to_string()),
-            Done::Grow(result) => self.grown(result, now),
+            Done::Resize(result, Resize::GiveBack(_)) => {
+                let gap = result.map(|()| GIVE_BACK_GAP).unwrap_or_else(|cause| {
+                    tracing::warn!(path = %self.path.display(), %cause, "cannot give space back");
+                    GIVE_BACK_RETRY
+                });
+                (self.growth.running, self.growth.give_back_at) = (false, now + gap);
+            }
+            Done::Resize(result, resize) => self.grown(result.map(|()| resize), now),
         }
     }
 
-    fn grown(&mut self, result: io::Result<Slot>, now: Time) {
+    fn grown(&mut self, result: io::Result<Resize>, now: Time) {
         use io::ErrorKind::{FileTooLarge, Interrupted, QuotaExceeded, StorageFull};
         self.growth.running = false;
         match result {
-            Ok(slots) => {
-                self.space.grown(slots);
-                self.growth = Growth::default();
+            Ok(resize) => {
+                self.space.resized(resize);
+                (self.growth.refused, self.growth.retry_at) = (false, Time::ZERO);
             }
             Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
                 if !self.growth.refused {

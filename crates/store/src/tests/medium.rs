@@ -1,7 +1,8 @@
 //! A device in memory that remembers what is not synced, and can be made to misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -20,12 +21,14 @@ pub struct Image {
     pub unsynced: Vec<(Slot, Arc<Buffer>)>,
     synced_slots: Slot,
     pub slots: Slot,
+    /// A power cut keeps these, which is the worst for whatever they held.
+    pub holes: BTreeSet<Slot>,
 }
 
 impl Default for Image {
     fn default() -> Self {
         let durable = (0..).zip(empty_heads().map(Arc::new)).collect();
-        Self { durable, unsynced: Vec::new(), synced_slots: 2, slots: 2 }
+        Self { durable, unsynced: Vec::new(), synced_slots: 2, slots: 2, holes: BTreeSet::new() }
     }
 }
 
@@ -44,7 +47,13 @@ impl Image {
         }
         let slots = if rng.random() { self.slots } else { self.synced_slots };
         durable.split_off(&slots);
-        Self { durable, unsynced: Vec::new(), synced_slots: slots, slots }
+        Self {
+            durable,
+            unsynced: Vec::new(),
+            synced_slots: slots,
+            slots,
+            holes: self.holes.range(..slots).copied().collect(),
+        }
     }
 }
 
@@ -108,13 +117,30 @@ impl Device for Medium {
         Ok(self.state.lock().image.slots)
     }
 
-    fn grow(&self, slots: Slot) -> io::Result<()> {
-        let mut state = self.state.lock();
-        if state.max_slots.is_some_and(|max| slots > max) {
+    fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {
+        let State { image, max_slots, .. } = &mut *self.state.lock();
+        let end = image.slots.max(slots.end);
+        let holes_left = image.holes.len() - image.holes.range(slots.clone()).count();
+        if max_slots.is_some_and(|max| end - holes_left as Slot > max) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        state.image.slots = slots;
+        image.holes.retain(|slot| !slots.contains(slot));
+        image.slots = end;
         Ok(())
+    }
+
+    fn give_back(&self, slots: Range<Slot>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.image.durable.retain(|slot, _| !slots.contains(slot));
+        state.image.unsynced.retain(|(slot, _)| !slots.contains(slot));
+        state.image.holes.extend(slots);
+        state.note_step();
+        Ok(())
+    }
+
+    fn holes(&self) -> io::Result<Vec<Range<Slot>>> {
+        let holes = Vec::from_iter(self.state.lock().image.holes.iter().copied());
+        Ok(crate::space::runs(&holes).collect())
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
@@ -132,7 +158,9 @@ impl Device for Medium {
 
     fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
         let mut state = self.state.lock();
-        assert!(slots.iter().all(|&slot| slot < state.image.slots), "space was not set aside");
+        let has_space =
+            |slot: &Slot| *slot < state.image.slots && !state.image.holes.contains(slot);
+        assert!(slots.iter().all(has_space), "space was not set aside");
         state
             .image
             .unsynced

@@ -1,6 +1,8 @@
 //! Power cuts after every write and sync, recovery's own included.
 
-use onecopy_wire::Version;
+use std::time::Duration;
+
+use onecopy_wire::{BlockAddr, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -125,4 +127,38 @@ fn a_block_that_is_never_published_outlives_a_sweep() {
     let image = medium.image();
     assert!(Head::decode(&image.durable[&0]).unwrap().start.offset > 0, "no sweep finished");
     Driver::new(Medium::of(image).open().unwrap(), driver.durable).assert_contents();
+}
+
+#[test]
+fn a_power_cut_while_space_is_given_back_or_taken_again_loses_nothing() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let mut driver = Driver::on(&medium);
+    let doomed = |number| BlockAddr::new(VolumeId(2), number);
+    for number in 0..9000 {
+        driver.set(if number % 90 == 0 { block(number) } else { doomed(number) }, true);
+        if number % 500 == 499 {
+            driver.wait();
+        }
+    }
+    driver.change(Change::Drop(VolumeId(2)));
+    driver.wait();
+    medium.take_steps();
+    for _ in 0..20 {
+        driver.set(block(0), true);
+        let allowed = Allowed::of(&driver);
+        driver.wait();
+        driver.poll(Duration::from_millis(10));
+        medium.take_steps().iter().for_each(|step| allowed.check(step, &mut rng));
+    }
+    driver.idle();
+    let image = medium.image();
+    assert!(image.holes.len() > 2000, "only {} slots were given back", image.holes.len());
+
+    // The medium refuses a write to a hole, and the file has no cause to grow.
+    let medium = Medium::of(image.cut(&mut rng, |_| 1.0));
+    let counter = driver.fresh_number();
+    let mut driver = Driver::restarted(counter, medium.open().unwrap(), driver.model);
+    (0..16).for_each(|round| driver.write(round * 500..round * 500 + 500));
+    driver.assert_contents();
+    assert!(medium.image().slots <= image.slots && medium.image().holes.len() < 2000);
 }

@@ -53,6 +53,7 @@ impl Tiers {
         if !pairing::reconcile(&mut flash, &disk) {
             return Err(StoreError::DiskBehindFlash { path });
         }
+        flash.keep_space();
         let backing = Backing::new(&flash, disk, options.flash_blocks.unwrap_or(usize::MAX));
         Ok(Self { flash, backing: Some(Box::new(backing)) })
     }
