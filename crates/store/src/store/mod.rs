@@ -3,13 +3,14 @@
 mod disk;
 mod turn;
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::disk::{ShardState, Ticket};
-use onecopy_wire::{BlockAddr, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 use turn::Growth;
 pub use turn::SEAL_DELAY;
 
@@ -153,6 +154,11 @@ impl Store {
     /// Whether the block's published version takes up a slot.
     pub(crate) fn has_bytes(&self, shard: ShardId, addr: BlockAddr) -> bool {
         self.catalog.index.get(shard, addr).slot().is_some()
+    }
+
+    /// The volumes that have blocks here, staged or published.
+    pub(crate) fn volumes(&self) -> BTreeSet<VolumeId> {
+        self.catalog.volumes()
     }
 
     /// Every published block.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use onecopy_protocol::disk::{Disk, Loaded, Ticket};
-use onecopy_wire::{BlockAddr, Time, Version};
+use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -278,4 +278,19 @@ fn a_deleted_volume_leaves_both_tiers_even_in_the_middle_of_a_round() {
         rig.settle();
         rig.assert_contents();
     }
+}
+
+#[test]
+fn a_deleted_volume_gives_its_room_on_flash_back() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 0);
+    let other = |number| BlockAddr::new(VolumeId(99), number);
+    rig.write(0..10);
+    (0..16).for_each(|it| rig.stage(Change::Write(other(it), (Version(100 + it), Some(it)))));
+    (0..16).for_each(|_| rig.publish_oldest());
+    rig.settle();
+    rig.tiers.drop_volumes(&|volume| volume == VolumeId(99));
+    rig.settle();
+    rig.write(10..26);
+    assert!((0..26).all(|number| rig.timed_read(number) < DISK));
 }

@@ -1,14 +1,15 @@
 //! The disk behind a flash cache, and the list of what that cache holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use onecopy_protocol::disk::{Disk, Ticket};
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::demotion::{DEMOTION_TAG, Round};
 use super::promotion::Promotions;
+use super::purge::Purge;
 use super::view::{ERASED, Shadows};
 use crate::{FinishedRead, Store, StoreError};
 
@@ -26,13 +27,17 @@ pub struct Resident {
 pub struct Backing {
     pub disk: Store,
     pub capacity: usize,
-    pub residents: FxHashMap<BlockAddr, Resident>,
+    /// A tree, as a hash table of this size would stall the server for seconds when it grows.
+    pub residents: BTreeMap<BlockAddr, Resident>,
     /// The residents, the next to be demoted first.
     pub clock: VecDeque<BlockAddr>,
+    /// Those that came as discards, and go before all others, the last first.
+    pub discards: Vec<BlockAddr>,
     pub shadows: Shadows,
     pub round: Option<Round>,
     pub promotions: Promotions,
-    unpublished: FxHashMap<Ticket, BlockAddr>,
+    pub purge: Purge,
+    pub unpublished: FxHashMap<Ticket, BlockAddr>,
     /// The callers' records that have not been reported durable.
     unacknowledged: VecDeque<Ticket>,
     pub acknowledged: Ticket,
@@ -45,11 +50,13 @@ impl Backing {
         let mut backing = Self {
             disk,
             capacity,
-            residents: FxHashMap::default(),
+            residents: BTreeMap::new(),
             clock: VecDeque::new(),
+            discards: Vec::new(),
             shadows: Shadows::default(),
             round: None,
             promotions: Promotions::default(),
+            purge: Purge::default(),
             unpublished: FxHashMap::default(),
             unacknowledged: VecDeque::new(),
             acknowledged: Ticket::default(),
@@ -70,10 +77,9 @@ impl Backing {
     /// it frees the disk's space only once it gets there.
     pub fn admit(&mut self, shard: ShardId, addr: BlockAddr, has_bytes: bool) -> &mut Resident {
         self.residents.entry(addr).or_insert_with(|| {
-            if has_bytes {
-                self.clock.push_back(addr)
-            } else {
-                self.clock.push_front(addr)
+            match has_bytes {
+                true => self.clock.push_back(addr),
+                false => self.discards.push(addr),
             }
             Resident { shard, unpublished: 0, is_clean: false, is_referenced: false }
         })
@@ -107,20 +113,10 @@ impl Backing {
         self.shadows.toggle(flash, &self.disk, shard, addr);
     }
 
-    pub fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
-        self.disk.drop_volumes(is_deleted);
-        self.shadows.drop_volumes(is_deleted);
-        self.residents.retain(|addr, _| !is_deleted(addr.volume()));
-        self.unpublished.retain(|_, addr| !is_deleted(addr.volume()));
-        self.clock.retain(|addr| !is_deleted(addr.volume()));
-        if let Some(round) = &mut self.round {
-            round.forget(|addr| is_deleted(addr.volume()));
-        }
-    }
-
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
         self.read_favoured();
         self.disk.poll(now)?;
+        self.purge_some();
         self.demote(flash, now);
         while self.may_acknowledge(flash) {
             self.acknowledged = self.unacknowledged.pop_front().expect("one is durable");
@@ -130,8 +126,10 @@ impl Backing {
     }
 
     pub fn deadline(&self, flash: &Store) -> Option<Time> {
-        let has_work =
-            self.can_demote(flash) || self.may_acknowledge(flash) || self.can_read_favoured();
+        let has_work = self.can_demote(flash)
+            || self.purge.is_running()
+            || self.may_acknowledge(flash)
+            || self.can_read_favoured();
         if has_work { Some(Time::ZERO) } else { self.disk.deadline() }
     }
 

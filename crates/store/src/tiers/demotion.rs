@@ -38,10 +38,12 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn forget(&mut self, is_gone: impl Fn(BlockAddr) -> bool) {
-        for victim in &mut self.victims {
-            victim.take_if(|victim| is_gone(victim.addr));
-        }
+    /// Takes the chosen victims out of the round.
+    pub fn withdraw(
+        &mut self,
+        chosen: impl Fn(BlockAddr) -> bool,
+    ) -> impl Iterator<Item = BlockAddr> {
+        self.victims.iter_mut().filter_map(move |it| Some(it.take_if(|it| chosen(it.addr))?.addr))
     }
 }
 
@@ -53,9 +55,7 @@ impl Backing {
 
     pub fn can_demote(&self, flash: &Store) -> bool {
         match self.round.as_ref().map(|round| round.step) {
-            None if self.disk.is_full() => {
-                self.clock.front().is_some_and(|it| self.is_discard(flash, it))
-            }
+            None if self.disk.is_full() => self.is_discard_next(flash),
             None => self.excess() > 0,
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads)) => reads == 0,
@@ -108,27 +108,34 @@ impl Backing {
         self.shadows.toggle(flash, &self.disk, shard, addr);
     }
 
-    fn is_discard(&self, flash: &Store, addr: &BlockAddr) -> bool {
-        let resident = &self.residents[addr];
-        resident.unpublished == 0 && !flash.has_bytes(resident.shard, *addr)
+    fn is_discard_next(&self, flash: &Store) -> bool {
+        self.discards.last().or(self.clock.front()).is_some_and(|addr| {
+            let resident = &self.residents[addr];
+            resident.unpublished == 0 && !flash.has_bytes(resident.shard, *addr)
+        })
+    }
+
+    fn take_next(&mut self) -> Option<BlockAddr> {
+        self.discards.pop().or_else(|| self.clock.pop_front())
     }
 
     /// They are all that a full disk can take.
     fn choose_discards(&mut self, flash: &Store) -> Vec<Option<Victim>> {
-        let first = self.clock.iter().take(ROUND_BLOCKS);
-        let count = first.take_while(|addr| self.is_discard(flash, addr)).count();
-        self.clock
-            .drain(..count)
+        let discards =
+            std::iter::from_fn(|| self.is_discard_next(flash).then(|| self.take_next())?);
+        discards
+            .take(ROUND_BLOCKS)
             .map(|addr| Some(Victim { addr, version: Version::ZERO }))
             .collect()
     }
 
     fn choose_victims(&mut self) -> Vec<Option<Victim>> {
-        let wanted = (self.excess() + self.capacity / 16).min(ROUND_BLOCKS).min(self.clock.len());
+        let wanted =
+            (self.excess() + self.capacity / 16).min(ROUND_BLOCKS).min(self.residents.len());
         let mut victims = Vec::with_capacity(wanted);
         let mut chances = wanted * SECOND_CHANCES;
         while victims.len() < wanted
-            && let Some(addr) = self.clock.pop_front()
+            && let Some(addr) = self.take_next()
         {
             let resident = self.residents.get_mut(&addr).expect("the clock lists residents");
             if std::mem::take(&mut resident.is_referenced) && chances > 0 {

@@ -7,6 +7,7 @@ mod backing;
 mod demotion;
 mod pairing;
 mod promotion;
+mod purge;
 mod view;
 
 use std::os::fd::{AsFd, BorrowedFd};
@@ -159,10 +160,10 @@ impl Disk for Tiers {
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
-        self.flash.drop_volumes(is_deleted);
         if let Some(backing) = &mut self.backing {
-            backing.drop_volumes(is_deleted);
+            backing.drop_volumes(&self.flash, is_deleted);
         }
+        self.flash.drop_volumes(is_deleted);
     }
 
     fn is_full(&self) -> bool {

@@ -1,0 +1,60 @@
+//! Takes deleted volumes off the list of what flash holds, a few blocks at a time.
+//!
+//! One of their blocks that comes up for demotion first reads as unwritten, and leaves that way.
+
+use onecopy_protocol::disk::Disk;
+use onecopy_wire::VolumeId;
+
+use super::backing::Backing;
+use crate::Store;
+
+/// How many blocks of the clock are looked at in a turn.
+const STEP: usize = if cfg!(test) { 4 } else { 256 };
+
+/// A turn of the clock, in which these volumes' blocks leave it.
+#[derive(Default)]
+pub struct Purge {
+    volumes: Vec<VolumeId>,
+    blocks_left: usize,
+}
+
+impl Purge {
+    pub fn is_running(&self) -> bool {
+        self.blocks_left > 0
+    }
+}
+
+impl Backing {
+    /// Call it before flash drops the volumes.
+    pub fn drop_volumes(&mut self, flash: &Store, is_deleted: &dyn Fn(VolumeId) -> bool) {
+        self.disk.drop_volumes(is_deleted);
+        self.shadows.drop_volumes(is_deleted);
+        for (_, addr) in self.unpublished.extract_if(|_, addr| is_deleted(addr.volume())) {
+            self.residents.get_mut(&addr).expect("a staged block stays on flash").unpublished -= 1;
+        }
+        if let Some(round) = &mut self.round {
+            self.clock.extend(round.withdraw(|addr| is_deleted(addr.volume())));
+        }
+        for volume in flash.volumes().into_iter().filter(|&volume| is_deleted(volume)) {
+            self.purge.volumes.push(volume);
+            self.purge.blocks_left = self.clock.len();
+        }
+    }
+
+    pub fn purge_some(&mut self) {
+        for _ in 0..STEP.min(self.purge.blocks_left) {
+            self.purge.blocks_left -= 1;
+            let Some(addr) = self.clock.pop_front() else { continue };
+            // A late write to a deleted volume is left to the next purge.
+            if self.purge.volumes.contains(&addr.volume()) && self.residents[&addr].unpublished == 0
+            {
+                self.residents.remove(&addr);
+            } else {
+                self.clock.push_back(addr);
+            }
+        }
+        if !self.purge.is_running() {
+            self.purge.volumes.clear();
+        }
+    }
+}
