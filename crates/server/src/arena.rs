@@ -1,12 +1,14 @@
 //! The memory of storage RAM.
 
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use memmap2::{Advice, MmapMut};
 use onecopy_protocol::server::Arena;
 use onecopy_wire::BLOCK_SIZE;
 
 const SMALLEST_PAGE: usize = 4096;
+/// The kernel clears a few GB a second for each thread, and one is started for each such piece.
+const PIECE_BYTES: usize = 4 << 30;
 
 /// Takes as many whole blocks as fit in `bytes`, all at once, so that no request meets a page fault
 /// and a shortage shows at the start.
@@ -20,7 +22,11 @@ pub fn allocate(bytes: u64) -> io::Result<Arena> {
     arena.advise(Advice::DontDump)?;
     // Refused only by a kernel that has no huge pages.
     let _ = arena.advise(Advice::HugePage);
-    arena.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0);
+    thread::scope(|scope| {
+        for piece in arena.chunks_mut(PIECE_BYTES) {
+            scope.spawn(|| piece.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0));
+        }
+    });
     Ok(Box::new(arena))
 }
 

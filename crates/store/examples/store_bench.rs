@@ -5,6 +5,7 @@ use std::error::Error;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use onecopy_protocol::disk::{Disk, Loaded};
@@ -154,6 +155,13 @@ fn index(dir: &Path, blocks: u64) -> Result {
     }
     turns.print("turns of 4,096 new blocks");
     bench.store.close()?;
+    // In a new process, whose memory holds nothing else.
+    let mut reopen = Command::new(std::env::current_exe()?);
+    let status = reopen.arg("reopen").arg(dir).arg(blocks.to_string()).status()?;
+    if status.success() { Ok(()) } else { Err(status.to_string().into()) }
+}
+
+fn reopen(dir: &Path, blocks: u64) -> Result {
     let started = Instant::now();
     let mut bench = Bench::open(dir, Duration::ZERO)?;
     println!("opened in {:.1?}", started.elapsed());
@@ -178,6 +186,7 @@ fn main() -> Result {
         ["index", dir, n] => {
             index(tempfile::tempdir_in(dir)?.path(), n.parse::<u64>()? * 1_000_000)
         }
+        ["reopen", dir, blocks] => reopen(dir.as_ref(), blocks.parse()?),
         _ => Err("usage: store_bench io DIR | store_bench index DIR MILLIONS_OF_BLOCKS".into()),
     }
 }

@@ -23,6 +23,7 @@ mod index;
 mod journal;
 mod reads;
 mod recovery;
+mod replay;
 mod slot_set;
 mod space;
 mod store;

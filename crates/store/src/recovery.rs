@@ -1,7 +1,7 @@
 //! Finds the last whole commit, and replays the journal up to it.
 
 use std::collections::VecDeque;
-use std::io;
+use std::{io, thread};
 
 use onecopy_wire::checksum;
 
@@ -10,6 +10,7 @@ use crate::device::{Buffer, Device, Slot};
 use crate::error::Unusable;
 use crate::format::{Body, Entry, Head};
 use crate::journal::Reader;
+use crate::replay::Replay;
 
 pub struct Recovered {
     pub head: Head,
@@ -22,10 +23,12 @@ impl Recovered {
     /// Only reads.
     pub fn read(device: &dyn Device) -> Result<Self, Unusable> {
         let head = last_whole_commit(device)?;
-        let mut catalog = Catalog::default();
-        let pages =
-            Reader { device, head: &head }.read(head.start, |entry| catalog.replay(entry))?;
-        Ok(Self { head, pages, catalog })
+        thread::scope(|scope| {
+            let mut replay = Replay::new(scope);
+            let pages =
+                Reader { device, head: &head }.read(head.start, |entry| replay.add(entry))?;
+            Ok(Self { head, pages, catalog: replay.finish() })
+        })
     }
 
     /// Makes what was read durable, as a killed process may have left it in the device's cache. Then

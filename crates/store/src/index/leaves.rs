@@ -62,6 +62,17 @@ impl Leaves {
         })
     }
 
+    /// Takes over other leaves. Returns by how much their ids have risen.
+    pub fn append(&mut self, mut other: Self) -> LeafId {
+        let first = (self.chunks.len() * CHUNK) as LeafId;
+        self.unused.extend(self.count..first);
+        self.unused.extend(other.unused.iter().map(|leaf| first + leaf));
+        self.wide.extend(other.wide.iter().map(|(&(leaf, at), &it)| ((first + leaf, at), it)));
+        self.chunks.append(&mut other.chunks);
+        self.count = first + other.count;
+        first
+    }
+
     /// Gives a leaf back, and returns what it held.
     pub fn remove(&mut self, leaf: LeafId) -> [Place; STRIPE] {
         self.unused.push(leaf);

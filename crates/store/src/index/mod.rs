@@ -77,6 +77,15 @@ impl Index {
         self.leaves.len()
     }
 
+    /// Takes in an index of other shards, which has no dropped volume left to reap.
+    pub fn absorb(&mut self, mut other: Self) {
+        let first_leaf = self.leaves.append(other.leaves);
+        let stripes = other.runs.values_mut().flat_map(|run| &mut run.stripes);
+        stripes.for_each(|entry| entry.leaf += first_leaf);
+        self.runs.append(&mut other.runs);
+        self.volumes.append(&mut other.volumes);
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.volumes.iter().copied()
     }

@@ -22,7 +22,7 @@ impl Reader<'_> {
     pub fn read(
         &self,
         at: Position,
-        visit: impl FnMut(Entry<'_>),
+        visit: impl FnMut(Entry<'static>),
     ) -> Result<VecDeque<Slot>, Unusable> {
         thread::scope(|scope| self.read_with(ReadAhead::new(scope, self.device), at, visit))
     }
@@ -31,7 +31,7 @@ impl Reader<'_> {
         &self,
         mut source: ReadAhead<'_, '_>,
         mut at: Position,
-        mut visit: impl FnMut(Entry<'_>),
+        mut visit: impl FnMut(Entry<'static>),
     ) -> Result<VecDeque<Slot>, Unusable> {
         let mut pages = VecDeque::new();
         let mut stream = Vec::new();
@@ -61,7 +61,7 @@ impl Reader<'_> {
 /// Leaves in `stream` the part of a group whose end has not been read yet.
 fn visit_whole_groups(
     stream: &mut Vec<u8>,
-    visit: &mut impl FnMut(Entry<'_>),
+    visit: &mut impl FnMut(Entry<'static>),
 ) -> Result<(), Unusable> {
     let mut unread = &stream[..];
     while let Some((&length, rest)) = unread.split_first_chunk()
