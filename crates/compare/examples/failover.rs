@@ -1,0 +1,129 @@
+//! Times what the loss of one server costs the Larkspur cluster under an open-loop load.
+//!
+//! `cargo run --release -p onecopy-compare --example failover -- target/release/onecopy`
+//!
+//! Each fault comes just after `bench` begins to measure. So the longest wait is the time until
+//! service resumed, and the percentiles cover the failover and what follows it.
+
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum};
+use onecopy_client::ClusterFile;
+use onecopy_launch::{LocalCluster, Role, Spec, cores};
+use onecopy_wire::ServerId;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const VICTIM: Role = Role::Server(ServerId(0));
+/// `bench` reports on its warm-up 5 s into it. It is this much longer, and the fault twice as much.
+const MARGIN: Duration = Duration::from_millis(400);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Parser)]
+struct Options {
+    onecopy: PathBuf,
+    #[arg(long, default_value_t = 36)]
+    servers: u32,
+    #[arg(long, default_value = "500k")]
+    rate: String,
+    #[arg(long, default_value = "fast")]
+    fence: String,
+    #[arg(long, value_delimiter = ',', default_value = "none,kill,freeze,empty-disk")]
+    faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Fault {
+    None,
+    Kill,
+    Freeze,
+    /// A kill, and a restart that must copy everything.
+    EmptyDisk,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let dir = TempDir::with_prefix_in("onecopy-failover-", "/dev/shm")?;
+    // On a thread of its own, so that `bench` finds the cores that the servers leave.
+    let started = thread::scope(|scope| scope.spawn(|| start(&options, &dir)).join());
+    let mut cluster = started.expect("no panic")?;
+    println!("fault reads/s | RAM hit p50 p99 us | longest read, write ms | settled s");
+    for &fault in &options.faults {
+        let (report, settled) = measure(&options, &mut cluster, fault)?;
+        let field = |path| report.pointer(path).and_then(Value::as_f64).context(path);
+        println!(
+            "{fault:?} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {settled:.1?}",
+            field("/reads_per_s")?,
+            field("/latency_us/ram_hit/p50")?,
+            field("/latency_us/ram_hit/p99")?,
+            field("/latency_us/all_misses/max")? / 1e3,
+            field("/latency_us/write/max")? / 1e3,
+        );
+        cluster.restart(VICTIM)?;
+        cluster.wait_until_settled(PATIENCE)?;
+    }
+    Ok(())
+}
+
+fn start(options: &Options, dir: &TempDir) -> Result<LocalCluster> {
+    let spec = Spec {
+        servers: Some(options.servers),
+        ram: Some(52 << 20),
+        flash_latency: Some(Duration::from_micros(250)),
+        ..Spec::default()
+    };
+    cores::leave_some_for_nodes(options.servers as usize)?;
+    let mut cluster = LocalCluster::prepare(&options.onecopy, dir.path(), &spec)?;
+    let fence = serde_json::from_value(options.fence.as_str().into())?;
+    let mut file = ClusterFile::load(cluster.file_path())?;
+    file.fence = fence;
+    file.save(cluster.file_path())?;
+    cluster.start_all()?;
+    cluster.wait_until_settled(PATIENCE)?;
+    Ok(cluster)
+}
+
+/// The report of `bench`, and how long the resync and the hand-back took, if there were any.
+fn measure(
+    options: &Options,
+    cluster: &mut LocalCluster,
+    fault: Fault,
+) -> Result<(Value, Option<Duration>)> {
+    let mut bench = Command::new(&options.onecopy)
+        .args("bench --json --workload larkspur --no-audit --duration 5s --rate".split(' '))
+        .args([&options.rate, "--warmup", &format!("{}ms", 5000 + MARGIN.as_millis())])
+        .env("ONECOPY_CLUSTER", cluster.file_path())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    let mut notes = BufReader::new(bench.stderr.take().expect("it is piped")).lines().flatten();
+    notes.find(|line| line.starts_with("warming up")).context("`bench` did not start")?;
+    thread::sleep(2 * MARGIN);
+    let settled = inject(cluster, fault)?;
+    let notes: Vec<_> = notes.collect();
+    let output = bench.wait_with_output()?;
+    ensure!(output.status.success(), "`bench` failed: {notes:?}");
+    Ok((serde_json::from_slice(&output.stdout)?, settled))
+}
+
+fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> {
+    match fault {
+        Fault::None => {}
+        Fault::Kill => cluster.kill(VICTIM),
+        Fault::Freeze => cluster.freeze(VICTIM)?,
+        Fault::EmptyDisk => {
+            cluster.kill(VICTIM);
+            fs::remove_dir_all(cluster.data_dir(VICTIM))?;
+            let started = Instant::now();
+            cluster.restart(VICTIM)?;
+            cluster.wait_until_settled(PATIENCE)?;
+            return Ok(Some(started.elapsed()));
+        }
+    }
+    Ok(None)
+}
