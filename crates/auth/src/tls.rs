@@ -70,5 +70,7 @@ impl Settings {
 #[allow(deprecated, reason = "it has no post-quantum key exchange, as docs/security.md says")]
 fn provider() -> CryptoProvider {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    // The default is P-384, which costs a server several times as much.
+    let kx_groups = vec![ring::kx_group::X25519];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
