@@ -61,9 +61,11 @@ Wrong guesses on the way:
   its RAM grows old, and the ledger objected. That is safe only if no node takes its answers. The ledger
   now excuses it only while every node that the server has sent blocks to refuses that term.
 - **Durability of a shard whose last disk was set back.** The fault itself breaks it. Until an operator
-  accepts the loss, only the callers' history is checked there.
-- **A damaged block in a resync** is stored damaged on purpose. That is allowed only for blocks that a
-  fault damaged.
+  accepts the loss, only the callers' history is checked there. At first that excused shards whose disk
+  had lost nothing too, for the rest of the run. Now the disk must lack a version that a caller has seen,
+  and a run that ends with such a shard fails.
+- **A damaged block in a resync** is stored damaged on purpose. That is allowed only for the very
+  version that a fault damaged. Excusing the whole block hid its later versions from three checks.
 - **Two waits.** A partner hears of freed space with the next heartbeat (seed 1288), so the final audit
   starts 500 ms after the repairs. A node rightly answers from its cache until its lease ends (seed 5903),
   so the operator accepts a loss no sooner than one lease after it.

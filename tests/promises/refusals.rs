@@ -83,7 +83,8 @@ fn a_survivor_with_an_empty_disk_refuses_until_it_is_declared_lost() {
     rig.spawn(Server(1));
     assert_refuses(&rig, "disk-behind");
     rig.kill(&[Server(0)]);
-    rig.cli.ok("declare-lost 0 --yes");
+    let said = String::from_utf8(rig.cli.run("declare-lost 0 --yes").unwrap()).unwrap();
+    assert!(said.contains("stay unavailable") && said.contains("--accept-data-loss"), "{said}");
     assert_refuses(&rig, "server-down");
     rig.cli.ok("declare-lost 0 --accept-data-loss --yes");
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));

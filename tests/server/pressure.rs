@@ -59,7 +59,7 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
                 blocks += 1;
             }
             ToNode::Reply { reply: Reply::Busy, .. } => busy += 1,
-            ToNode::Resume(_) if busy > 0 => {}
+            ToNode::Resume(shard) if busy > 0 && shard == map.locate(addr).shard => {}
             other => panic!("{other:?}"),
         }
     }

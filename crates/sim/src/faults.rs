@@ -173,8 +173,10 @@ impl Sim {
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::Damage(at, addr) => {
-                self.damaged.push(addr);
-                self.servers[at].disk.damage(world.coordinators.map().locate(addr).shard, addr);
+                let shard = world.coordinators.map().locate(addr).shard;
+                let disk = &mut self.servers[at].disk;
+                disk.damage(shard, addr);
+                self.damaged.push((addr, disk.durable.shard(shard).cell(addr).version));
             }
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
@@ -235,7 +237,14 @@ impl Sim {
 
     fn swap_disk(&mut self, server: usize, image: Image) {
         self.stop(Host::Server(server), false);
-        self.ruined.extend(self.resting_on(server));
+        let history = &self.world.history;
+        let lost = history.blocks().filter_map(|addr| {
+            let shard = self.map().locate(addr).shard;
+            (image.shard(shard).cell(addr).version < history.latest(addr)).then_some(shard)
+        });
+        let resting = self.resting_on(server);
+        let ruined: Vec<_> = lost.filter(|shard| resting.contains(shard)).collect();
+        self.ruined.extend(ruined);
         self.servers[server].replace_disk(image);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{BlockAddr, ShardId, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use crate::callers::Callers;
 use crate::check::Verdict;
@@ -22,8 +22,8 @@ pub struct Sim {
     pub(crate) servers: Vec<ServerHost>,
     pub(crate) nodes: Vec<NodeHost>,
     pub(crate) callers: Callers,
-    /// Blocks that were damaged on some disk.
-    pub(crate) damaged: Vec<BlockAddr>,
+    /// The versions of blocks that were damaged on some disk.
+    pub(crate) damaged: Vec<(BlockAddr, Version)>,
     /// Shards that have lost their last current disk, until an operator accepts that.
     pub(crate) ruined: Vec<ShardId>,
     /// The newest generations that have started, and that have detached.

@@ -167,8 +167,10 @@ impl Sim {
             let blocks = image.blocks.iter();
             let live = blocks.filter(|(addr, _)| !self.map().volumes.is_deleted(addr.volume()));
             // A primary cannot copy bytes that it has lost.
-            let stamp = |addr, stamp| if self.damaged.contains(&addr) { None } else { stamp };
-            let live = live.map(|(&addr, cell)| (addr, cell.version, stamp(addr, cell.stamp)));
+            let live = live.map(|(&addr, &cell)| {
+                let is_excused = self.damaged.contains(&(addr, cell.version));
+                (addr, cell.version, (!is_excused).then_some(cell))
+            });
             (&image.state, live.collect::<Vec<_>>())
         });
         ensure(first == second, Promise::Saved, || {

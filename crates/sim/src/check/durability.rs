@@ -21,7 +21,7 @@ impl Sim {
             let disk = &self.servers[member.server.0 as usize].disk;
             let cell = disk.durable.shard(entry.shard).cell(addr);
             let same = match cell.damaged {
-                true => self.damaged.contains(&addr),
+                true => self.damaged.contains(&(addr, cell.version)),
                 false => seen.is_none_or(|seen| seen == cell.stamp.unwrap_or(Stamp::ZEROS)),
             };
             let held = cell.version > latest || cell.version == latest && same;

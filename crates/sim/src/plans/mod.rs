@@ -158,11 +158,15 @@ impl Sim {
         self.await_idle()?;
         self.await_health()?;
         self.excuse(&[]);
+        ensure(self.ruined.is_empty(), Promise::Saved, || {
+            format!("shards {:?} went on from a lost disk without an operator", self.ruined)
+        })?;
         let live = |addr: &BlockAddr| !self.map().volumes.is_deleted(addr.volume());
         let blocks: Vec<_> = self.world.history.blocks().filter(live).collect();
         for (index, addr) in blocks.into_iter().enumerate() {
-            let op =
-                if self.damaged.contains(&addr) { Op::Write(Placement::Keep) } else { Op::Read };
+            let latest = self.world.history.latest(addr);
+            let may_be_damaged = self.damaged.iter().any(|&(of, at)| of == addr && at >= latest);
+            let op = if may_be_damaged { Op::Write(Placement::Keep) } else { Op::Read };
             self.call(index % self.nodes.len(), addr, op)?;
         }
         self.await_clean_audit()
