@@ -235,7 +235,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, 0..1024, 0, Placement::Uncached);
     cluster.restart(server(1)).unwrap();
-    cluster.wait_until_healthy(PATIENCE).unwrap();
+    cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
 }
 
 #[test]

@@ -129,11 +129,6 @@ impl LocalCluster {
         self.children.iter_mut().filter_map(Child::reap).collect()
     }
 
-    /// Waits until every shard has both copies in sync.
-    pub fn wait_until_healthy(&mut self, timeout: Duration) -> Result<Status, LaunchError> {
-        self.wait_until(timeout, |status| status.healthy)
-    }
-
     /// Waits until it is healthy, the coordinators have a leader, and no shard is about to move.
     pub fn wait_until_settled(&mut self, timeout: Duration) -> Result<Status, LaunchError> {
         self.wait_until(timeout, |status| status.settled)
