@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{ServerId, ShardId, Time};
 
-use super::{Frames, Io, Node, NodeIo};
+use super::{Frames, Io, Node};
 use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
 
@@ -13,8 +13,6 @@ use crate::timing::REDIAL;
 const RENEW_BELOW: Duration = Duration::from_millis(700);
 /// The least time between renewals, which also test a connection that has requests waiting.
 const RENEW_GAP: Duration = Duration::from_millis(150);
-/// After this long, a renewal goes along with the next request.
-const RENEW_ALONG: Duration = Duration::from_millis(200);
 /// A session is left once its lease has been out for this long.
 const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
 /// A server's partners are told after it has been silent for this long.
@@ -59,20 +57,6 @@ impl Link {
 
     pub fn asked(&mut self, now: Time) {
         self.silent_since.get_or_insert(now);
-    }
-
-    /// Renews early, in the packet of a request that is leaving. Left to the tick, the renewals
-    /// for hundreds of servers would each take a packet, and all at the same moment.
-    pub fn renew_along<P>(&mut self, io: &mut NodeIo<'_, P>, server: ServerId) {
-        if io.now - self.renewed >= RENEW_ALONG {
-            self.renew(io, server);
-        }
-    }
-
-    fn renew<P>(&mut self, io: &mut NodeIo<'_, P>, server: ServerId) {
-        (self.renewed, self.is_in_doubt) = (io.now, false);
-        self.asked(io.now);
-        io.net.send(server, &ToServer::Renew { asked: io.now });
     }
 }
 
@@ -179,7 +163,10 @@ impl<F: Frames + ?Sized> Node<F> {
             self.leave_session(io, shard);
         }
         if due {
-            self.link(server).renew(io, server);
+            let link = self.link(server);
+            (link.renewed, link.is_in_doubt) = (io.now, false);
+            link.asked(io.now);
+            io.net.send(server, &ToServer::Renew { asked: io.now });
         }
     }
 

@@ -94,17 +94,13 @@ impl<F: Frames + ?Sized> Node<F> {
         covers: usize,
     ) -> InFlight {
         let id = self.next_number();
-        let shard = self.shard(self.shard_of(addr));
-        let (term, holds_frames) = (shard.entry.term, shard.held > 0);
+        let term = self.shard(self.shard_of(addr)).entry.term;
         let (volumes_revision, generation) = (self.volumes.revision, self.generation());
         let request = Request { id, addr, term, volumes_revision, generation, action };
         io.net.send(server, &ToServer::Request(request));
         let link = self.link(server);
         link.asked(io.now);
         link.requests += 1;
-        if holds_frames {
-            link.renew_along(io, server);
-        }
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.sweep.reclaims += usize::from(is_reclaim);
         InFlight { id, server, sent: io.now, covers, is_reclaim }
