@@ -28,7 +28,7 @@ pub fn requests(view: &View) -> Table<'static> {
         line("writes", view.rate(|it| it.writes), 0.0, view.waits(|it| &it.write)),
         line("recalls", view.rate(|it| it.recalls), 0.0, Waits::default()),
     ];
-    let header = ["", "a second", "of reads", "median", "99%"];
+    let header = ["", "a second", "share", "median", "99%"];
     table("Requests, and their wait in the server", header, rows)
 }
 
@@ -77,7 +77,7 @@ pub fn servers(view: &View, height: u16) -> Table<'static> {
         count if count > room => format!("Servers: {room} of {count}, troubled or busiest"),
         _ => "Servers".into(),
     };
-    table(&title, ["", "reads", "from RAM", "RAM full", "leads"], rows)
+    table(&title, ["", "reads", "RAM hits", "full", "leads"], rows)
 }
 
 pub fn hot_blocks(view: &View) -> Table<'static> {

@@ -1,8 +1,9 @@
-//! `/metrics`, `/livez` and `/readyz` of real processes, and what Prometheus makes of them.
+//! `/metrics`, `/livez` and `/readyz` of real processes, what Prometheus makes of them, and `top`.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod prometheus;
+mod top;
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;

@@ -1,0 +1,31 @@
+# Giving space back
+
+The store reused freed slots, but its file never shrank, so deleting a volume freed nothing for the file system.
+
+| option | verdict |
+|---|---|
+| Truncate the free end | Not built. One live block near the end keeps everything. |
+| Move live blocks down, then truncate | Not built. It rewrites data that did not change, and adds a kind of commit to get wrong. |
+| Punch holes in free slots | Chosen. No head refers to a free slot, so a crash at any point is harmless, and the format is unchanged. |
+
+The catch is the reserve. Staging a write cannot fail, so every free slot must have its space. A hole is therefore not free:
+it is allocated and zeroed again, on the store's write thread, before it is. Holes are not recorded; a start asks the file
+system. ext4 reports space that is allocated but unwritten as a hole too, which costs only a needless `fallocate`.
+
+Commits wait behind each punch, so a step is at most 2 MiB in 16 calls, with 10 ms between steps. 32 MiB of slack keeps a
+burst of overwrites from punching and refilling in turn. On tmpfs a step runs on the server's thread, as growth does.
+
+Measured on ext4 on a busy shared machine, with 3 servers under `bench --workload larkspur`:
+
+| | |
+|---|---|
+| deleting 1 GiB of 2 GiB | Each file went from about 1,480 MiB to 818 to 851 MiB in about 6 s. One server was killed meanwhile. The other volume exported unchanged. |
+| writes during a deletion, median and 99th percentile | 0.41 and 13.4 ms, against 0.44 and 14.7 ms without; one run of 6 s each |
+
+## Thin ranges
+
+A trim read every block of its range to find the few with data. The listing that a shrink used now takes any range and a
+cursor, and serves exports and long trims too. `qemu-io` discarded a nearly empty 1 TiB in 2.2 s, 1 GiB at a time.
+
+Only an administrator may inspect a server, so a gateway with a node's credential still reads every block. A listing in the
+nodes' own protocol would lift that, and would serve the library's `discard_range` too.

@@ -1,0 +1,30 @@
+# Metrics without touching the data path
+
+A server is one thread that owns its counters. A scrape must not make it share them, and `/livez` must notice when that
+thread is stuck, which an HTTP thread beside it would not.
+
+| option | verdict |
+|---|---|
+| Atomic counters in a registry | Not built. It puts shared state into state machines that the simulator runs, and says nothing about a stuck thread. |
+| The thread publishes a snapshot each tick | Not built. It works, but is a second way to the same figures, and coordinators would need a third. |
+| The HTTP thread asks its own process, as `status` does | Chosen. One rule in the handshake lets a server inspect itself. The link is kept, and asked ten times a second at most. |
+
+With only the main thread of a server paused, through `ptrace`, `/livez` gave 503 after 3.1 to 3.2 s, and 200 again once it ran.
+
+## Waits
+
+A flash read, a peer's answer and a write span several events, each of which has the time already, so they cost an addition.
+A RAM hit is answered within one event, and would always show zero. So the event loop reads the clock when it wakes and
+after it has sent, and all of that round's hits share the difference. Two clock reads, the histogram and the sample of hot
+blocks took 57 ns together in a loop of 20 million, on a busy machine. `demo` there gave 36 to 52 µs for a RAM hit, so no wait is
+sampled. We did not look for that difference end to end, as it is far below the spread between runs.
+
+Hot blocks are sampled, since counting them all would need a table: one request in 61 goes to a ring of 256, and `top` does
+the arithmetic.
+
+## What the real Prometheus caught
+
+The first histograms had no `+Inf` bucket. We had passed `f64::MAX` as the last bound, and the library wants infinity. The
+page parsed and the counts were right, so our own test passed; every `histogram_quantile` on the dashboard was empty.
+The test now wants a number from each panel's query, and from each series that a rule names. The dashboard itself has not
+been loaded into Grafana.
