@@ -49,8 +49,9 @@ so here is each run, in transactions a second, alternating on and off:
 
 The read-write mix shows no gain. Its runs differ far more among themselves than between on and off, and the WAL shared
 one disk with all three servers. In its two runs where a hit took 80 µs it reached 6,000, and in the others a hit took
-220 to 640 µs. It needs measuring on a quiet machine. So does spinning: with `poll` at 0 and at 500 µs for PostgreSQL
-alone, at a load of 90, neither won.
+220 to 640 µs. Three later pairs said the same (on: 1,293, 5,950 and 3,144; off: 1,779, 5,256 and 3,376). It needs
+measuring on a quiet machine. So does spinning: with `poll` at 0 and at 500 µs for PostgreSQL alone, at a load of 90,
+neither won.
 
 We expected the one relay thread to be the limit at 16 clients. In a slow run it spent 8% of its time yielding, so it
 was not, and in the best it carried 118,000 reads and as many evictions a second.
