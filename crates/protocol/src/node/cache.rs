@@ -56,8 +56,13 @@ impl<F: Frames + ?Sized> Node<F> {
         let Frame { addr, token, .. } = frame;
         let session = self.shard(frame.lease.shard).session;
         let Some(session) = session.filter(|_| !self.is_hidden(frame)) else { return };
-        let wanted = (self.settings.population != Population::Reload || self.is_attached())
-            && has_victim_cache(&self.volumes, addr.volume());
+        let ships = match self.settings.population {
+            Population::Ship => true,
+            Population::Reload => false,
+            Population::ByLoad => !self.link(session.server).congestion.is_on(io.now),
+        };
+        let wanted =
+            (ships || self.is_attached()) && has_victim_cache(&self.volumes, addr.volume());
         let shed = wanted && io.net.is_backed_up(session.server);
         if shed && !Guard::ReleaseNeverShed.holds() {
             return;

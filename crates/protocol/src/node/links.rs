@@ -5,6 +5,7 @@ use std::time::Duration;
 use onecopy_wire::session::ToServer;
 use onecopy_wire::{ServerId, ShardId, Time};
 
+use super::congestion::Congestion;
 use super::{Frames, Io, Node};
 use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
@@ -42,6 +43,7 @@ pub(super) struct Link {
     pub requests: usize,
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
+    pub congestion: Congestion,
     renewed: Time,
     complained: Time,
 }

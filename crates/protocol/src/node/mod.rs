@@ -6,6 +6,7 @@
 
 mod attachment;
 mod cache;
+mod congestion;
 mod frames;
 mod io;
 mod links;

@@ -38,6 +38,9 @@ impl<F: Frames + ?Sized> Node<F> {
         let mut queue = self.queues.remove(&addr).expect("it has a request in flight");
         queue.in_flight = None;
         self.retire(request);
+        if let Reply::Block { source: Source::Ram, .. } = reply {
+            self.link(server).congestion.note_hit(request.sent, io.now);
+        }
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
         let mut answered = Answered { addr, request, queue, grant, is_installed: false };

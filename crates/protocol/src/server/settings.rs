@@ -26,7 +26,7 @@ pub enum Sharing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Population {
-    /// The node ships the bytes unless its connection is backed up. Then the server reloads them.
+    /// The node ships the bytes unless they queue on the way. Then the server reloads them.
     #[default]
     ByLoad,
     /// The node ships the bytes, or the population is dropped.
