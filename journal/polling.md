@@ -5,7 +5,8 @@ A RAM hit is a few microseconds of work between two wake-ups, and waking an idle
 database computes on the cores where its client waits, and an idle cluster must use almost no CPU.
 
 **Chosen:** poll for 500 µs after real work and before a slow-tier deadline, yield between polls,
-and rest from polling after a yield that lasted over 1 ms. Nothing is pinned.
+and rest from polling after yields that last over 1 ms. [Holding the peak](peak-load.md) came later: it made
+rests rarer, and divides the cores of a crowded machine.
 
 All figures are from one virtual machine (32 Xeon cores, Linux 7.3, 250 Hz), over loopback TCP, as
 p50 / p99 in µs. Each is one run of 1 to 3 s, and other jobs often ran beside it, so trust large
@@ -60,7 +61,7 @@ core" has plain yielding, and plain spinning is that with the yield taken out.
 | pinning (`--pin`) | 20 / 82 at best; p99 of 0.5 ms to 157 ms in other runs | A pinned loop cannot leave a core that something else has taken. `taskset` does it for a machine that is set aside. |
 | a 100 µs time slice, by `sched_setattr` | 24 to 30 / 114 to 130 | No gain there. C rose to 74,000 reads/s in one run while B stayed, so it may deserve another look. |
 
-## The peak on a real cluster: not reached
+## The peak on a real cluster, at that time
 
 `bench --workload larkspur` with 12 nodes, 36 servers and `--ram 13MiB`, on tmpfs, in the few runs that
 had the machine to themselves:

@@ -31,7 +31,7 @@ pub type Show<'a> = &'a dyn Fn(u64, &Block) -> Result<()>;
 pub fn measure(callers: &mut [impl Cache], batch: usize, servers: &[u32]) -> Result<Figures> {
     let mut keys: Vec<u64> = (0..BLOCKS).collect();
     let mut waits = Histogram::<u64>::new(3)?;
-    let (mut reads, mut elapsed, mut cpu) = (0, Duration::ZERO, Duration::ZERO);
+    let (mut elapsed, mut cpu) = (Duration::ZERO, Duration::ZERO);
     // The first lap only touches the memory.
     for lap in 0.. {
         keys.shuffle(&mut rand::rng());
@@ -40,7 +40,7 @@ pub fn measure(callers: &mut [impl Cache], batch: usize, servers: &[u32]) -> Res
         let (start, cpu_before) = (Instant::now(), cpu_time(servers)?);
         let timed = share_out(callers, &keys, |cache, keys| fetch(cache, keys, batch, lap))?;
         if lap > 0 {
-            (reads, elapsed) = (reads + BLOCKS, elapsed + start.elapsed());
+            elapsed += start.elapsed();
             cpu += cpu_time(servers)? - cpu_before;
             timed.iter().flatten().for_each(|wait| waits += wait.as_nanos() as u64);
         }
@@ -50,7 +50,7 @@ pub fn measure(callers: &mut [impl Cache], batch: usize, servers: &[u32]) -> Res
     }
     let micros = |quantile| (waits.value_at_quantile(quantile) as f64 / 1e3).round() as u32;
     Ok(Figures {
-        reads_per_s: (reads as f64 / elapsed.as_secs_f64()) as u32,
+        reads_per_s: (waits.len() as f64 * batch as f64 / elapsed.as_secs_f64()) as u32,
         p50_us: micros(0.5),
         p99_us: micros(0.99),
         server_cpu: (100.0 * cpu.div_duration_f64(elapsed)) as u32,
@@ -90,7 +90,8 @@ fn fetch(cache: &mut impl Cache, keys: &[u64], batch: usize, lap: u64) -> Result
         let start = Instant::now();
         Ok(cache.fetch(keys, &check)? - start)
     };
-    keys.chunks(batch).map(timed).collect()
+    let end = Instant::now() + MEASURED;
+    keys.chunks_exact(batch).take_while(|_| Instant::now() < end).map(timed).collect()
 }
 
 /// Of all their threads, to the nanosecond.

@@ -1,0 +1,37 @@
+# A block that another node holds
+
+There is one cached copy, so a second reader must get it from somewhere. Five answers are in the code, behind `sharing`
+in the cluster file. **Chosen:** `adaptive`. A holder that uses the block lends it, and a block that several nodes
+compete for goes to storage RAM.
+
+`larkspur --access-rate 400k --seed 1 --duration 2s` on 12 + 36 processes with `--ram 13MiB` and flash at 250 µs, on a
+quiet 32-core EPYC. Shares are of all reads. The wait is for 1,000 page accesses.
+
+| `sharing` | own cache | storage RAM | another node | flash | recalls/s | mean miss, µs | wait, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `adaptive` | 39% | 41% | 3% | 17% | 11,100 | 226 | **158** |
+| `ram` | 5% | 79% | 0% | 16% | 1,700 | **203** | 205 |
+| `move` | 39% | 20% | 22% | 19% | 79,600 | 306 | 214 |
+| `flash` | 40% | 18% | 0% | 42% | 1,700 | 329 | 215 |
+| `borrow` | 40% | 18% | 22% | 19% | 82,800 | 327 | 228 |
+
+These are single runs. Repeats of `adaptive` in the same hour gave 143 to 158 ms, so its lead is real, and the order of
+the other four is not.
+
+- `ram` has the best mean wait for a miss, and a worse total. One foreign read is enough to take a node's own hot row
+  out of its cache for good, so it makes half as many misses again. A mean alone would have chosen it.
+- `move` and `borrow` pay four messages for each read of the shared index, where storage RAM takes two.
+- `flash` is as good as those although flash is slow, as it disturbs no holder.
+
+## Flash is read even when a holder is asked
+
+That keeps a frozen holder from delaying a read. Holding the flash read back until the holder is late looked like a
+saving. But under `adaptive` only one miss in 23 asks a holder, and all reads of tmpfs together are 2.2% of the servers'
+time, so it was not built.
+
+## One block that everybody reads
+
+`hot-block` puts it in storage RAM, where it stays. Its one server is then the limit. At `--rate 100k` it is as quick as
+any RAM hit. At 300k it took 460 / 2,071 µs (p50 / p99), while other RAM hits took 89 / 1,068, against 104 / 1,295 under
+`larkspur`. A node has one request for a block in flight, and a loan answers only those who asked before it left, so
+later callers wait for up to two round trips to a busy server.
