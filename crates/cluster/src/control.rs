@@ -11,15 +11,12 @@ use onecopy_protocol::map_rules::{
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
 use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
-use serde::{Deserialize, Serialize};
 
-use crate::connection::Connection;
 use crate::messages::{Answer, Call};
 use crate::race::Racers;
-use crate::{Address, ClusterFile, CoordinatorEntry, ServerEntry};
+use crate::{ClusterFile, ServerEntry};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest pause after losing a compare-and-swap to another operator.
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -37,44 +34,11 @@ pub enum ControlError {
     Rejected(String),
 }
 
-/// What a coordinator is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CoordinatorState {
-    /// It leads a majority.
-    Leader,
-    /// It follows a leader.
-    Follower,
-    /// It knows of no leader that has a majority.
-    NoMajority,
-    /// It has restarted, and does not vote until it has caught up.
-    Recovering,
-    /// It did not answer.
-    Unreachable,
-}
-
-/// One coordinator, as `status` shows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CoordinatorStatus {
-    /// Its id.
-    pub id: u32,
-    /// Where it was dialled.
-    pub address: Address,
-    /// Its process, if it answered.
-    pub pid: Option<u32>,
-    /// Whether it leads a majority.
-    pub leader: bool,
-    /// What it is doing.
-    pub state: CoordinatorState,
-    /// What it waits for, or why it did not answer.
-    pub problem: Option<String>,
-}
-
 /// Calls to the coordinators. Each finds the leader, retries until its time is up, sees every
 /// change that was acknowledged before it, and applies at most once.
 #[derive(Clone, Debug)]
 pub struct Control {
-    racers: Arc<Racers>,
+    pub(crate) racers: Arc<Racers>,
     timeout: Duration,
 }
 
@@ -211,37 +175,6 @@ impl Control {
         self.order(Action::Revoke(serial)).map(drop)
     }
 
-    /// Asks every coordinator at once how it is. Takes about a second at most.
-    pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
-        thread::scope(|scope| {
-            let ask = |entry| scope.spawn(move || self.status_of(entry));
-            let asked: Vec<_> = self.racers.coordinators.iter().map(ask).collect();
-            asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
-        })
-    }
-
-    fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
-        let deadline = Instant::now() + STATUS_TIMEOUT;
-        let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
-        let answer = self.racers.credential().map_err(|error| error.to_string()).and_then(|it| {
-            Connection::call(&it, entry, &Call::Status, deadline).map_err(|error| error.to_string())
-        });
-        let (pid, state, problem) = match answer {
-            Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
-            Ok(_) => unreachable(wrong_answer().to_string()),
-            Err(problem) => unreachable(problem),
-        };
-        let leader = state == CoordinatorState::Leader;
-        CoordinatorStatus {
-            id: entry.id,
-            address: entry.address.clone(),
-            pid,
-            leader,
-            state,
-            problem,
-        }
-    }
-
     fn deadline(&self) -> Instant {
         crate::connection::after(self.timeout)
     }
@@ -303,7 +236,7 @@ fn as_loss(outcome: Outcome) -> Result<LossReport, ControlError> {
     }
 }
 
-fn wrong_answer() -> ControlError {
+pub(crate) fn wrong_answer() -> ControlError {
     ControlError::Rejected(
         "a coordinator's answer does not fit the call; run one release everywhere".into(),
     )

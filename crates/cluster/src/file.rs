@@ -1,84 +1,24 @@
 //! The cluster file: who is where, and the servers' settings.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
 
 use onecopy_auth::Encryption;
-use onecopy_protocol::map_rules::{self, PlacementError};
+use onecopy_protocol::map_rules;
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::units::{cluster_id_text, size_text, time_text};
-use crate::{Address, CREDENTIALS_DIR, Role, replace_file};
+use crate::{
+    Address, CREDENTIALS_DIR, CoordinatorEntry, FileError, Role, ServerEntry, replace_file,
+};
 
 /// Any less, and a takeover's fence would pass for an absence.
 const LEAST_REMIRROR_AFTER: Duration = Duration::from_secs(2);
-
-/// Why a cluster file cannot be used.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum FileError {
-    #[error(
-        "cannot read the cluster file {path}: {cause}; `onecopy up` or `onecopy init` makes one"
-    )]
-    Read { path: PathBuf, cause: io::Error },
-    #[error("cannot write the cluster file {path}: {cause}")]
-    Write { path: PathBuf, cause: io::Error },
-    #[error("in the cluster file {path}: {cause}")]
-    In { path: PathBuf, cause: Box<FileError> },
-    #[error("{0}")]
-    Syntax(Box<toml::de::Error>),
-    #[error(transparent)]
-    Placement(#[from] PlacementError),
-    #[error("a cluster needs 1, 3 or 5 coordinators, and has {0}")]
-    CoordinatorCount(usize),
-    #[error("two coordinators have id {0}; give each its own")]
-    DuplicateCoordinator(u32),
-    #[error("two processes have the address {0}; give each its own port")]
-    DuplicateAddress(Address),
-    #[error("server {0} has no `domain`, but others do; give every server one, or none")]
-    MissingDomain(ServerId),
-    #[error("`{key}` is {bytes} bytes, less than one block; write it with a unit, like \"64MiB\"")]
-    UnderOneBlock { key: &'static str, bytes: u64 },
-    #[error("`remirror_after` must be 2s or more, and should outlast a reboot, like \"10m\"")]
-    HastyRemirror,
-    #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
-    NotText(PathBuf),
-    #[error("the cluster file has no server {0}; check --id")]
-    NoSuchServer(ServerId),
-    #[error("the cluster file has no coordinator {0}; check --id")]
-    NoSuchCoordinator(u32),
-}
-
-/// A coordinator's entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CoordinatorEntry {
-    /// Its `--id`.
-    pub id: u32,
-    /// Where to dial it.
-    pub address: Address,
-    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
-    pub metrics: Option<Address>,
-}
-
-/// A storage server's entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ServerEntry {
-    /// Its `--id`.
-    pub id: ServerId,
-    /// Where to dial it.
-    pub address: Address,
-    /// What it may fail together with, such as a rack. Without one, it fails alone.
-    pub domain: Option<String>,
-    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
-    pub metrics: Option<Address>,
-}
 
 /// Everything that the processes of a cluster are told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,18 +98,6 @@ fn default_remirror_after() -> Duration {
 
 fn default_scrub_period() -> Duration {
     ServerSettings::default().scrub_period
-}
-
-impl ServerEntry {
-    /// Its section of a cluster file.
-    pub fn to_toml(&self) -> String {
-        format!("[[server]]\n{}", toml::to_string(self).expect("every field has a TOML form"))
-    }
-
-    /// Its domain as the map has it. "Rack1" and "rack1" taken as two would put both copies in one.
-    pub fn plain_domain(&self) -> Option<String> {
-        self.domain.as_ref().map(|domain| domain.trim().to_lowercase())
-    }
 }
 
 impl ClusterFile {

@@ -9,18 +9,24 @@ mod connection;
 mod control;
 mod credentials;
 mod data_dir;
+mod entries;
 mod file;
+mod file_error;
 mod link;
 pub mod messages;
 mod race;
+mod roll_call;
 pub mod units;
 
 pub use onecopy_protocol::map_rules::{LossReport, Refusal, check_volume_name};
 
 pub use self::address::Address;
-pub use self::control::{Control, ControlError, CoordinatorState, CoordinatorStatus};
+pub use self::control::{Control, ControlError};
 pub use self::credentials::CREDENTIALS_DIR;
 pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
-pub use self::file::{ClusterFile, CoordinatorEntry, FileError, ServerEntry};
+pub use self::entries::{CoordinatorEntry, ServerEntry};
+pub use self::file::ClusterFile;
+pub use self::file_error::FileError;
 pub use self::link::{Interest, MapLink};
+pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::units::{format_size, parse_size, parse_time};

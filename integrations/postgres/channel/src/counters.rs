@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// One row. docs/postgresql.md says what each counts.
 #[derive(Clone, Copy, Debug)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the names say it")]
 pub enum Counter {
     RamHits,
     RamHitsWithin100us,

@@ -6,88 +6,20 @@
 //!
 //! `SQLITE_FREEZE_SECONDS` sets how long a server stays frozen.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod shell;
+mod transfers;
 
-use std::io::{BufRead, BufReader, Write};
-use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
-use std::sync::Mutex;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::process::Command;
+use std::thread;
 use std::time::Duration;
-use std::{env, thread};
 
-use common::{BINARY, TestCluster, eventually, server};
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
-use rustix::process::{Pid, Signal, kill_process};
+use common::TestCluster;
+use rustix::process::Signal;
+use shell::{Shell, library, signal};
 
 const ACCOUNTS: u64 = 5000;
-const WORKERS: usize = 3;
-
-fn library() -> String {
-    Path::new(BINARY).with_file_name("libonecopy_sqlite").display().to_string()
-}
-
-/// One `sqlite3` process, and so one node.
-struct Shell {
-    child: Child,
-    output: BufReader<ChildStdout>,
-}
-
-impl Shell {
-    fn start(cluster_file: &Path) -> Self {
-        let mut shell = Command::new("sh");
-        shell.args(["-c", "exec sqlite3 2>&1"]).env("ONECOPY_CLUSTER", cluster_file);
-        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        Self { output: BufReader::new(child.stdout.take().unwrap()), child }
-    }
-
-    fn try_open(cluster_file: &Path, volume: &str) -> (Self, String) {
-        let mut shell = Self::start(cluster_file);
-        let open = format!(".open file:{volume}?vfs=onecopy&pool=1MiB");
-        let said = shell.run(&format!(".load {}\n{open}\n.timeout 60000", library()));
-        (shell, said)
-    }
-
-    fn open(cluster_file: &Path) -> Self {
-        let (shell, said) = Self::try_open(cluster_file, "db");
-        assert_eq!(said, "");
-        shell
-    }
-
-    /// What it printed, or `None` if it has died.
-    fn try_run(&mut self, lines: &str) -> Option<String> {
-        writeln!(self.child.stdin.as_ref()?, "{lines}\n.print <done>").ok()?;
-        let mut said = String::new();
-        while !said.ends_with("<done>\n") {
-            (self.output.read_line(&mut said).ok()? > 0).then_some(())?;
-        }
-        Some(said.trim_end_matches("<done>\n").trim().to_owned())
-    }
-
-    fn run(&mut self, lines: &str) -> String {
-        self.try_run(lines).expect("the shell is alive")
-    }
-
-    fn pid(&self) -> i32 {
-        self.child.id() as i32
-    }
-}
-
-impl Drop for Shell {
-    fn drop(&mut self) {
-        // A killed node would hold its lease for a moment, and leave an audit incomplete.
-        if thread::panicking() {
-            self.child.kill().unwrap();
-        }
-        self.child.wait().unwrap();
-    }
-}
-
-fn signal(pid: i32, signal: Signal) {
-    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
-}
 
 /// Accounts of 100 each, on several times as many pages as a pool holds.
 fn bank(setup: &str) -> (TestCluster, Shell) {
@@ -106,105 +38,6 @@ fn bank(setup: &str) -> (TestCluster, Shell) {
 fn assert_sound(shell: &mut Shell) {
     assert_eq!(shell.run("PRAGMA integrity_check;"), "ok");
     assert_eq!(shell.run("SELECT sum(balance) FROM accounts;"), (ACCOUNTS * 100).to_string());
-}
-
-#[derive(Default)]
-struct Load {
-    stop: AtomicBool,
-    next_id: AtomicU64,
-    acknowledged: Mutex<Vec<u64>>,
-    /// The first worker's process, which is the one that is killed and frozen.
-    victim: AtomicI32,
-}
-
-impl Load {
-    fn work(&self, cluster_file: &Path, worker: usize) {
-        let mut rng = StdRng::seed_from_u64(worker as u64);
-        while !self.stop.load(SeqCst) {
-            let mut shell = Shell::open(cluster_file);
-            if worker == 0 {
-                self.victim.store(shell.pid(), SeqCst);
-            }
-            while self.transfer(&mut shell, &mut rng, worker).is_some() {
-                if self.stop.load(SeqCst) {
-                    return;
-                }
-            }
-        }
-    }
-
-    fn transfer(&self, shell: &mut Shell, rng: &mut StdRng, worker: usize) -> Option<()> {
-        let [from, to] = [(); 2].map(|()| rng.random_range(1..=ACCOUNTS));
-        let id = self.next_id.fetch_add(1, SeqCst);
-        // The shell gives up a line at its first error.
-        let said = shell.try_run(&format!(
-            "BEGIN IMMEDIATE; UPDATE accounts SET balance = balance - 7 WHERE id = {from}; \
-             UPDATE accounts SET balance = balance + 7 WHERE id = {to}; \
-             INSERT INTO transfers VALUES ({id}); COMMIT;"
-        ))?;
-        if said.is_empty() {
-            self.acknowledged.lock().unwrap().push(id);
-        } else {
-            assert_eq!(worker, 0, "a worker that no fault hit was told: {said}");
-            shell.try_run("ROLLBACK;")?;
-        }
-        if id.is_multiple_of(16) {
-            let total = shell.try_run("SELECT sum(balance) FROM accounts;")?;
-            let was_fenced = worker == 0 && total.contains("another took its lock");
-            assert!(was_fenced || total == (ACCOUNTS * 100).to_string(), "{total}");
-        }
-        Some(())
-    }
-
-    fn await_transfers(&self) {
-        let count = || self.acknowledged.lock().unwrap().len();
-        let goal = count() + 50;
-        eventually("transfers go on", || count() >= goal);
-    }
-
-    fn inject_faults(&self, cluster: &mut TestCluster) {
-        let freeze = env::var("SQLITE_FREEZE_SECONDS").map_or(3, |it| it.parse().unwrap());
-        for id in 0..3 {
-            self.await_transfers();
-            cluster.kill(server(id));
-            self.await_transfers();
-            cluster.restart(server(id)).unwrap();
-            cluster.settle();
-            let victim = self.victim.load(SeqCst);
-            signal(victim, Signal::STOP);
-            self.await_transfers();
-            signal(victim, Signal::CONT);
-            self.await_transfers();
-            signal(victim, Signal::KILL);
-            eventually("the worker is back", || self.victim.load(SeqCst) != victim);
-        }
-        cluster.freeze(server(0)).unwrap();
-        thread::sleep(Duration::from_secs(freeze));
-        self.await_transfers();
-        cluster.thaw(server(0)).unwrap();
-        cluster.settle();
-        self.await_transfers();
-    }
-}
-
-#[test]
-#[ignore = "needs sqlite3"]
-fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
-    let (mut cluster, mut shell) = bank("");
-    let (load, file) = (&Load::default(), &cluster.file_path().to_owned());
-    thread::scope(|scope| {
-        (0..WORKERS).for_each(|worker| drop(scope.spawn(move || load.work(file, worker))));
-        let injected = scope.spawn(|| load.inject_faults(&mut cluster)).join();
-        load.stop.store(true, SeqCst);
-        injected.unwrap();
-    });
-    assert_sound(&mut shell);
-    let stored = shell.run("SELECT id FROM transfers ORDER BY id;");
-    let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
-    let acknowledged = load.acknowledged.lock().unwrap();
-    assert!(acknowledged.iter().all(|id| stored.binary_search(id).is_ok()));
-    println!("{} transfers", acknowledged.len());
-    cluster.onecopy("audit").ok();
 }
 
 #[test]
@@ -338,7 +171,7 @@ fn what_cannot_work_is_refused_and_loses_nothing() {
 #[ignore = "needs sqlite3 and python3"]
 fn the_manual_works_as_written() {
     let example = |language: &str| {
-        let page = include_str!("../docs/sqlite.md");
+        let page = include_str!("../../docs/sqlite.md");
         let (_, rest) = page.split_once(&format!("```{language}\n")).unwrap();
         rest.split_once("```").unwrap().0.replace("target/release/libonecopy_sqlite", &library())
     };

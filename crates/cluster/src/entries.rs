@@ -1,0 +1,44 @@
+//! The cluster file's section for each process.
+
+use onecopy_wire::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// A coordinator's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorEntry {
+    /// Its `--id`.
+    pub id: u32,
+    /// Where to dial it.
+    pub address: Address,
+    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
+    pub metrics: Option<Address>,
+}
+
+/// A storage server's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerEntry {
+    /// Its `--id`.
+    pub id: ServerId,
+    /// Where to dial it.
+    pub address: Address,
+    /// What it may fail together with, such as a rack. Without one, it fails alone.
+    pub domain: Option<String>,
+    /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
+    pub metrics: Option<Address>,
+}
+
+impl ServerEntry {
+    /// Its section of a cluster file.
+    pub fn to_toml(&self) -> String {
+        format!("[[server]]\n{}", toml::to_string(self).expect("every field has a TOML form"))
+    }
+
+    /// Its domain as the map has it. "Rack1" and "rack1" taken as two would put both copies in one.
+    pub fn plain_domain(&self) -> Option<String> {
+        self.domain.as_ref().map(|domain| domain.trim().to_lowercase())
+    }
+}

@@ -1,0 +1,79 @@
+//! Asks each coordinator about itself, which needs no leader.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::connection::Connection;
+use crate::control::wrong_answer;
+use crate::messages::{Answer, Call};
+use crate::{Address, Control, CoordinatorEntry};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a coordinator is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CoordinatorState {
+    /// It leads a majority.
+    Leader,
+    /// It follows a leader.
+    Follower,
+    /// It knows of no leader that has a majority.
+    NoMajority,
+    /// It has restarted, and does not vote until it has caught up.
+    Recovering,
+    /// It did not answer.
+    Unreachable,
+}
+
+/// One coordinator, as `status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorStatus {
+    /// Its id.
+    pub id: u32,
+    /// Where it was dialled.
+    pub address: Address,
+    /// Its process, if it answered.
+    pub pid: Option<u32>,
+    /// Whether it leads a majority.
+    pub leader: bool,
+    /// What it is doing.
+    pub state: CoordinatorState,
+    /// What it waits for, or why it did not answer.
+    pub problem: Option<String>,
+}
+
+impl Control {
+    /// Asks every coordinator at once how it is. Takes about a second at most.
+    pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
+        thread::scope(|scope| {
+            let ask = |entry| scope.spawn(move || self.status_of(entry));
+            let asked: Vec<_> = self.racers.coordinators.iter().map(ask).collect();
+            asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+        })
+    }
+
+    fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
+        let answer = self.racers.credential().map_err(|error| error.to_string()).and_then(|it| {
+            Connection::call(&it, entry, &Call::Status, deadline).map_err(|error| error.to_string())
+        });
+        let (pid, state, problem) = match answer {
+            Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
+            Ok(_) => unreachable(wrong_answer().to_string()),
+            Err(problem) => unreachable(problem),
+        };
+        let leader = state == CoordinatorState::Leader;
+        CoordinatorStatus {
+            id: entry.id,
+            address: entry.address.clone(),
+            pid,
+            leader,
+            state,
+            problem,
+        }
+    }
+}

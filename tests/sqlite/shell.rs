@@ -1,0 +1,74 @@
+//! Drives SQLite's shell a line at a time.
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::thread;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common::BINARY;
+
+pub fn library() -> String {
+    Path::new(BINARY).with_file_name("libonecopy_sqlite").display().to_string()
+}
+
+/// One `sqlite3` process, and so one node.
+pub struct Shell {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Shell {
+    pub fn start(cluster_file: &Path) -> Self {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "exec sqlite3 2>&1"]).env("ONECOPY_CLUSTER", cluster_file);
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        Self { output: BufReader::new(child.stdout.take().unwrap()), child }
+    }
+
+    pub fn try_open(cluster_file: &Path, volume: &str) -> (Self, String) {
+        let mut shell = Self::start(cluster_file);
+        let open = format!(".open file:{volume}?vfs=onecopy&pool=1MiB");
+        let said = shell.run(&format!(".load {}\n{open}\n.timeout 60000", library()));
+        (shell, said)
+    }
+
+    pub fn open(cluster_file: &Path) -> Self {
+        let (shell, said) = Self::try_open(cluster_file, "db");
+        assert_eq!(said, "");
+        shell
+    }
+
+    /// What it printed, or `None` if it has died.
+    pub fn try_run(&mut self, lines: &str) -> Option<String> {
+        writeln!(self.child.stdin.as_ref()?, "{lines}\n.print <done>").ok()?;
+        let mut said = String::new();
+        while !said.ends_with("<done>\n") {
+            (self.output.read_line(&mut said).ok()? > 0).then_some(())?;
+        }
+        Some(said.trim_end_matches("<done>\n").trim().to_owned())
+    }
+
+    pub fn run(&mut self, lines: &str) -> String {
+        self.try_run(lines).expect("the shell is alive")
+    }
+
+    pub fn pid(&self) -> i32 {
+        self.child.id() as i32
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        // A killed node would hold its lease for a moment, and leave an audit incomplete.
+        if thread::panicking() {
+            self.child.kill().unwrap();
+        }
+        self.child.wait().unwrap();
+    }
+}
+
+pub fn signal(pid: i32, signal: Signal) {
+    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+}

@@ -1,0 +1,117 @@
+//! Several shells move money while servers and one of the shells fail.
+
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::time::Duration;
+use std::{env, thread};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+
+use crate::common::{TestCluster, eventually, server};
+use crate::shell::{Shell, signal};
+use crate::{ACCOUNTS, assert_sound, bank};
+
+const WORKERS: usize = 3;
+
+#[derive(Default)]
+struct Load {
+    stop: AtomicBool,
+    next_id: AtomicU64,
+    acknowledged: Mutex<Vec<u64>>,
+    /// The first worker's process, which is the one that is killed and frozen.
+    victim: AtomicI32,
+}
+
+impl Load {
+    fn work(&self, cluster_file: &Path, worker: usize) {
+        let mut rng = StdRng::seed_from_u64(worker as u64);
+        while !self.stop.load(SeqCst) {
+            let mut shell = Shell::open(cluster_file);
+            if worker == 0 {
+                self.victim.store(shell.pid(), SeqCst);
+            }
+            while self.transfer(&mut shell, &mut rng, worker).is_some() {
+                if self.stop.load(SeqCst) {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn transfer(&self, shell: &mut Shell, rng: &mut StdRng, worker: usize) -> Option<()> {
+        let [from, to] = [(); 2].map(|()| rng.random_range(1..=ACCOUNTS));
+        let id = self.next_id.fetch_add(1, SeqCst);
+        // The shell gives up a line at its first error.
+        let said = shell.try_run(&format!(
+            "BEGIN IMMEDIATE; UPDATE accounts SET balance = balance - 7 WHERE id = {from}; \
+             UPDATE accounts SET balance = balance + 7 WHERE id = {to}; \
+             INSERT INTO transfers VALUES ({id}); COMMIT;"
+        ))?;
+        if said.is_empty() {
+            self.acknowledged.lock().unwrap().push(id);
+        } else {
+            assert_eq!(worker, 0, "a worker that no fault hit was told: {said}");
+            shell.try_run("ROLLBACK;")?;
+        }
+        if id.is_multiple_of(16) {
+            let total = shell.try_run("SELECT sum(balance) FROM accounts;")?;
+            let was_fenced = worker == 0 && total.contains("another took its lock");
+            assert!(was_fenced || total == (ACCOUNTS * 100).to_string(), "{total}");
+        }
+        Some(())
+    }
+
+    fn await_transfers(&self) {
+        let count = || self.acknowledged.lock().unwrap().len();
+        let goal = count() + 50;
+        eventually("transfers go on", || count() >= goal);
+    }
+
+    fn inject_faults(&self, cluster: &mut TestCluster) {
+        let freeze = env::var("SQLITE_FREEZE_SECONDS").map_or(3, |it| it.parse().unwrap());
+        for id in 0..3 {
+            self.await_transfers();
+            cluster.kill(server(id));
+            self.await_transfers();
+            cluster.restart(server(id)).unwrap();
+            cluster.settle();
+            let victim = self.victim.load(SeqCst);
+            signal(victim, Signal::STOP);
+            self.await_transfers();
+            signal(victim, Signal::CONT);
+            self.await_transfers();
+            signal(victim, Signal::KILL);
+            eventually("the worker is back", || self.victim.load(SeqCst) != victim);
+        }
+        cluster.freeze(server(0)).unwrap();
+        thread::sleep(Duration::from_secs(freeze));
+        self.await_transfers();
+        cluster.thaw(server(0)).unwrap();
+        cluster.settle();
+        self.await_transfers();
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
+    let (mut cluster, mut shell) = bank("");
+    let (load, file) = (&Load::default(), &cluster.file_path().to_owned());
+    thread::scope(|scope| {
+        (0..WORKERS).for_each(|worker| drop(scope.spawn(move || load.work(file, worker))));
+        let injected = scope.spawn(|| load.inject_faults(&mut cluster)).join();
+        load.stop.store(true, SeqCst);
+        injected.unwrap();
+    });
+    assert_sound(&mut shell);
+    let stored = shell.run("SELECT id FROM transfers ORDER BY id;");
+    let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
+    let acknowledged = load.acknowledged.lock().unwrap();
+    assert!(acknowledged.iter().all(|id| stored.binary_search(id).is_ok()));
+    println!("{} transfers", acknowledged.len());
+    cluster.onecopy("audit").ok();
+}
