@@ -101,7 +101,8 @@ fn measure(
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .spawn()?;
-    let mut notes = BufReader::new(bench.stderr.take().expect("it is piped")).lines().flatten();
+    let mut notes =
+        BufReader::new(bench.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
     notes.find(|line| line.starts_with("warming up")).context("`bench` did not start")?;
     thread::sleep(2 * MARGIN);
     let settled = inject(cluster, fault)?;

@@ -63,7 +63,10 @@ fn main() -> Result<()> {
     let audit = watch(&file, "an audit", || Ok(onecopy_inspect::audit(&file)))?;
     ensure!(audit.is_clean(), "{audit}");
     println!("it saw {} copies", audit.copies);
-    watch(&file, "the nodes leave", || Ok(nodes.iter().for_each(|node| node.client().close())))?;
+    watch(&file, "the nodes leave", || {
+        nodes.iter().for_each(|node| node.client().close());
+        Ok(())
+    })?;
     control.create_volume("other", 1)?;
     watch(&file, "a volume is deleted", || Ok(control.delete_volume("other")?))?;
     cluster.freeze(SERVER)?;
