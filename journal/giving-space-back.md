@@ -20,6 +20,7 @@ Measured on ext4 on a busy shared machine, with 3 servers under `bench --workloa
 | | |
 |---|---|
 | deleting 1 GiB of 2 GiB | Each file went from about 1,480 MiB to 818 to 851 MiB in about 6 s. One server was killed meanwhile. The other volume exported unchanged. |
+| deleting everything, without load | A file fell from 956 MiB to 47 MiB within 6 s, and stayed there. |
 | writes during a deletion, median and 99th percentile | 0.41 and 13.4 ms, against 0.44 and 14.7 ms without; one run of 6 s each |
 
 ## Thin ranges
