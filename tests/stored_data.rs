@@ -1,0 +1,83 @@
+//! Data that an earlier version stored still opens, whole.
+//!
+//! Each archive in `tests/stored` is the directory of a stopped cluster, without its credentials.
+//! When a format changes, add one with `cargo test --test stored_data -- --ignored`, and keep the rest.
+
+mod common;
+
+use std::ops::Range;
+use std::path::Path;
+use std::process::Command;
+
+use common::{BINARY, TestCluster, assert_holds, files, fill, scratch, server};
+use onecopy_client::{Client, Options, Placement};
+use onecopy_launch::{LocalCluster, Spec};
+
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+/// More than flash holds, so that both tiers have some.
+const WRITTEN: Range<u64> = 0..400;
+const REWRITTEN: Range<u64> = 400..450;
+const DISCARDED: Range<u64> = 450..500;
+const FAR: Range<u64> = 1 << 32..(1 << 32) + 20;
+
+fn tar(dir: &Path, arguments: &[&str]) {
+    assert!(Command::new("tar").current_dir(dir).args(arguments).status().unwrap().success());
+}
+
+fn assert_whole(cluster: &LocalCluster) {
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    let volume = client.volume("db").unwrap();
+    assert_holds(&volume, WRITTEN, 0);
+    assert_holds(&volume, REWRITTEN, 1);
+    assert_holds(&volume, FAR, 0);
+    let discarded = volume.read_many(DISCARDED).unwrap();
+    assert!(discarded.iter().all(|page| page.iter().all(|&byte| byte == 0)));
+    assert!(client.volume("deleted").is_err());
+}
+
+#[test]
+fn every_block_of_every_archive_reads_back_from_either_server() {
+    let archives = files(Path::new(ARCHIVES));
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let dir = scratch();
+        tar(dir.path(), &["--extract", "--no-same-owner", "--file", archive.to_str().unwrap()]);
+        let mut cluster =
+            LocalCluster::start(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
+        for id in [0, 1] {
+            cluster.kill(server(id));
+            assert_whole(&cluster);
+            cluster.restart(server(id)).unwrap();
+            cluster.wait_until_settled(common::PATIENCE).unwrap();
+        }
+    }
+}
+
+#[test]
+#[ignore = "writes a new archive"]
+fn archive_this_version() {
+    let (servers, ram) = (Some(2), Some(1 << 20));
+    let mut cluster =
+        TestCluster::with(&Spec { servers, ram, flash_cache: ram, ..Spec::default() });
+    cluster.onecopy("volume create deleted --size 1MiB").ok();
+    cluster.onecopy("volume create db --size 64TiB").ok();
+    let client = cluster.client(0);
+    fill(&client.volume("deleted").unwrap(), 0..20, 0, Placement::Uncached);
+    cluster.onecopy("volume delete deleted").ok();
+    let volume = client.volume("db").unwrap();
+    for (blocks, round) in [(WRITTEN.start..DISCARDED.end, 0), (REWRITTEN, 1), (FAR, 0)] {
+        fill(&volume, blocks, round, Placement::Uncached);
+    }
+    volume.discard_range(DISCARDED).unwrap();
+    assert_whole(&cluster);
+    cluster.stop();
+    // Saving it takes this machine's path out of it.
+    cluster.file().save(cluster.file_path()).unwrap();
+
+    let archive = format!("{ARCHIVES}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    assert!(!Path::new(&archive).exists(), "raise the version, and keep the old archive");
+    let stored =
+        ["cluster.toml", "server-0", "server-1", "coordinator-0", "coordinator-1", "coordinator-2"];
+    let options = ["--create", "--gzip", "--sparse", "--numeric-owner", "--file", &archive];
+    tar(cluster.dir(), &[&options[..], &stored[..]].concat());
+}
