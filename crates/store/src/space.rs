@@ -80,8 +80,9 @@ impl Space {
             *last &= (1 << (frontier % WORD)) - 1;
         }
         let (mut free, mut hollow) = (SlotSet::of(bitmap), SlotSet::default());
-        let holes = holes.into_iter().flatten().take_while(|&slot| slot < capacity);
-        holes.filter(|&slot| free.remove(slot)).for_each(|slot| hollow.insert(slot));
+        for run in holes {
+            free.move_to(&mut hollow, run.start..run.end.min(capacity));
+        }
         let (retired, pins) = Default::default();
         Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired, pins })
     }
@@ -170,12 +171,9 @@ impl Space {
     /// The highest free slots, which count as holes from now on, whatever becomes of the job.
     pub fn give_back(&mut self) -> Resize {
         let highest = Vec::from_iter(self.free.iter().rev().take(GROWTH as usize));
-        let runs = highest.chunk_by(|above, below| below + 1 == *above).take(RUNS_AT_ONCE);
-        let slots = Vec::from_iter(Vec::from_iter(runs).concat().into_iter().rev());
-        for &slot in &slots {
-            self.free.remove(slot);
-            self.holes.insert(slot);
-        }
+        let chosen = highest.chunk_by(|above, below| below + 1 == *above).take(RUNS_AT_ONCE);
+        let slots = Vec::from_iter(Vec::from_iter(chosen).concat().into_iter().rev());
+        runs(&slots).for_each(|run| self.free.move_to(&mut self.holes, run));
         Resize::GiveBack(slots)
     }
 
@@ -183,10 +181,7 @@ impl Space {
         match resize {
             Resize::Extend(slots) => self.capacity = slots.end,
             Resize::Refill(slots) => {
-                for slot in slots {
-                    self.holes.remove(slot);
-                    self.free.insert(slot);
-                }
+                runs(&slots).for_each(|run| self.holes.move_to(&mut self.free, run))
             }
             Resize::GiveBack(_) => {}
         }
