@@ -22,6 +22,8 @@ use tempfile::TempDir;
 const VICTIM: Role = Role::Server(ServerId(0));
 /// `bench` reports on its warm-up 5 s into it. It is this much longer, and the fault twice as much.
 const MARGIN: Duration = Duration::from_millis(400);
+/// Asking for the status dials every process, so doing it often would add to the waits.
+const STATUS_GAP: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Parser)]
@@ -122,7 +124,12 @@ fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> 
             fs::remove_dir_all(cluster.data_dir(VICTIM))?;
             let started = Instant::now();
             cluster.restart(VICTIM)?;
-            cluster.wait_until_settled(PATIENCE)?;
+            while started.elapsed() < PATIENCE {
+                thread::sleep(STATUS_GAP);
+                if onecopy_inspect::status(cluster.file()).settled {
+                    break;
+                }
+            }
             return Ok(Some(started.elapsed()));
         }
     }
