@@ -55,6 +55,11 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
     let is_exposed =
         [false, true].into_iter().find(|&it| first.address.for_metrics(it) == first.metrics);
     let metrics = is_exposed.and_then(|it| address.for_metrics(it));
+    // A guess could put both copies of a shard in one rack.
+    ensure!(
+        known.is_some() || domain.is_some() || first.domain.is_none(),
+        "the other servers have failure domains; say which this one is in with --domain"
+    );
     let entry = ServerEntry { id, address, domain, metrics };
     if known.is_none() {
         file.servers.push(entry.clone());

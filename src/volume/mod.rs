@@ -169,7 +169,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
     };
     let Volume { name, blocks, .. } = &volume;
     let (size, cache) = (size(*blocks), victim_cache(&volume));
-    let text = format!("{done} {name}: {size}, {blocks} blocks, victim cache {cache}");
+    let unit = if *blocks == 1 { "block" } else { "blocks" };
+    let text = format!("{done} {name}: {size}, {blocks} {unit}, victim cache {cache}");
     global.print(&Row::of(&volume), text)
 }
 

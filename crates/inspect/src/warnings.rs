@@ -48,7 +48,7 @@ const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
         ServerState::Down,
         "server-down",
         "not running",
-        "start it with `onecopy server --id K --data DIR`; an empty DIR is refilled",
+        "start it with `onecopy server --id K --data DIR`, on its own directory unless that is lost",
     ),
     (
         ServerState::Silent,
@@ -75,7 +75,7 @@ const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
         CoordinatorState::Unreachable,
         "coordinator-down",
         "cannot be reached",
-        "start it with `onecopy coordinator --id K --data DIR`; an empty DIR is refilled",
+        "start it with `onecopy coordinator --id K --data DIR`, on its own directory unless that is lost",
     ),
     (
         CoordinatorState::Recovering,
