@@ -11,7 +11,7 @@ use crate::rig::{GATEWAYS, Rig};
 use Fault::*;
 
 /// Longer than a failover may take, so that the fault's end cannot be what resumes service.
-const HOLD: Duration = Duration::from_millis(5500);
+pub const HOLD: Duration = Duration::from_millis(5500);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {

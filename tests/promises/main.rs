@@ -20,6 +20,8 @@
 //! | No error for a single failure | Only callers whose own node or whole cluster was hit are excused. |
 //! | A returning server needs no command | The cluster must settle after each fault, and no process may stop. |
 //! | Without a current disk, a clear refusal | `refusals` |
+//! | Restarts, drains, re-mirroring and new credentials cost only a wait | `upkeep`, encrypted and with a disk behind flash |
+//! | Damage that nobody reads is repaired | `scrub` |
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
 
@@ -30,7 +32,9 @@ mod nbd;
 mod planted;
 mod refusals;
 mod rig;
+mod scrub;
 mod switch;
+mod upkeep;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -43,6 +47,7 @@ use judge::{Outage, now};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rig::{Cli, GATEWAYS, Process, Rig, SERVERS};
+use upkeep::Upkeep;
 
 fn setting(name: &str) -> Option<u64> {
     env::var(name).ok().map(|text| text.parse().unwrap_or_else(|_| panic!("{name} takes a number")))
@@ -50,12 +55,22 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn promises_hold_through_faults() {
-    let seed = setting("PROMISES_SEED").unwrap_or(1);
     let faults = match setting("PROMISES_ROUNDS") {
         Some(rounds) => Fault::ALL.repeat(rounds as usize),
         None => Fault::FEW.to_vec(),
     };
-    let mut rig = Rig::start(SERVERS);
+    check(Rig::start(SERVERS), faults, Fault::inject);
+}
+
+#[test]
+fn promises_hold_through_upkeep() {
+    let work = Upkeep::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
+    check(Rig::start_with(SERVERS, upkeep::SETTINGS), work, Upkeep::perform);
+}
+
+/// Injects each fault under load, aimed at a random server, and judges the record.
+fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outage) {
+    let seed = setting("PROMISES_SEED").unwrap_or(1);
     let shards = callers::make_volume(&rig.cli);
     let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
     let load = Load::start(&rig.cli, &rig.file_of(Process::Library), &sockets);
@@ -63,7 +78,7 @@ fn promises_hold_through_faults() {
     let mut dice = StdRng::seed_from_u64(seed);
     let (mut outages, mut broken) = (Vec::new(), Vec::new());
     for fault in faults {
-        outages.push(fault.inject(&mut rig, dice.random_range(0..SERVERS)));
+        outages.push(inject(fault, &mut rig, dice.random_range(0..SERVERS)));
         broken.extend(rig.cli.settle().and_then(|()| rig.cli.audit()).err());
         if !broken.is_empty() {
             break;

@@ -11,9 +11,9 @@ use crate::rig::Process::Server;
 use crate::rig::Rig;
 
 /// Enough stripes for each server to lead some.
-const BLOCKS: [u64; 6] = [0, 16, 32, 48, 64, 80];
+pub const BLOCKS: [u64; 6] = [0, 16, 32, 48, 64, 80];
 
-fn write_all(rig: &Rig, value: u64) {
+pub fn write_all(rig: &Rig, value: u64) {
     for number in BLOCKS {
         let mut command = rig.cli.command(&format!("write v {number}"));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
@@ -22,7 +22,7 @@ fn write_all(rig: &Rig, value: u64) {
     }
 }
 
-fn read_all(rig: &Rig) -> [Result<Outcome, String>; 6] {
+pub fn read_all(rig: &Rig) -> [Result<Outcome, String>; 6] {
     let read = |number| Ok(decode(block(number), &rig.cli.run(&format!("read v {number}"))?));
     std::thread::scope(|scope| {
         BLOCKS.map(|number| scope.spawn(move || read(number))).map(|it| it.join().unwrap())

@@ -92,6 +92,7 @@ pub struct Rig {
     pub cli: Cli,
     pub switch: Switch,
     dir: TempDir,
+    settings: &'static str,
     members: Vec<(Process, SocketAddr)>,
     running: HashMap<Process, Child>,
 }
@@ -100,11 +101,17 @@ impl Rig {
     /// A rig for gateways alone.
     pub fn beside(cli: Cli) -> Self {
         let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
-        Self { cli, switch, dir, members: Vec::new(), running: HashMap::new() }
+        Self { cli, switch, dir, settings: "", members: Vec::new(), running: HashMap::new() }
     }
 
     pub fn start(servers: usize) -> Self {
+        Self::start_with(servers, "")
+    }
+
+    /// `settings` are further lines for the cluster file.
+    pub fn start_with(servers: usize, settings: &'static str) -> Self {
         let mut rig = Self::beside(Cli { file: Path::new("").into() });
+        rig.settings = settings;
         // With a loopback address of its own, no other program takes a dead process's port.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
         let members = (0..3).map(Coordinator).chain((0..servers).map(Server));
@@ -121,7 +128,7 @@ impl Rig {
             let (role, id) = role(member);
             format!("[[{role}]]\nid = {id}\naddress = \"{}\"\n", route(member, address))
         });
-        format!("id = \"1c\"\nram = \"2MiB\"\n{}", tables.collect::<String>())
+        format!("id = \"1c\"\nram = \"2MiB\"\n{}\n{}", self.settings, tables.collect::<String>())
     }
 
     pub fn file_of(&self, process: Process) -> PathBuf {
@@ -138,7 +145,15 @@ impl Rig {
         file
     }
 
-    fn path(&self, process: Process, extension: &str) -> PathBuf {
+    pub fn address(&self, process: Process) -> SocketAddr {
+        self.members.iter().find(|member| member.0 == process).unwrap().1
+    }
+
+    pub fn log(&self, process: Process) -> String {
+        fs::read_to_string(self.path(process, "log")).unwrap()
+    }
+
+    pub fn path(&self, process: Process, extension: &str) -> PathBuf {
         let (role, id) = role(process);
         self.dir.path().join(format!("{role}-{id}.{extension}"))
     }
@@ -165,6 +180,15 @@ impl Rig {
 
     pub fn signal(&self, process: Process, signal: Signal) {
         kill_process(Pid::from_child(&self.running[&process]), signal).unwrap();
+    }
+
+    /// Asks it to stop, and sees it do so in good order.
+    pub fn stop(&mut self, process: Process) {
+        self.signal(process, Signal::TERM);
+        let child = self.running.get_mut(&process).unwrap();
+        assert!(within_a_minute(|| child.try_wait().unwrap().is_some()), "{process:?} runs on");
+        let status = self.running.remove(&process).unwrap().wait().unwrap();
+        assert!(status.success(), "{process:?} ended with {status}");
     }
 
     pub fn kill(&mut self, processes: &[Process]) {

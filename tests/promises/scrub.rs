@@ -1,0 +1,31 @@
+//! The scrub must find and repair damage that nobody reads.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use crate::callers::{BLOCK, block, bytes_of};
+use crate::judge::Outcome;
+use crate::refusals::{BLOCKS, read_all, write_all};
+use crate::rig::Process::Server;
+use crate::rig::{Rig, within_a_minute};
+
+#[test]
+fn a_scrubbed_disk_can_serve_alone() {
+    let mut rig = Rig::start_with(2, "scrub_period = \"3s\"");
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+
+    let path = rig.path(Server(0), "data").join("blocks");
+    let (file, disk) = (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
+    for number in BLOCKS {
+        let bytes = bytes_of(block(number), 1);
+        let slot = disk.chunks(BLOCK).position(|slot| slot == bytes).expect("it is stored as is");
+        file.write_all_at(b"rot", (slot * BLOCK + 100) as u64).unwrap();
+    }
+    file.sync_all().unwrap();
+
+    let repairs = || rig.cli.json("status")["servers"][0]["repairs"].as_u64();
+    assert!(within_a_minute(|| repairs() == Some(BLOCKS.len() as u64)), "{:?}", repairs());
+    rig.kill(&[Server(1)]);
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+}
