@@ -92,7 +92,7 @@ While 200 million blocks were added, a turn of 4,096 took 1.2 ms (p99 2.5, at wo
 
 Following the chain page by page opened 20 million blocks in 7.6 s. Each page now names the likely slot of the 16th
 after it, and the sweep starts sooner: 4.0 to 4.5 s, and 51 s for 200 million. The benchmark's blocks are discards, whose
-entries are 8 bytes shorter than real ones. Replay is on one thread; giving each shard its own is the next thing to try.
+entries are 8 bytes shorter than real ones. That was on one thread; [full size](full-size.md#start-up) has what came next.
 
 ## What the tests catch
 
