@@ -38,7 +38,7 @@ A hand-over used to empty RAM before it yielded. It need not: the lease hides RA
 hand-over is called off, the copies are still good.
 
 The simulator's RAM would be swept in one tick, which would test nothing. So its seeds sweep one slot a tick. With the void check
-taken out of `Ram::find`, seed 696 then fails with a stale copy, though it is the only one of the first 3,000. With it, 20,000 pass.
+taken out of `Ram::find`, seed 696 then fails with a stale copy. With it, 20,000 pass.
 
 ## The flash cache's list
 
