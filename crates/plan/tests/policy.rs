@@ -63,6 +63,16 @@ fn a_hot_set_that_moves_is_followed() {
 }
 
 #[test]
+fn a_hot_set_that_is_replaced_after_long_use_costs_about_what_it_costs_demote() {
+    for sizes in ["--cache 2.56% --ram 23%", "--cache 12.8% --ram 12.8%"] {
+        // Each of five sets fills 78% of the caches, and is read 40 times over.
+        let accesses = (0..1_600_000).map(|draw| draw / 320_000 * 8000 + mix(draw) % 8000);
+        let row = replay(accesses, &format!("{sizes} --skip 20%"));
+        assert!(row.onecopy.flash_reads * 100 <= row.demote.flash_reads * 102, "{row:?}");
+    }
+}
+
+#[test]
 fn every_workload_lies_between_belady_and_demote() {
     for workload in Workload::value_variants() {
         for sizes in ["--cache 2.56% --ram 23%", "--cache 12.8% --ram 12.8%"] {

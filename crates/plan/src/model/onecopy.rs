@@ -1,5 +1,6 @@
 //! onecopy's directory, reduced to where each page's one copy is.
 
+use onecopy_protocol::policy::Lookup;
 use onecopy_protocol::server::{Readership, Rivalry, Sharing};
 use onecopy_wire::NodeId;
 use onecopy_wire::session::{Demand, Source};
@@ -111,7 +112,9 @@ impl Model for Onecopy<'_> {
         let keep = keep && self.layout.cache_blocks > 0;
         if keep {
             let addr = self.layout.addr(page);
-            self.ram(page).policy.note_read(addr);
+            let lookup =
+                if matches!(place, Place::Ram { .. }) { Lookup::Hit } else { Lookup::Miss };
+            self.ram(page).policy.note_read(addr, lookup);
         }
         match place {
             Place::Node { .. } => self.ask_holder(node, page, keep),

@@ -76,10 +76,9 @@ impl Forecast {
         let Some(tally) = self.tallies[class].get_mut(band) else { return };
         tally.returns += news.returns;
         tally.steps_away += news.steps_away;
-        if classes_of(READ_ONCE).contains(&class) {
-            self.watch.returns += news.returns;
-            self.watch.expected += news.steps_away * self.watch.rates[band];
-        }
+        let is_watched = f32::from(classes_of(READ_ONCE).contains(&class));
+        self.watch.returns += is_watched * news.returns;
+        self.watch.expected += is_watched * news.steps_away * self.watch.rates[band];
     }
 
     /// A scan's blocks have nothing to do with earlier newcomers, so it discounts those at once.

@@ -20,6 +20,8 @@ pub struct FramePolicy {
     main: Rotation,
     is_in_main: Vec<bool>,
     until_mains_turn: u32,
+    /// Evictions since a frame was last put on probation.
+    stalled: usize,
 }
 
 impl FramePolicy {
@@ -33,11 +35,15 @@ impl FramePolicy {
             main: Rotation::new(frames),
             is_in_main: vec![false; frames as usize],
             until_mains_turn: MAIN_TURN,
+            stalled: 0,
         }
     }
 
     /// Adds a frame. One whose grant calls it proven skips probation.
     pub fn insert(&mut self, frame: u32, is_proven: bool) {
+        if !is_proven {
+            self.stalled = 0;
+        }
         self.is_in_main[frame as usize] = is_proven;
         self.queue_of(frame).push_newest(frame);
     }
@@ -52,10 +58,16 @@ impl FramePolicy {
     pub fn victim(&mut self, mut spend: impl FnMut(u32) -> bool) -> u32 {
         let is_mains_turn = self.until_mains_turn == 0;
         self.until_mains_turn = self.until_mains_turn.checked_sub(1).unwrap_or(MAIN_TURN);
+        let part = self.is_in_main.len() / PROBATION_PART;
+        self.stalled += 1;
+        // While all new frames are proven, nothing would push out the last ones on probation.
+        let is_overdue = self.stalled > part && self.probation.len() > 0;
         let mut passed = 0;
         loop {
-            let is_short = self.probation.len() <= self.is_in_main.len() / PROBATION_PART;
-            let from_main = self.main.len() > 0 && (is_short || is_mains_turn && passed == 0);
+            let is_short = self.probation.len() <= part;
+            let prefers_main =
+                if passed == 0 { (is_short || is_mains_turn) && !is_overdue } else { is_short };
+            let from_main = self.main.len() > 0 && prefers_main;
             let frame = if from_main { self.main.oldest() } else { self.probation.oldest() };
             if passed == SECOND_CHANCES || !spend(frame) {
                 if is_mains_turn && from_main && passed == 0 {

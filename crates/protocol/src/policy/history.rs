@@ -46,6 +46,21 @@ impl Record {
 #[repr(align(64))]
 struct Line([u32; WAYS]);
 
+impl Line {
+    /// A bit for each way. Testing all at once is quicker than branches that cannot be predicted.
+    fn ways_where(&self, test: impl Fn(u32) -> bool) -> u32 {
+        (0..WAYS).fold(0, |bits, way| bits | u32::from(test(self.0[way])) << way)
+    }
+}
+
+/// A block's record, if it has one, and where that belongs.
+pub(super) struct Entry {
+    pub record: Option<Record>,
+    line: usize,
+    way: Option<usize>,
+    fingerprint: u32,
+}
+
 pub(super) struct History {
     lines: Vec<Line>,
     hand: usize,
@@ -60,37 +75,38 @@ impl History {
         self.lines.len()
     }
 
-    pub fn get(&self, addr: BlockAddr) -> Option<Record> {
-        let (line, fingerprint) = self.locate(addr);
-        let word = self.lines[line].0.iter().find(|&&word| word >> 21 == fingerprint)?;
-        Some(Record::unpack(*word))
+    #[inline(always)]
+    pub fn find(&self, addr: BlockAddr) -> Entry {
+        let hash = mix(!addr.0);
+        let line = (((hash >> 32) * self.lines.len() as u64) >> 32) as usize;
+        let fingerprint = (u64::from(hash as u32) % FINGERPRINTS) as u32 + 1;
+        let words = &self.lines[line].0;
+        let matches = self.lines[line].ways_where(|word| word >> 21 == fingerprint);
+        let way = (matches != 0).then(|| matches.trailing_zeros() as usize);
+        Entry { record: way.map(|way| Record::unpack(words[way])), line, way, fingerprint }
     }
 
     /// Stores a record. In a full line it replaces the one of least `value`.
-    pub fn set(&mut self, addr: BlockAddr, record: Record, value: impl Fn(Record) -> u32) {
-        let (line, fingerprint) = self.locate(addr);
-        let words = &mut self.lines[line].0;
+    pub fn set(&mut self, entry: Entry, record: Record, value: impl Fn(Record) -> u32) {
+        let words = &mut self.lines[entry.line].0;
         let value = |way: &usize| (words[*way] != 0).then(|| value(Record::unpack(words[*way])));
-        let own = words.iter().position(|word| word >> 21 == fingerprint);
-        let way = own.or_else(|| (0..WAYS).min_by_key(value)).expect("a line has ways");
-        words[way] = record.pack(fingerprint);
+        let way = entry.way.or_else(|| (0..WAYS).min_by_key(value)).expect("a line has ways");
+        words[way] = record.pack(entry.fingerprint);
     }
 
     /// Visits the next line's records, and forgets those that `keeps` refuses. Says whether that
     /// ended a lap.
     pub fn sweep(&mut self, mut keeps: impl FnMut(Record) -> bool) -> bool {
-        for word in &mut self.lines[self.hand].0 {
-            if *word != 0 && !keeps(Record::unpack(*word)) {
+        let line = &mut self.lines[self.hand];
+        let mut taken = line.ways_where(|word| word != 0);
+        while taken != 0 {
+            let word = &mut line.0[taken.trailing_zeros() as usize];
+            if !keeps(Record::unpack(*word)) {
                 *word = 0;
             }
+            taken &= taken - 1;
         }
-        self.hand = (self.hand + 1) % self.lines.len();
+        self.hand = if self.hand + 1 == self.lines.len() { 0 } else { self.hand + 1 };
         self.hand == 0
-    }
-
-    fn locate(&self, addr: BlockAddr) -> (usize, u32) {
-        let hash = mix(!addr.0);
-        let line = ((hash >> 32) * self.lines.len() as u64) >> 32;
-        (line as usize, (u64::from(hash as u32) % FINGERPRINTS) as u32 + 1)
     }
 }

@@ -7,6 +7,17 @@ const ONE_READ: u8 = 4;
 const MAX_READS: u8 = 63;
 /// The fewest [`Kind::reads`] of each level of frequency after the first.
 const LEVEL_STARTS: [u8; LEVELS - 1] = [1, 5, 7, 9, 12, 16, 22, 30, 42, 58];
+/// By [`Kind::reads`]. It is looked up, as each eviction asks this of a line of records.
+static LEVEL_AT: [u8; MAX_READS as usize + 1] = {
+    let (mut table, mut reads) = ([0; _], 1);
+    while reads < table.len() {
+        let level = table[reads - 1] as usize;
+        table[reads] =
+            level as u8 + (level < LEVELS - 1 && LEVEL_STARTS[level] == reads as u8) as u8;
+        reads += 1;
+    }
+    table
+};
 const MAX_GAP: u8 = 7;
 
 /// How many levels of frequency there are.
@@ -27,7 +38,7 @@ pub(super) struct Kind {
 
 impl Kind {
     pub fn class(self) -> u16 {
-        let level = LEVEL_STARTS.iter().filter(|&&start| start <= self.reads).count();
+        let level = LEVEL_AT[usize::from(self.reads & MAX_READS)].into();
         let within = 2 * self.gap.div_ceil(2) + u8::from(self.was_hit);
         classes_of(level).start as u16 + u16::from(within)
     }

@@ -37,10 +37,11 @@ pub(super) enum Landing {
 impl Primary {
     pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wants_grant: bool) {
         let addr = caller.addr;
+        let found = cx.host.ram.find(addr);
         if wants_grant {
-            cx.host.ram.policy.note_read(addr);
+            cx.host.ram.note_read(addr, found.is_some());
         }
-        if let Some((slot, resident)) = cx.host.ram.find(addr) {
+        if let Some((slot, resident)) = found {
             return self.read_ram(cx, caller, wants_grant, slot, resident);
         }
         let version = cx.disk.version(self.shard, addr);

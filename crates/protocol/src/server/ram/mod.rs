@@ -13,7 +13,7 @@ use super::primary::Readership;
 use super::sweep::Sweep;
 use super::{Arena, ServerNet};
 use crate::copies::{CopyEvent, LeaseKey};
-use crate::policy::{RamPolicy, Standing};
+use crate::policy::{Lookup, RamPolicy, Standing};
 
 /// The most slots that one step of the sweep frees, at a few cache misses each.
 const MAX_SWEPT_OUT: usize = 2048;
@@ -101,6 +101,16 @@ impl Ram {
     pub fn content(&self, slot: u32, resident: Resident) -> Content<'_> {
         let bytes = Bytes(&self.arena.as_chunks().0[slot as usize]);
         Content { checksum: resident.checksum, bytes }
+    }
+
+    /// Tells the policy of a read by a node that would like to keep the block.
+    pub fn note_read(&mut self, addr: BlockAddr, is_hit: bool) {
+        let lookup = match is_hit {
+            true => Lookup::Hit,
+            false if self.quotas.is_spent(addr) => Lookup::Limited,
+            false => Lookup::Miss,
+        };
+        self.policy.note_read(addr, lookup);
     }
 
     /// Notes that a copy was lent to a reader who would have liked to keep it.
