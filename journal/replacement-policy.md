@@ -64,6 +64,9 @@ The lone scan was found by a test, not foreseen: in the warm-up every new block 
 like the best in the cache. Watching every level for such a surprise, not only the blocks read once, threw the paused hot
 set out instead. The fall-back to LRU is a second policy that still misses the goal of 1.02, so it was left out.
 
+This first policy is the one measured in the next two sections. [Leaning towards LRU](leaning-towards-lru.md) takes it
+further, and has the goals' present figures.
+
 ## Where it ended
 
 `onecopy plan --trace FILE --skip 20% --ram 23%`, and `--cache 12.8% --ram 12.8%`; likewise `--workload NAME`, on 4 nodes.
