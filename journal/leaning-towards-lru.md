@@ -66,6 +66,7 @@ just fits.
 | 25% fewer flash reads at Larkspur's shares: traces, validation | 0.788, 0.734 | 0.788, 0.736 | missed, met |
 | half as many at 12.8%: traces, validation | 0.470, 0.613 | 0.472, 0.617 | met, missed |
 | `larkspur` on 12 + 36, in `plan`: share of misses to flash | 25.8% | 25.8% | |
+| the same on real processes, at 50,000 reads/s on an overloaded machine | 27.1% | 26.8%, 26.3% | |
 
 Some loads got worse. With even levels, re-reading after a lone unmarked scan costs 0.19 of DEMOTE's flash reads, not 0.04.
 That is a choice: until its second lap, a new loop is a lone scan. A pure loop of 1.3 times the caches costs 0.39, not 0.27,
