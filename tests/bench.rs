@@ -7,9 +7,10 @@ use std::process::Child;
 use std::time::Duration;
 
 use common::{Onecopy, TestCluster, eventually, server};
+use onecopy_auth::{Access, Holder};
 use onecopy_client::{Block, Volume};
 use onecopy_cluster::Control;
-use onecopy_launch::Spec;
+use onecopy_launch::{Port, Spec};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -220,5 +221,33 @@ fn bad_input_names_its_cause_and_makes_no_volume() {
         cluster.onecopy(&format!("bench {flags}")).fails(cause);
     }
     cluster.onecopy("bench --trace -").stdin(b"node,op,block\n0,R,1\n0,X,2\n").fails("line 3");
+    assert!(volume_names(&cluster).is_empty());
+}
+
+#[test]
+fn only_administrators_join_a_run_and_their_tallies_add_up() {
+    let cluster = small_cluster();
+    let ports = Port::claim_any(1).unwrap();
+    let address = ports[0].address();
+    let flags = "bench --workload larkspur --nodes 2 --duration 1s --json --listen";
+    let run = cluster.onecopy(&format!("{flags} {address}")).spawn();
+    let join = || cluster.onecopy(&format!("bench --join {address}"));
+
+    let access = Access { volumes: Default::default(), read_only: false };
+    let authority = cluster.file().authority().unwrap();
+    let (limited, _) = authority.issue(Holder::Node("db".into(), access), None).unwrap();
+    let mut outsider = join();
+    outsider.command.env("ONECOPY_CREDENTIAL", limited);
+    outsider.fails("administrator");
+
+    let nodes = [join().spawn(), join().spawn()];
+    let (succeeded, report) = report_of(run);
+    assert!(succeeded, "{report:#}");
+    assert!(count(&report, "write") > 0);
+    assert_eq!(total(&report, "/writes_per_s"), count(&report, "write"));
+    assert_eq!(report["audit"]["database_nodes"], 2);
+    for mut node in nodes {
+        assert!(node.wait().unwrap().success());
+    }
     assert!(volume_names(&cluster).is_empty());
 }

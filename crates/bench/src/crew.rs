@@ -144,3 +144,35 @@ impl Drop for Crew {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use onecopy_wire::Version;
+
+    use super::*;
+
+    #[test]
+    fn one_nodes_news_reaches_another() {
+        let mut crew = Crew::with_room(2);
+        let [mut writer, mut reader] = [(); 2].map(|()| {
+            let (ours, theirs) = UnixStream::pair().unwrap();
+            crew.enlist(ours.try_clone().unwrap(), ours).unwrap();
+            theirs.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            theirs
+        });
+        let nodes = thread::spawn(move || {
+            let written = Written { page: 3, version: Version(7), write: 101 };
+            send(&mut writer, &Reply::News(vec![written])).unwrap();
+            let heard = receive(&mut reader).unwrap();
+            for node in [&mut writer, &mut reader] {
+                send(node, &Reply::Done(Box::default())).unwrap();
+            }
+            (heard, writer, reader)
+        });
+        crew.collect(|_| Ok(())).unwrap();
+        let (ToNode::News(news), ..) = nodes.join().unwrap() else { panic!("it heard an order") };
+        assert!(matches!(news[..], [Written { page: 3, version: Version(7), write: 101 }]));
+    }
+}

@@ -161,3 +161,26 @@ fn cpu_time() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::Version;
+
+    use super::*;
+
+    #[test]
+    fn news_raises_the_floor_and_a_contradiction_stops_the_node() {
+        let file = SharedFile::new(1, 2).unwrap();
+        let shared = Shared::open(&file.path(), 1).unwrap();
+        let (sender, orders) = sync_channel(1);
+        let hear = |write| {
+            let (mut input, news) = (Vec::new(), Written { page: 1, version: Version(7), write });
+            send(&mut input, &ToNode::News(vec![news])).unwrap();
+            listen(&input[..], &shared, &sender);
+            orders.try_recv()
+        };
+        assert!(hear(101).is_err(), "news is no order");
+        assert_eq!(Entry(&shared.ledger()[1]).floor(), Version(7));
+        assert!(matches!(hear(102), Ok(Err(_))), "one version cannot have two writes");
+    }
+}
