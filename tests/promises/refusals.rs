@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::callers::{block, bytes_of, decode};
 use crate::judge::Outcome;
-use crate::rig::Process::Server;
+use crate::rig::Process::{Coordinator, Server};
 use crate::rig::Rig;
 
 /// Enough stripes for each server to lead some.
@@ -116,4 +116,30 @@ fn two_empty_disks_refuse() {
 #[test]
 fn two_old_disks_refuse() {
     assert_both_refuse(Rig::set_disk_back);
+}
+
+/// As when their disks were not mounted. The new map gives out the old volume's id again.
+#[test]
+fn coordinators_that_lost_the_map_erase_nothing() {
+    let (mut rig, coordinators) = (Rig::start(2), [0, 1, 2].map(Coordinator));
+    let everyone = [&coordinators[..], &[Server(0), Server(1)]].concat();
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.kill(&everyone);
+    for coordinator in coordinators {
+        rig.save_disk(coordinator);
+        rig.empty_disk(coordinator);
+    }
+    everyone.iter().for_each(|&process| rig.spawn(process));
+    rig.cli.ok("volume create trial --size 1MiB");
+    sleep(Duration::from_secs(2));
+    rig.cli.ok("volume delete trial");
+    sleep(Duration::from_secs(2));
+
+    // The servers may have refused by stopping.
+    rig.stopped_by_themselves();
+    rig.kill(&everyone);
+    coordinators.iter().for_each(|&coordinator| rig.set_disk_back(coordinator));
+    rig.restart_cluster();
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
 }

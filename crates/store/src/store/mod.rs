@@ -161,6 +161,11 @@ impl Store {
         self.catalog.volumes()
     }
 
+    /// The highest volume that it has blocks of.
+    pub(crate) fn last_volume(&self) -> Option<VolumeId> {
+        self.catalog.volumes().pop_last()
+    }
+
     /// Every published block.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = (ShardId, BlockAddr)> {
         self.catalog.index.stripes(Cursor::default()).flat_map(|(at, places)| {
