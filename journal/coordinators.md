@@ -91,6 +91,39 @@ servers, 250 nodes and 6,000 shards, all links in one process:
 
 The unbatched figure comes from ending the loop in `Proposals::commit_in_batches` after one frame.
 
+## Changing the set
+
+The hard part is again the disk: any coordinator may come back from before a change, with a cluster file as old.
+
+| option | verdict |
+|---|---|
+| openraft's joint consensus | No pause. But recovery's "a majority of the others" and "all of them" would have to hold for two sets at once, read from a log that may be old. |
+| Edit the files and restart the coordinators | Two files make two clusters, and running servers never hear of it. |
+| **A Raft group for each set, whose last entry names the next** | Chosen, and the only one built. The next group starts as after a stop of all, so recovery is its whole start-up. |
+
+Why two sets never both commit (`succession.rs`):
+
+- The state machine stops at the last entry, so the old group applies nothing later, confirms no read and helps nobody recover.
+- Every request between coordinators names its generation, so no vote or acknowledgement counts in another.
+- With no leader, a set starts only if all its members answer as members. One that knows a newer set hands that over instead.
+- Newcomers are a minority, so they cannot go on beside the old set. That rules out going from one coordinator to three.
+- An empty disk takes the set from any peer that has a map. A blank map still needs every listed disk to be empty.
+
+The first plan had a drained coordinator exit. But it may be the only one that knows of the commit, and the others would
+wait for it for ever, so it stays and tells whoever asks. The addresses travel in the reply to every hello, and not in the map:
+a follower or a drained coordinator sends no map, and may be all that a process with an old file can reach.
+
+Replacing a frozen coordinator takes 0.21 s from the call to the next committed proposal, and took 1.4 s at worst (six runs of
+`replacing_a_coordinator` at once, 15 changes each, in the test profile on a busy machine). Three faults showed on the way:
+
+- A newcomer took 4 s to hear of the change, since it asked in rounds that waited for the frozen one. Now each peer has its own loop.
+- The call returned at the new set's first leader, while a member might still be recovering. One failure just then stopped the map.
+  Now it returns when all vote.
+- On two cores, a change was refused because a newcomer hung up on the leader as it learnt of the old set. The leader now asks again.
+
+Once a set has been replaced entirely, nothing inside it can stop it from starting again on old disks; only marks and revocation do.
+The tests in `changes.rs` kill and freeze real processes. They make no partitions, and `chaos` does not change the set.
+
 ## Not done
 
 A follower does not forward. A process that reaches only followers waits, as it would with no majority.

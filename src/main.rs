@@ -6,6 +6,7 @@
 mod bench;
 mod block;
 mod chaos;
+mod coordinators;
 mod copies;
 mod credential;
 mod demo;
@@ -90,6 +91,10 @@ enum Command {
     AddServer(servers::AddOptions),
     /// Move every shard off some servers, so that they can be stopped for good
     Drain(servers::DrainOptions),
+    /// Go from three coordinators to five, or put a new one in another's place
+    AddCoordinator(coordinators::AddOptions),
+    /// Go from five coordinators to three
+    DrainCoordinator(coordinators::DrainOptions),
     /// Fail if stopping these servers now would take down a shard's last copy
     OkToStop(servers::Servers),
     /// Stop waiting for a server that will never return
@@ -150,6 +155,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Chaos(options) => chaos::run(options, global),
         Command::AddServer(options) => servers::add(options, global),
         Command::Drain(options) => servers::drain(options, global),
+        Command::AddCoordinator(options) => coordinators::add(options, global),
+        Command::DrainCoordinator(options) => coordinators::drain(options, global),
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),

@@ -50,11 +50,8 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
     let known = file.servers.iter().position(|entry| entry.address == address);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
-    // It serves metrics as `init` made the first server do.
     let first = &file.servers[0];
-    let is_exposed =
-        [false, true].into_iter().find(|&it| first.address.for_metrics(it) == first.metrics);
-    let metrics = is_exposed.and_then(|it| address.for_metrics(it));
+    let metrics = address.for_metrics_like(&first.address, &first.metrics);
     // A guess could put both copies of a shard in one rack.
     ensure!(
         known.is_some() || domain.is_some() || first.domain.is_none(),

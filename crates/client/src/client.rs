@@ -83,8 +83,7 @@ impl Client {
             pool,
             hits: Striped::default(),
             id,
-            control: Control::with_credential(file, credential.clone())
-                .with_timeout(options.connect_timeout),
+            control: link.control().with_timeout(options.connect_timeout),
             credential,
             threads: Mutex::new(None),
         };

@@ -12,6 +12,12 @@ use serde::{Deserialize, Serialize};
 pub struct Address(String);
 
 impl Address {
+    /// Where a process here serves metrics, if `init` gave the one at `other` its `metrics`.
+    pub fn for_metrics_like(&self, other: &Self, metrics: &Option<Self>) -> Option<Self> {
+        let is_exposed = [false, true].into_iter().find(|&it| other.for_metrics(it) == *metrics);
+        is_exposed.and_then(|it| self.for_metrics(it))
+    }
+
     /// The address as it was written, but in lower case.
     pub fn as_str(&self) -> &str {
         &self.0

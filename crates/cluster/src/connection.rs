@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
 use crate::messages::{Answer, Call, Hello, MAX_REPLY, Purpose, Reply, VERSION};
+use crate::roster::Roster;
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -73,6 +74,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn open(
         credential: &Credential,
+        roster: &Roster,
         to: &CoordinatorEntry,
         purpose: Purpose,
         deadline: Instant,
@@ -84,18 +86,19 @@ impl Connection {
         let cluster = credential.cluster();
         let mut connection = Self { stream: Arc::new(stream), received: Vec::new() };
         connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
-        connection.receive::<()>(deadline)?;
+        roster.learn(connection.receive(deadline)?);
         Ok(connection)
     }
 
     /// Makes one call on a connection of its own.
     pub fn call(
         credential: &Credential,
+        roster: &Roster,
         to: &CoordinatorEntry,
         call: &Call,
         deadline: Instant,
     ) -> Result<Answer, Failure> {
-        let mut connection = Self::open(credential, to, Purpose::Call, deadline)?;
+        let mut connection = Self::open(credential, roster, to, Purpose::Call, deadline)?;
         connection.send(call)?;
         match connection.receive(deadline)? {
             Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),

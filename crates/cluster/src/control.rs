@@ -14,7 +14,8 @@ use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
 
 use crate::messages::{Answer, Call};
 use crate::race::Racers;
-use crate::{ClusterFile, ServerEntry};
+use crate::roster::Roster;
+use crate::{ClusterFile, Panel, ServerEntry};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest pause after losing a compare-and-swap to another operator.
@@ -47,12 +48,16 @@ impl Control {
     /// [`ClusterFile::client_credential`], and if that cannot be read, each says so.
     pub fn new(file: &ClusterFile) -> Self {
         let credential = file.client_credential().map_err(|error| error.to_string());
-        Self { racers: Arc::new(Racers::new(file, credential)), timeout: DEFAULT_TIMEOUT }
+        Self::of(Roster::new(file).into(), credential)
     }
 
     /// The same, with another credential.
     pub fn with_credential(file: &ClusterFile, credential: Credential) -> Self {
-        Self { racers: Arc::new(Racers::new(file, Ok(credential))), timeout: DEFAULT_TIMEOUT }
+        Self::of(Roster::new(file).into(), Ok(credential))
+    }
+
+    pub(crate) fn of(roster: Arc<Roster>, credential: Result<Credential, String>) -> Self {
+        Self { racers: Arc::new(Racers::new(roster, credential)), timeout: DEFAULT_TIMEOUT }
     }
 
     /// Sets how long a call may take.
@@ -173,6 +178,19 @@ impl Control {
     /// Makes everyone refuse a credential for good, and close the connections that showed it.
     pub fn revoke(&self, serial: Serial) -> Result<(), ControlError> {
         self.order(Action::Revoke(serial)).map(drop)
+    }
+
+    /// The set of coordinators that is at work.
+    pub fn panel(&self) -> Result<Panel, ControlError> {
+        self.volumes().map(|_| self.racers.roster.panel())
+    }
+
+    /// Hands the map to the next set of coordinators, which must all be running.
+    pub fn change_coordinators(&self, next: Panel) -> Result<(), ControlError> {
+        match self.racers.race(Call::Reseat(next), self.deadline())? {
+            Answer::Reseated(result) => result.map_err(ControlError::Rejected),
+            _ => Err(wrong_answer()),
+        }
     }
 
     fn deadline(&self) -> Instant {

@@ -16,6 +16,7 @@ mod link;
 pub mod messages;
 mod race;
 mod roll_call;
+mod roster;
 pub mod units;
 
 pub use onecopy_protocol::map_rules::{LossReport, Refusal, check_volume_name};
@@ -29,4 +30,5 @@ pub use self::file::ClusterFile;
 pub use self::file_error::FileError;
 pub use self::link::{Interest, MapLink};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
+pub use self::roster::Panel;
 pub use self::units::{format_size, parse_size, parse_time};

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::{Connection, Failure, after};
 use crate::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Purpose, Reign, ToLink};
-use crate::{ClusterFile, ControlError, CoordinatorEntry};
+use crate::roster::Roster;
+use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
 const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
@@ -50,7 +51,7 @@ pub struct MapLink(Arc<Shared>);
 
 struct Shared {
     credential: Credential,
-    coordinators: Vec<CoordinatorEntry>,
+    roster: Arc<Roster>,
     interest: Interest,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<Box<dyn FnMut(MapUpdate) + Send>>,
@@ -62,10 +63,10 @@ struct Shared {
 struct State {
     first_map: Option<ClusterMap>,
     mark: Option<Mark>,
-    /// For each coordinator, its connection, and its reign if it says that it leads.
-    lines: Vec<Option<(Arc<Stream>, Option<Reign>)>>,
-    /// For each coordinator, why the first map has not come from it.
-    failures: Vec<Failure>,
+    /// By id, each coordinator's connection, and its reign if it says that it leads.
+    lines: BTreeMap<u32, (Arc<Stream>, Option<Reign>)>,
+    /// For each coordinator that has a thread, why the first map has not come from it.
+    failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
     /// Each shard's latest proposal and when it was made, until the leader is next heard.
     held: BTreeMap<ShardId, (Proposal, Instant)>,
     dropped: bool,
@@ -81,30 +82,28 @@ impl MapLink {
         interest: Interest,
         on_update: impl FnMut(MapUpdate) + Send + 'static,
     ) -> Self {
-        let count = file.coordinators.len();
         let shared = Arc::new(Shared {
             credential,
-            coordinators: file.coordinators.clone(),
+            roster: Roster::new(file).into(),
             interest,
             on_update: Mutex::new(Box::new(on_update)),
             state: Mutex::new(State {
                 first_map: None,
                 mark: None,
-                lines: vec![None; count],
-                failures: (0..count).map(|_| Failure::Silent).collect(),
+                lines: BTreeMap::new(),
+                failures: BTreeMap::new(),
                 held: BTreeMap::new(),
                 dropped: false,
             }),
             changed: Condvar::new(),
         });
-        for index in 0..count {
-            let shared = Arc::clone(&shared);
-            thread::Builder::new()
-                .name("map-link".into())
-                .spawn(move || shared.stay_connected(index))
-                .expect("the system can start a thread");
-        }
+        shared.dial_members();
         Self(shared)
+    }
+
+    /// For calls with the link's credential, to the coordinators that the link knows by then.
+    pub fn control(&self) -> Control {
+        Control::of(Arc::clone(&self.0.roster), Ok(self.0.credential.clone()))
     }
 
     /// Waits for the first map, which is whole whatever the interest. May be called again.
@@ -115,7 +114,8 @@ impl MapLink {
             if let Some(map) = &state.first_map {
                 return Ok(map.clone());
             }
-            let error = ControlError::from_failures(&self.0.coordinators, &state.failures);
+            let error =
+                ControlError::from_failures(state.failures.values().map(|(to, it)| (to, it)));
             if matches!(error, ControlError::Rejected(_)) || Instant::now() >= deadline {
                 return Err(error);
             }
@@ -139,7 +139,7 @@ impl MapLink {
 
 impl State {
     fn leader(&self) -> Option<&Arc<Stream>> {
-        let (stream, reign) = self.lines.iter().flatten().max_by_key(|(_, reign)| reign)?;
+        let (stream, reign) = self.lines.values().max_by_key(|(_, reign)| reign)?;
         reign.map(|_| stream)
     }
 
@@ -159,7 +159,7 @@ impl Drop for MapLink {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.dropped = true;
-        for (stream, _) in state.lines.iter().flatten() {
+        for (stream, _) in state.lines.values() {
             let _ = stream.socket().shutdown(Shutdown::Both);
         }
         self.0.changed.notify_all();
@@ -167,23 +167,45 @@ impl Drop for MapLink {
 }
 
 impl Shared {
-    fn stay_connected(&self, index: usize) {
+    /// Starts a thread for each coordinator that has none.
+    fn dial_members(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        for to in self.roster.panel().members {
+            state.failures.entry(to.id).or_insert_with(|| {
+                let (shared, entry) = (Arc::clone(self), to.clone());
+                thread::Builder::new()
+                    .name("map-link".into())
+                    .spawn(move || shared.stay_connected(&entry))
+                    .expect("the system can start a thread");
+                (to, Failure::Silent)
+            });
+        }
+    }
+
+    fn stay_connected(self: &Arc<Self>, to: &CoordinatorEntry) {
         let mut pause = FIRST_PAUSE;
         let mut warned = None;
         loop {
             let dialled = Instant::now();
-            let Err(failure) = self.listen(index) else { return };
+            let Err(failure) = self.listen(to) else { return };
             if dialled.elapsed() >= SILENCE {
                 (pause, warned) = (FIRST_PAUSE, None);
             }
             if failure.needs_operator() && warned != Some(failure.to_string()) {
-                let CoordinatorEntry { id, address, .. } = &self.coordinators[index];
+                let CoordinatorEntry { id, address, .. } = to;
                 tracing::warn!("coordinator {id} at {address}: {failure}");
                 warned = Some(failure.to_string());
             }
+            let is_member = self.roster.panel().ids().contains(&to.id);
+            // A call may have heard of this one's successor.
+            self.dial_members();
             let mut state = self.state.lock();
-            state.lines[index] = None;
-            state.failures[index] = failure;
+            state.lines.remove(&to.id);
+            if !is_member {
+                state.failures.remove(&to.id);
+                return;
+            }
+            state.failures.insert(to.id, (to.clone(), failure));
             self.changed.notify_all();
             // At random, so that a thousand links do not dial a restarted coordinator at once.
             let wait = pause.mul_f64(rand::random_range(0.5..1.0));
@@ -196,23 +218,24 @@ impl Shared {
     }
 
     /// Serves one connection until it fails, or the link is dropped.
-    fn listen(&self, index: usize) -> Result<(), Failure> {
-        let to = &self.coordinators[index];
-        let mut connection = Connection::open(&self.credential, to, Purpose::Link, after(SILENCE))?;
+    fn listen(self: &Arc<Self>, to: &CoordinatorEntry) -> Result<(), Failure> {
+        let mut connection =
+            Connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
+        self.dial_members();
         let stream = connection.stream();
-        self.state.lock().lines[index] = Some((Arc::clone(&stream), None));
+        self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
         while !self.state.lock().dropped {
             match connection.receive(after(SILENCE))? {
                 ToLink::Leading(reign) => {
                     let mut state = self.state.lock();
-                    state.lines[index] = Some((Arc::clone(&stream), Some(reign)));
+                    state.lines.insert(to.id, (Arc::clone(&stream), Some(reign)));
                     let watch = FromLink::Watch { interest: self.interest, since: state.mark };
                     send_or_hang_up(&stream, &watch);
                 }
                 ToLink::NotLeading(reason) => {
                     let mut state = self.state.lock();
-                    state.lines[index] = Some((Arc::clone(&stream), None));
-                    state.failures[index] = Failure::TryAgain(reason);
+                    state.lines.insert(to.id, (Arc::clone(&stream), None));
+                    state.failures.insert(to.id, (to.clone(), Failure::TryAgain(reason)));
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::StillHere => {}

@@ -1,6 +1,6 @@
 //! What callers and coordinators say to each other, in the frames of [`onecopy_wire::frame`].
 //!
-//! The dialler sends a [`Hello`] and waits for a `Reply<()>`. Its [`Purpose`] decides what follows.
+//! The dialler sends a [`Hello`] and waits for a `Reply<Panel>`. Its [`Purpose`] decides what follows.
 //! Every frame from a coordinator is a [`Reply`], so it can say why before it hangs up.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use onecopy_wire::ClusterId;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorState, Interest};
+use crate::{CoordinatorState, Interest, Panel};
 
 /// The version of these messages, and of those between coordinators.
 pub const VERSION: u16 = 1;
@@ -66,6 +66,7 @@ pub enum Call {
     Volumes,
     Basis(Action),
     Execute(Order),
+    Reseat(Panel),
 }
 
 /// The answer to a [`Call`].
@@ -90,6 +91,8 @@ pub enum Answer {
     Basis(u64),
     /// What became of the order.
     Executed(Result<Outcome, Refusal>),
+    /// The new set of coordinators is at work, or why nothing was changed.
+    Reseated(Result<(), String>),
 }
 
 /// A point in the map's history. Of two points in one history, the later is the greater.

@@ -13,7 +13,8 @@ use onecopy_auth::Credential;
 
 use crate::connection::{Connection, Failure, describe};
 use crate::messages::{Answer, Call};
-use crate::{ClusterFile, ControlError, CoordinatorEntry};
+use crate::roster::Roster;
+use crate::{ControlError, CoordinatorEntry};
 
 /// How long the last winner runs alone, which spares the others most calls.
 const HEAD_START: Duration = Duration::from_millis(20);
@@ -26,17 +27,13 @@ type Report = (usize, Result<Answer, Failure>);
 pub(crate) struct Racers {
     /// Or why there is none.
     credential: Result<Credential, String>,
-    pub coordinators: Vec<CoordinatorEntry>,
+    pub roster: Arc<Roster>,
     last_winner: AtomicUsize,
 }
 
 impl Racers {
-    pub fn new(file: &ClusterFile, credential: Result<Credential, String>) -> Self {
-        Self {
-            credential,
-            coordinators: file.coordinators.clone(),
-            last_winner: AtomicUsize::new(usize::MAX),
-        }
+    pub fn new(roster: Arc<Roster>, credential: Result<Credential, String>) -> Self {
+        Self { credential, roster, last_winner: AtomicUsize::new(usize::MAX) }
     }
 
     pub fn credential(&self) -> Result<Credential, ControlError> {
@@ -46,17 +43,18 @@ impl Racers {
     pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
         // The runners stop when this is dropped.
         let call = Arc::new(call);
-        let count = self.coordinators.len();
+        let panel = self.roster.panel();
+        let count = panel.members.len();
         let (reports, inbox) = mpsc::sync_channel(count);
         let favourite = self.last_winner.load(Ordering::Relaxed);
-        for (index, to) in self.coordinators.iter().cloned().enumerate() {
-            let credential = self.credential()?;
+        for (index, to) in panel.members.iter().cloned().enumerate() {
+            let (credential, roster) = (self.credential()?, Arc::clone(&self.roster));
             let (call, reports) = (Arc::downgrade(&call), reports.clone());
             thread::spawn(move || {
                 if favourite < count && index != favourite {
                     thread::sleep(HEAD_START);
                 }
-                run(&credential, index, &to, &call, &reports);
+                run(&credential, &roster, index, &to, &call, &reports);
             });
         }
         let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
@@ -70,23 +68,27 @@ impl Racers {
                 }
                 Err(failure) => failures[index] = failure,
             }
+            if self.roster.generation() != panel.generation {
+                return self.race(Arc::unwrap_or_clone(call), deadline);
+            }
             if failures.iter().filter(|failure| failure.needs_operator()).count() > count / 2 {
                 break;
             }
         }
-        Err(ControlError::from_failures(&self.coordinators, &failures))
+        Err(ControlError::from_failures(panel.members.iter().zip(&failures)))
     }
 }
 
 fn run(
     credential: &Credential,
+    roster: &Roster,
     index: usize,
     to: &CoordinatorEntry,
     call: &Weak<Call>,
     reports: &SyncSender<Report>,
 ) {
     while let Some(call) = call.upgrade().as_deref().cloned() {
-        let result = Connection::call(credential, to, &call, Instant::now() + ATTEMPT);
+        let result = Connection::call(credential, roster, to, &call, Instant::now() + ATTEMPT);
         let answered = result.is_ok();
         if reports.send((index, result)).is_err() || answered {
             return;
@@ -97,11 +99,14 @@ fn run(
 
 impl ControlError {
     /// Sums up why each coordinator gave no answer.
-    pub(crate) fn from_failures(coordinators: &[CoordinatorEntry], failures: &[Failure]) -> Self {
-        let problems: Vec<_> = failures.iter().map(Failure::to_string).collect();
-        let all = coordinators.iter().zip(problems.iter().map(String::as_str));
+    pub(crate) fn from_failures<'a>(
+        failures: impl Iterator<Item = (&'a CoordinatorEntry, &'a Failure)>,
+    ) -> Self {
+        let (coordinators, failures): (Vec<_>, Vec<_>) = failures.unzip();
+        let problems: Vec<_> = failures.iter().map(ToString::to_string).collect();
+        let all = coordinators.into_iter().zip(problems.iter().map(String::as_str));
         let rejections = failures.iter().filter(|failure| failure.needs_operator()).count();
-        match failures.iter().position(Failure::needs_operator) {
+        match failures.iter().position(|failure| failure.needs_operator()) {
             Some(first) if rejections > failures.len() / 2 => {
                 Self::Rejected(describe(all.skip(first).take(1)))
             }

@@ -48,18 +48,22 @@ pub struct CoordinatorStatus {
 impl Control {
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
-        thread::scope(|scope| {
+        let panel = self.racers.roster.panel();
+        let all = thread::scope(|scope| {
             let ask = |entry| scope.spawn(move || self.status_of(entry));
-            let asked: Vec<_> = self.racers.coordinators.iter().map(ask).collect();
+            let asked: Vec<_> = panel.members.iter().map(ask).collect();
             asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
-        })
+        });
+        if self.racers.roster.generation() == panel.generation { all } else { self.coordinators() }
     }
 
-    fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
+    /// Asks one coordinator how it is, whether or not it is a member.
+    pub fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
         let answer = self.racers.credential().map_err(|error| error.to_string()).and_then(|it| {
-            Connection::call(&it, entry, &Call::Status, deadline).map_err(|error| error.to_string())
+            Connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
+                .map_err(|error| error.to_string())
         });
         let (pid, state, problem) = match answer {
             Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),

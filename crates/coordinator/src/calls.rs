@@ -7,12 +7,14 @@ use crate::consensus::PATIENCE;
 use crate::framed::{Ended, Framed};
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
-use crate::rights;
+use crate::{rights, succession};
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
-    if let Call::Execute(order) = &call {
-        rights::check_action(&framed.peer().holder, &order.action)?;
+    match &call {
+        Call::Execute(order) => rights::check_action(&framed.peer().holder, &order.action)?,
+        Call::Reseat(_) => rights::check_admin(&framed.peer().holder)?,
+        _ => {}
     }
     framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
 }
@@ -30,6 +32,7 @@ async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Basis(action) => {
             read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
         }
+        Call::Reseat(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {

@@ -10,7 +10,7 @@ use crate::ledger::{Applied, Stamped};
 use crate::machine::Machine;
 
 openraft::declare_raft_types!(
-    /// Addresses stay out of the log, so that the cluster file can change them.
+    /// Addresses stay out of Raft's sight, so that the cluster file can change them.
     pub Types: D = Stamped, R = Applied, NodeId = u32, Node = EmptyNode
 );
 

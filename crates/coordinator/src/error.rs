@@ -27,7 +27,7 @@ pub enum Error {
     Format { path: PathBuf, found: u32 },
     #[error(
         "the cluster was formed with coordinators {formed:?}, but its file lists {listed:?}; \
-         only their addresses can change, so restore the ids"
+         no change leads from or to a single one, so restore the ids"
     )]
     OtherVoters { formed: BTreeSet<u32>, listed: BTreeSet<u32> },
     #[error("the coordinator cannot go on: {0}; correct that, and start it again")]

@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
-use onecopy_cluster::Interest;
 use onecopy_cluster::messages::Mark;
+use onecopy_cluster::{Interest, Panel};
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId};
@@ -39,6 +39,8 @@ pub enum Command {
     Execute(Order),
     /// Changes nothing, but takes a majority.
     Barrier,
+    /// Ends this generation of coordinators, and names the next.
+    Reseat(Panel),
 }
 
 impl fmt::Display for Stamped {
@@ -58,8 +60,11 @@ pub type Applied = Option<Result<Outcome, Refusal>>;
 pub struct Ledger {
     /// The last entry that it reflects.
     pub applied: LogId,
-    /// The coordinators' ids, which never change.
+    /// The coordinators' ids, which change only with the generation.
     pub voters: BTreeSet<u32>,
+    pub panel: Panel,
+    /// Of any coordinator there has been.
+    pub highest_id: u32,
     pub state: MapState,
     /// Indexed by shard id.
     shard_changed: Vec<Position>,
@@ -79,7 +84,9 @@ impl Ledger {
     pub fn blank(voters: BTreeSet<u32>) -> Self {
         Self {
             applied: Self::origin(),
+            highest_id: voters.last().copied().unwrap_or_default(),
             voters,
+            panel: Panel::default(),
             state: MapState::default(),
             shard_changed: Vec::new(),
             by_change: BTreeSet::new(),
@@ -129,6 +136,11 @@ impl Ledger {
         self.note_author(author);
         match command {
             Command::Barrier => {}
+            Command::Reseat(panel) => {
+                self.voters = panel.ids();
+                self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
+                self.panel = panel;
+            }
             Command::Form(_) if self.is_formed() => {}
             Command::Form(map) => {
                 self.shard_changed = vec![0; map.shards.len()];

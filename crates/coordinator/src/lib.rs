@@ -3,6 +3,7 @@
 //! Only committed state leaves a coordinator, and an answer to an operator includes every change
 //! that was acknowledged before the call. A coordinator never trusts its own disk after a restart:
 //! it neither votes nor acknowledges until it has caught up with the others (see `recovery`).
+//! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 //!
 //! Raft and the other coordinators have the calling thread to themselves. Other threads shake hands,
 //! serve callers and write the log, so neither a crowd nor a slow disk delays a heartbeat.
@@ -22,6 +23,7 @@ mod peers;
 mod recovery;
 mod rights;
 mod store;
+mod succession;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -47,26 +49,46 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;
     let store = Store::open(dir, &consensus::voters(file))?;
-    let node = Arc::new(Node::new(file.clone(), id, credential, store));
 
     let thread =
         |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
-    let (door, callers) = (thread("door")?, thread("callers")?);
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let (for_peers, for_callers) = (runtime.handle().clone(), callers.handle().clone());
-    let accepting =
-        door.spawn(listener::accept(node.clone(), listener, for_peers, for_callers, open_files));
-    let result = runtime.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        tokio::select! {
-            result = node.run() => result,
-            result = accepting => result.expect("accepting does not panic"),
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+    let door = thread("door")?;
+    let listen = |kind| door.block_on(async { signal(kind) });
+    let mut interrupt = listen(SignalKind::interrupt())?;
+    let mut terminate = listen(SignalKind::terminate())?;
+    // Once for each generation of coordinators.
+    let result = loop {
+        let node = Arc::new(Node::new(file.clone(), id, credential.clone(), store.clone()));
+        let (runtime, callers) =
+            (Builder::new_current_thread().enable_all().build()?, thread("callers")?);
+        let (for_peers, for_callers) = (runtime.handle().clone(), callers.handle().clone());
+        let socket = listener.try_clone()?;
+        let mut accepting =
+            door.spawn(listener::accept(node.clone(), socket, for_peers, for_callers, open_files));
+        let mut successor = node.machine.successor.subscribe();
+        let ended = runtime.block_on(async {
+            tokio::select! {
+                _ = successor.wait_for(Option::is_some) => None,
+                result = node.run() => Some(result),
+                never = succession::look_out(&node) => match never {},
+                result = &mut accepting => Some(result.expect("accepting does not panic")),
+                _ = interrupt.recv() => Some(Ok(())),
+                _ = terminate.recv() => Some(Ok(())),
+            }
+        });
+        accepting.abort();
+        // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
+        // run on this thread, so none of them touches the store after this.
+        [callers, runtime].into_iter().for_each(Runtime::shutdown_background);
+        if let Some(result) = ended {
+            break result;
         }
-    });
-    // Whatever was acknowledged is durable already, and a name look-up may hang.
-    [door, callers, runtime].into_iter().for_each(Runtime::shutdown_background);
+        let image = successor.borrow().clone().expect("it is never taken back");
+        tracing::info!("the coordinators are now {:?}", image.snapshot.voters);
+        if let Err(cause) = door.block_on(store.adopt(image)) {
+            break Err(node::fatal(cause));
+        }
+    };
+    door.shutdown_background();
     result
 }

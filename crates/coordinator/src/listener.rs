@@ -95,7 +95,7 @@ impl Door {
         };
         let seat = (purpose != Purpose::Peer).then(|| Arc::clone(&self.seats).try_acquire_owned());
         let seat = seat.transpose().map_err(full)?;
-        framed.reply(()).await?;
+        framed.reply(&self.node.panel).await?;
         Ok((purpose, seat))
     }
 

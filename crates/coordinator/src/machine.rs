@@ -12,8 +12,9 @@ use openraft::{
 };
 use tokio::sync::watch;
 
-use crate::consensus::{LogId, Types};
-use crate::ledger::Ledger;
+use crate::consensus::{LogId, Types, Vote};
+use crate::ledger::{Command, Ledger, Stamped};
+use crate::log_file::Image;
 use crate::store::Store;
 
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub struct Machine {
     pub store: Store,
     /// It is told of every revocation in the ledger.
     pub credential: Credential,
+    /// What to start again from, once this generation is known to have ended.
+    pub successor: watch::Sender<Option<Image>>,
 }
 
 impl Machine {
@@ -62,6 +65,14 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(command) => Some(command),
                 _ => None,
             };
+            if let Some(Stamped { command: Command::Reseat(_), .. }) = command {
+                let (mut next, leader) = (self.ledger.borrow().clone(), entry.log_id.leader_id);
+                next.apply(entry.log_id, command);
+                let vote = Vote::new(leader.term, leader.node_id);
+                self.successor.send_replace(Some(Image::of(vote, next)));
+                // No later entry of this generation may take effect, or confirm a read.
+                return std::future::pending().await;
+            }
             let mut applied = None;
             self.ledger.send_if_modified(|ledger| {
                 applied = ledger.apply(entry.log_id, command);

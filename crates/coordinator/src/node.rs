@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
-use onecopy_cluster::{ClusterFile, CoordinatorState};
+use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, Panel};
 use onecopy_protocol::guard::Guard;
 use openraft::rt::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
@@ -17,7 +17,7 @@ use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
 use crate::machine::Machine;
-use crate::peers::Dialler;
+use crate::peers::{Dialler, Peer};
 use crate::store::Store;
 use crate::{Error, recovery};
 
@@ -26,6 +26,9 @@ const NO_MAJORITY: &str = "it has no majority behind it";
 pub struct Node {
     pub file: Arc<ClusterFile>,
     pub id: u32,
+    /// A node lives for one generation.
+    pub panel: Panel,
+    alone: bool,
     pub credential: Credential,
     /// Tells this process from an earlier one with the same id.
     pub run: u64,
@@ -42,11 +45,15 @@ impl Node {
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&ledger.borrow().state.map().revoked);
+        let (panel, alone) = (ledger.borrow().panel.clone(), ledger.borrow().voters.len() == 1);
+        let successor = watch::Sender::new(None);
         Self {
             file: Arc::new(file),
+            panel,
+            alone,
             id,
             run: rand::random(),
-            machine: Machine { ledger, store, credential: credential.clone() },
+            machine: Machine { ledger, store, credential: credential.clone(), successor },
             credential,
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
@@ -67,8 +74,8 @@ impl Node {
         self.machine.adopt(image.snapshot.clone());
         store.adopt(image).await.map_err(fatal)?;
 
-        let config = Arc::new(consensus::config(self.file.coordinators.len()));
-        let dialler = Dialler(Arc::clone(&self.file), self.credential.clone());
+        let config = Arc::new(consensus::config(self.machine.ledger.borrow().voters.len()));
+        let dialler = Dialler(self.peers());
         let raft = Raft::new(self.id, config, dialler, store, self.machine.clone()).await;
         let raft = raft.map_err(fatal)?;
         let raft = self.raft.get_or_init(|| raft);
@@ -78,6 +85,20 @@ impl Node {
             result = leading::announce_reigns(self, raft) => result,
             never = self.proposals.commit_in_batches(self) => match never {},
         }
+    }
+
+    /// The other voters, and those in the file that may have been added since. A drained one's host
+    /// may be gone, and asking it would slow every start. The file's addresses stand.
+    pub fn peers(&self) -> Vec<Peer> {
+        let ledger = self.machine.ledger.borrow();
+        let is_drained = |id| id <= ledger.highest_id && !ledger.voters.contains(&id);
+        let unlisted = self.panel.members.iter().filter(|it| self.file.coordinator(it.id).is_err());
+        let known = self.file.coordinators.iter().chain(unlisted);
+        known.filter(|it| it.id != self.id && !is_drained(it.id)).map(|it| self.peer(it)).collect()
+    }
+
+    pub fn peer(&self, entry: &CoordinatorEntry) -> Peer {
+        Peer::new(&self.credential, entry, self.panel.generation)
     }
 
     /// Raft, once recovery has ended.
@@ -124,7 +145,7 @@ impl Node {
         } else {
             (CoordinatorState::Follower, metrics.last_leader_contact)
         };
-        let alone = self.file.coordinators.len() == 1 && metrics.state.is_leader();
+        let alone = self.alone && metrics.state.is_leader();
         if alone || last_contact.is_some_and(|at| at.elapsed() < LEADER_SILENCE) {
             (state, None)
         } else {

@@ -1,10 +1,8 @@
 //! Requests between coordinators, both the asking and the answering.
 
-use std::sync::Arc;
-
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
-use onecopy_cluster::{ClusterFile, CoordinatorEntry};
+use onecopy_cluster::{CoordinatorEntry, Panel};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -57,7 +55,11 @@ enum Appended {
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let raft = || node.raft().map_err(Ended::Rejected);
     loop {
-        match framed.receive(MAX_REPLY).await? {
+        let (generation, request): (u64, _) = framed.receive(MAX_REPLY).await?;
+        if generation != node.panel.generation && !matches!(request, Request::Standing) {
+            return Err(rejected("it belongs to another set of coordinators"));
+        }
+        match request {
             Request::Append(request) => {
                 let appended = match raft()?.append_entries(request).await.map_err(rejected)? {
                     Ok(last) => Appended::UpTo(last),
@@ -98,12 +100,13 @@ fn rejected(reason: impl ToString) -> Ended {
 pub struct Peer {
     credential: Credential,
     pub entry: CoordinatorEntry,
+    generation: u64,
     framed: Option<Framed>,
 }
 
 impl Peer {
-    pub fn new(credential: &Credential, entry: &CoordinatorEntry) -> Self {
-        Self { credential: credential.clone(), entry: entry.clone(), framed: None }
+    pub fn new(credential: &Credential, entry: &CoordinatorEntry, generation: u64) -> Self {
+        Self { credential: credential.clone(), entry: entry.clone(), generation, framed: None }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
@@ -113,7 +116,7 @@ impl Peer {
                 Some(framed) => framed,
                 None => self.dial().await?,
             };
-            let answer = exchange(&mut framed, request).await?;
+            let answer = exchange(&mut framed, (self.generation, request)).await?;
             self.framed = Some(framed);
             Ok(answer)
         };
@@ -128,7 +131,7 @@ impl Peer {
         let mut framed = Framed::dialled(stream, &self.credential, coordinator)?;
         framed.shake_hands().await?;
         let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
-        exchange::<()>(&mut framed, hello).await?;
+        exchange::<Panel>(&mut framed, hello).await?;
         Ok(framed)
     }
 
@@ -151,13 +154,15 @@ async fn exchange<T: DeserializeOwned>(
     }
 }
 
-pub struct Dialler(pub Arc<ClusterFile>, pub Credential);
+pub struct Dialler(pub Vec<Peer>);
 
 impl RaftNetworkFactory<Types> for Dialler {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        Peer::new(&self.1, self.0.coordinator(target).expect("the voters are those of the file"))
+        let peer = self.0.iter().find(|peer| peer.entry.id == target);
+        let peer = peer.expect("recovery ends only with an address for every voter");
+        Peer::new(&peer.credential, &peer.entry, peer.generation)
     }
 }
 

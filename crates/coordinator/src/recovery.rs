@@ -22,6 +22,7 @@ use crate::ledger::{Command, Ledger};
 use crate::log_file::Image;
 use crate::node::Node;
 use crate::peers::{Peer, Request};
+use crate::succession;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -32,6 +33,7 @@ const NORMAL_WAIT: Duration = Duration::from_secs(5);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Standing {
     run: u64,
+    generation: u64,
     voters: BTreeSet<u32>,
     voting: bool,
     leading: bool,
@@ -41,11 +43,16 @@ pub struct Standing {
 }
 
 impl Standing {
+    pub fn votes_in(&self, generation: u64) -> bool {
+        self.voting && self.generation == generation
+    }
+
     pub fn of(node: &Node) -> Self {
         let raft = node.raft().ok();
         let image = node.machine.store.image();
         Self {
             run: node.run,
+            generation: node.panel.generation,
             voters: image.snapshot.voters.clone(),
             voting: raft.is_some(),
             leading: raft.is_some_and(|raft| raft.is_leader()),
@@ -67,9 +74,9 @@ pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
 
 /// Waits for as long as it takes, and returns the image to start from.
 pub async fn recover(node: &Node) -> Image {
-    let others = node.file.coordinators.iter().filter(|entry| entry.id != node.id);
-    let peers = others.map(|entry| Peer::new(&node.credential, entry)).collect();
-    let mut recovery = Recovery { node, peers, runs: Vec::new() };
+    let voters = node.machine.ledger.borrow().voters.clone();
+    let (peers, outsiders) = node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
+    let mut recovery = Recovery { node, peers, outsiders, runs: Vec::new() };
     let started = Instant::now();
     let mut pause = FIRST_PAUSE;
     let mut warned = String::new();
@@ -91,6 +98,8 @@ pub async fn recover(node: &Node) -> Image {
 struct Recovery<'a> {
     node: &'a Node,
     peers: Vec<Peer>,
+    /// Listed in the file, but no voters as far as it knows. They may know better.
+    outsiders: Vec<Peer>,
     /// The peers' processes, when they last all answered.
     runs: Vec<u64>,
 }
@@ -98,7 +107,10 @@ struct Recovery<'a> {
 impl Recovery<'_> {
     async fn attempt(&mut self) -> Result<Image, String> {
         let own = Standing::of(self.node);
-        let answers = join_all(self.peers.iter_mut().map(|peer| standing(peer, &own))).await;
+        let everyone = self.peers.iter_mut().chain(&mut self.outsiders);
+        let mut answers = join_all(everyone.map(|peer| standing(self.node, peer, &own))).await;
+        answers.truncate(self.peers.len());
+        self.check_voters(&own.voters)?;
         let heard =
             || answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
         if heard().filter(|(_, standing)| standing.voting).count() > own.voters.len() / 2 {
@@ -119,6 +131,18 @@ impl Recovery<'_> {
             return Err("it is comparing the coordinators' logs".into());
         }
         self.most_advanced(&own, &others).await
+    }
+
+    fn check_voters(&self, voters: &BTreeSet<u32>) -> Result<(), String> {
+        if self.node.machine.successor.borrow().is_some() {
+            Err("the set of coordinators has changed".into())
+        } else if !voters.contains(&self.node.id) {
+            Err(format!("the coordinators are {voters:?}; it has yet to be added, or was drained"))
+        } else if self.peers.len() + 1 < voters.len() {
+            Err(format!("the coordinators are {voters:?}; list them all in its cluster file"))
+        } else {
+            Ok(())
+        }
     }
 
     async fn most_advanced(
@@ -146,10 +170,16 @@ impl Recovery<'_> {
     }
 }
 
-async fn standing(peer: &mut Peer, own: &Standing) -> Result<Standing, String> {
+/// The standing of a peer in the same set. One in a newer set ends this node's generation.
+pub async fn standing(node: &Node, peer: &mut Peer, own: &Standing) -> Result<Standing, String> {
     let standing: Standing = peer.ask(Request::Standing).await.map_err(|it| failed(peer, &it))?;
-    if standing.voters != own.voters {
-        let differs = format!("its cluster file lists coordinators {:?}", standing.voters);
+    if (standing.generation, &standing.voters) != (own.generation, &own.voters) {
+        // An empty disk has only its cluster file's word for who votes.
+        let knowledge = |it: &Standing| (it.generation, it.last != Ledger::origin());
+        if knowledge(&standing) > knowledge(own) {
+            succession::follow(node, peer, standing.generation).await;
+        }
+        let differs = format!("it takes the coordinators to be {:?}", standing.voters);
         return Err(failed(peer, &Ended::Rejected(differs)));
     }
     Ok(standing)
@@ -159,6 +189,6 @@ async fn fetch(peer: &mut Peer, request: Request) -> Result<Image, String> {
     peer.ask(request).await.map_err(|ended| failed(peer, &ended))
 }
 
-fn failed(peer: &Peer, ended: &Ended) -> String {
+pub fn failed(peer: &Peer, ended: &Ended) -> String {
     format!("coordinator {} at {} is not available ({ended})", peer.entry.id, peer.entry.address)
 }

@@ -17,11 +17,17 @@ pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError>
 pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
     use VolumeEdit::{Attach, Detach};
     match (holder, action) {
-        (Holder::Admin(_), _) => Ok(()),
         (Holder::Node(_, access), Action::Volume { name, edit: Attach { .. } | Detach(_) }) => {
             let refusal = || holder.may_not(format!("writing to volume {name:?}"));
             access.may_write(name).then_some(()).ok_or_else(refusal)
         }
+        _ => check_admin(holder),
+    }
+}
+
+pub fn check_admin(holder: &Holder) -> Result<(), AuthError> {
+    match holder {
+        Holder::Admin(_) => Ok(()),
         _ => Err(holder.may_not("changing the cluster; use an administrator's")),
     }
 }

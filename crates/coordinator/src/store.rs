@@ -39,7 +39,9 @@ impl Store {
             Found::Image(image) => *image,
             Found::Nothing | Found::Damaged => Image::blank(voters.clone()),
         };
-        if image.snapshot.voters != *voters {
+        // Otherwise the disk or the file may be from before a change, and recovery finds out which.
+        let is_single = voters.len() == 1 || image.snapshot.voters.len() == 1;
+        if is_single && image.snapshot.voters != *voters {
             return Err(Error::OtherVoters {
                 formed: image.snapshot.voters,
                 listed: voters.clone(),

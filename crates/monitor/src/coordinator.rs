@@ -19,6 +19,7 @@ pub fn reader(mut file: ClusterFile, entry: CoordinatorEntry) -> impl FnMut() ->
         let health = match file.credential_of(Role::Coordinator(id)) {
             Ok(credential) => ask(
                 &Control::with_credential(&file, credential).with_timeout(PATIENCE),
+                &file.coordinators[0],
                 &mut metrics,
             ),
             Err(error) => Health::Unready(error.to_string()),
@@ -27,8 +28,8 @@ pub fn reader(mut file: ClusterFile, entry: CoordinatorEntry) -> impl FnMut() ->
     }
 }
 
-fn ask(itself: &Control, metrics: &mut Metrics) -> Health {
-    let status = itself.coordinators().remove(0);
+fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Health {
+    let status = itself.status_of(entry);
     metrics.gauge(
         "leader",
         "Whether it leads a majority of the coordinators",

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorState, Interest, MapLink, Role};
+use onecopy_cluster::{
+    Address, ClusterFile, Control, CoordinatorEntry, CoordinatorState, Interest, MapLink, Role,
+};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use parking_lot::{Condvar, Mutex};
@@ -35,7 +37,7 @@ fn coordinator_process() {
     if let Ok(limit) = env::var("OPEN_FILES").unwrap().parse() {
         setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
     }
-    let file = ClusterFile::load("cluster.toml").unwrap();
+    let file = ClusterFile::load(env::var("CLUSTER_FILE").unwrap()).unwrap();
     let run = || onecopy_coordinator::run(&file, id.parse().unwrap(), Path::new(&id)).unwrap();
     #[cfg(debug_assertions)]
     if env::var("TRUST_DISK").is_ok_and(|value| value == "true") {
@@ -85,9 +87,29 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: u32) {
+        self.start_with(id, "cluster.toml");
+    }
+
+    /// Saves a cluster file with other coordinators, and gives the new ones credentials.
+    pub fn draft(&mut self, name: &str, ids: &[u32]) -> Vec<CoordinatorEntry> {
+        let (host, _) = self.file.coordinators[0].address.as_str().split_once(':').unwrap();
+        let address = |id| format!("{host}:{}", 7400 + id).parse().unwrap();
+        let entry = |&id| CoordinatorEntry { id, address: address(id), metrics: None };
+        let coordinators = ids.iter().map(entry).collect();
+        let file = ClusterFile { coordinators, ..self.file.clone() };
+        file.save(self.dir.path().join(name)).unwrap();
+        for id in self.ids().end..=*ids.iter().max().unwrap() {
+            file.authority().unwrap().issue(Role::Coordinator(id).into(), None).unwrap();
+            self.children.push(None);
+        }
+        file.coordinators
+    }
+
+    pub fn start_with(&mut self, id: u32, file_name: &str) {
         let child = Command::new(env::current_exe().unwrap())
             .args(["--ignored", "--nocapture", "--exact", "harness::coordinator_process"])
             .env("COORDINATOR_ID", id.to_string())
+            .env("CLUSTER_FILE", file_name)
             .env("TRUST_DISK", self.trust_disk.to_string())
             .env("OPEN_FILES", self.open_files.map(|limit| limit.to_string()).unwrap_or_default())
             .current_dir(self.dir.path())
@@ -140,7 +162,7 @@ impl Cluster {
             let having = |state| all.iter().filter(move |it| it.state == state).map(|it| it.id);
             let leader = having(CoordinatorState::Leader).take(1);
             let ids: Vec<_> = leader.chain(having(CoordinatorState::Follower)).collect();
-            (ids.len() == all.len() && all[ids[0] as usize].leader).then_some(ids)
+            (ids.len() == all.len() && all.iter().any(|it| it.leader)).then_some(ids)
         })
     }
 

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod calls;
+mod changes;
 mod faults;
 mod harness;
 mod links;

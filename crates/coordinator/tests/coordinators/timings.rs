@@ -8,6 +8,7 @@ use std::{fs, thread};
 use onecopy_cluster::Interest;
 use onecopy_wire::{ServerId, ShardId};
 
+use crate::changes::prepare;
 use crate::harness::{Cluster, EVENTUALLY, Watcher, start_link, takeover};
 
 fn timed(work: impl FnOnce()) -> Duration {
@@ -84,6 +85,24 @@ fn losing_the_leader() {
         };
         report(&format!("{what}, to a committed proposal"), (0..15).map(outage));
     }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn replacing_a_coordinator() {
+    let mut cluster = Cluster::running(3, 36);
+    let server = Watcher::new(&cluster.file, Interest::Everything);
+    let mut entry = server.first_entry(ShardId(0));
+    let outage = |id| {
+        let next = prepare(&mut cluster, &[id + 1, id + 2, id + 3]);
+        cluster.freeze(id);
+        cluster.volume_names();
+        timed(|| {
+            cluster.control.change_coordinators(next).unwrap();
+            entry = server.swap(takeover(&entry, id.into()));
+        })
+    };
+    report("a frozen one replaced, to a committed proposal", (0..15).map(outage));
 }
 
 #[test]

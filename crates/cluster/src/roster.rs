@@ -1,0 +1,75 @@
+//! Who the coordinators are: those of the cluster file, until one of them tells of a newer set.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterFile, CoordinatorEntry};
+
+/// A set of coordinators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Panel {
+    /// How many changes of the set led to it.
+    pub generation: u64,
+    /// Coordinators list none for generation 0, whose members are in the cluster file.
+    pub members: Vec<CoordinatorEntry>,
+}
+
+impl Panel {
+    /// Its members' ids.
+    pub fn ids(&self) -> BTreeSet<u32> {
+        self.members.iter().map(|entry| entry.id).collect()
+    }
+
+    /// Checks that it may follow the set `old`, or says why not.
+    pub fn check_after(&self, old: &BTreeSet<u32>) -> Result<(), String> {
+        let (ids, count) = (self.ids(), self.members.len());
+        if ![3, 5].contains(&count) || ids.len() != count {
+            return Err(format!(
+                "a change must leave 3 or 5 coordinators, not {}; add or drain two at once",
+                ids.len()
+            ));
+        }
+        // Or they could go on alone while the old set, on old disks, started again.
+        if ids.difference(old).count() > count / 2 {
+            return Err("new coordinators may not be a majority; change fewer at once".into());
+        }
+        Ok(())
+    }
+}
+
+/// The newest set that a process has heard of.
+#[derive(Debug)]
+pub(crate) struct Roster {
+    listed: Vec<CoordinatorEntry>,
+    newest: Mutex<Panel>,
+}
+
+impl Roster {
+    pub fn new(file: &ClusterFile) -> Self {
+        let listed = file.coordinators.clone();
+        Self { newest: Mutex::new(Panel { generation: 0, members: listed.clone() }), listed }
+    }
+
+    pub fn panel(&self) -> Panel {
+        self.newest.lock().clone()
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.newest.lock().generation
+    }
+
+    /// The file's own addresses stand.
+    pub fn learn(&self, mut panel: Panel) {
+        let mut newest = self.newest.lock();
+        if panel.generation > newest.generation {
+            for member in &mut panel.members {
+                if let Some(own) = self.listed.iter().find(|it| it.id == member.id) {
+                    member.clone_from(own);
+                }
+            }
+            *newest = panel;
+        }
+    }
+}

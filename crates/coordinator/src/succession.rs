@@ -1,0 +1,94 @@
+//! Changing the set of coordinators.
+//!
+//! Each set, a generation, is a Raft group of its own. Its last entry names the next set, and
+//! nothing after that entry is ever applied. The next generation starts from the ledger at that
+//! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use onecopy_cluster::messages::Answer;
+use onecopy_cluster::{CoordinatorEntry, CoordinatorState, Panel};
+use tokio::time::sleep;
+
+use crate::ledger::{Command, Ledger};
+use crate::node::Node;
+use crate::peers::{Peer, Request};
+use crate::recovery::{self, Standing};
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// A coordinator hangs up on everyone when it learns of another set, which a new one soon does.
+const GRACE: Duration = Duration::from_millis(600);
+
+/// The leader's side. Only the next generation confirms a change, when the caller asks again.
+pub async fn change(node: &Node, next: Panel) -> Result<Answer, String> {
+    node.confirm().await?;
+    if next == node.panel {
+        // Until they all vote, one failure could stop the map.
+        let all_vote = standings(node, &next).await?.iter().all(|it| it.votes_in(next.generation));
+        let done = all_vote.then_some(Answer::Reseated(Ok(())));
+        return done.ok_or_else(|| "not all of the new coordinators vote yet".into());
+    }
+    let allowed = check(&node.machine.ledger.borrow(), &next);
+    // A generation needs all its members to start, and the map would wait for a missing one.
+    if let Err(refusal) = allowed.and(standings(node, &next).await) {
+        return Ok(Answer::Reseated(Err(refusal)));
+    }
+    node.commit(Command::Reseat(next)).await?;
+    Err("it is handing over to the new coordinators".into())
+}
+
+fn check(ledger: &Ledger, next: &Panel) -> Result<(), String> {
+    if next.generation != ledger.panel.generation + 1 {
+        return Err("the coordinators were changed meanwhile; see `onecopy status`".into());
+    }
+    next.check_after(&ledger.voters)?;
+    // A process that still ran under a reused id would vote beside the new one.
+    let mut newcomers = next.members.iter().filter(|it| !ledger.voters.contains(&it.id));
+    match newcomers.find(|it| it.id <= ledger.highest_id) {
+        Some(CoordinatorEntry { id, .. }) => {
+            Err(format!("a new coordinator needs an id above {}, not {id}", ledger.highest_id))
+        }
+        None => Ok(()),
+    }
+}
+
+async fn standings(node: &Node, next: &Panel) -> Result<Vec<Standing>, String> {
+    let others = next.members.iter().filter(|it| it.id != node.id);
+    let asked = others.map(|member| async move {
+        let mut peer = node.peer(node.file.coordinator(member.id).unwrap_or(member));
+        let started = Instant::now();
+        let mut answer = peer.ask(Request::Standing).await;
+        while answer.is_err() && started.elapsed() < GRACE {
+            sleep(PAUSE).await;
+            answer = peer.ask(Request::Standing).await;
+        }
+        answer.map_err(|it| recovery::failed(&peer, &it) + "; start it, and try again")
+    });
+    join_all(asked).await.into_iter().collect()
+}
+
+/// A coordinator may miss the end of its generation, and notice only that nobody leads. Each peer
+/// is asked at its own pace, as the one that was drained may be silent.
+pub async fn look_out(node: &Node) -> Infallible {
+    let watch = |mut peer| async move {
+        loop {
+            sleep(PAUSE).await;
+            if let (CoordinatorState::NoMajority | CoordinatorState::Recovering, _) = node.state() {
+                let _ = recovery::standing(node, &mut peer, &Standing::of(node)).await;
+            }
+        }
+    };
+    join_all(node.peers().into_iter().map(watch)).await;
+    std::future::pending().await
+}
+
+/// Takes the image of a peer that knows better who the coordinators are. Whatever that holds, it
+/// is no worse than an old disk.
+pub async fn follow(node: &Node, peer: &Peer, generation: u64) {
+    let mut peer = Peer::new(&node.credential, &peer.entry, generation);
+    if let Ok(image) = peer.ask(Request::Image).await {
+        node.machine.successor.send_replace(Some(image));
+    }
+}

@@ -1,0 +1,145 @@
+//! `add-coordinator` and `drain-coordinator`: changing the set of coordinators while it serves.
+//!
+//! The new cluster file is a draft beside the old one until the change has taken effect. New
+//! coordinators start from the draft, and a command that is run again finds their ids in it.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use onecopy_auth::Holder;
+use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, Panel, replace_file};
+use serde_json::json;
+use toml_edit::{DocumentMut, Item, Table, value};
+
+use crate::global::Global;
+use crate::output::remark;
+
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct AddOptions {
+    /// Where the new ones will listen
+    #[arg(required = true, value_name = "HOST:PORT")]
+    addresses: Vec<Address>,
+    /// Drain this coordinator, dead or alive, in the same step
+    #[arg(long, value_name = "K")]
+    replaces: Vec<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct DrainOptions {
+    /// The coordinators' ids
+    #[arg(required = true, value_name = "K")]
+    ids: Vec<u32>,
+}
+
+pub fn add(AddOptions { addresses, replaces }: AddOptions, global: &Global) -> Result<()> {
+    change(&addresses, &replaces, global)
+}
+
+pub fn drain(DrainOptions { ids }: DrainOptions, global: &Global) -> Result<()> {
+    change(&[], &ids, global)
+}
+
+fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
+    let (path, file) = (global.cluster_path()?, global.cluster_file()?);
+    let (control, draft) = (Control::new(&file), path.with_added_extension("next"));
+    let old = control.panel()?;
+    for &id in drain.iter().filter(|id| !old.ids().contains(id)) {
+        // An interrupted run may have drained it, and left it in the file.
+        ensure!(file.coordinator(id).is_ok(), "there is no coordinator {id}; see `onecopy status`");
+    }
+    let kept = old.members.iter().filter(|it| !drain.contains(&it.id)).cloned();
+    let mut next = Panel { generation: old.generation + 1, members: kept.collect() };
+    let is_new = |address: &&Address| next.members.iter().all(|it| it.address != **address);
+    let drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
+    let newcomers = newcomers(&file, &old, &drafted, add.iter().filter(is_new))?;
+    next.members.extend(newcomers.iter().cloned());
+    let is_change = next.members != old.members;
+    ensure!(
+        is_change || next.members != file.coordinators,
+        "the cluster already has a coordinator there; see `onecopy status`"
+    );
+    next.check_after(&old.ids()).map_err(|refusal| anyhow!(refusal))?;
+    let text = with_coordinators(path, &next.members)?;
+    ClusterFile::parse(&text)?;
+    for entry in newcomers.iter().filter(|it| !drafted.contains(it)) {
+        file.authority()?.issue(Holder::Coordinator(entry.id), None)?;
+    }
+    replace_file(&draft, text.as_bytes()).with_context(|| format!("cannot write {draft:?}"))?;
+    await_start(&control, &newcomers, &draft);
+    if is_change {
+        control.change_coordinators(next.clone())?;
+    }
+    fs::rename(&draft, path).with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
+    let stop = if drain.is_empty() { String::new() } else { format!("stop {drain:?}, and ") };
+    let text = format!(
+        "the coordinators are now {:?}\nnext: {stop}give every host {} before its next start",
+        Vec::from_iter(next.ids()),
+        path.display()
+    );
+    global.print(&json!({ "coordinators": next.ids() }), text)
+}
+
+/// Each gets an id that no credential has named, unless an interrupted run has given it one.
+fn newcomers<'a>(
+    file: &ClusterFile,
+    old: &Panel,
+    drafted: &[CoordinatorEntry],
+    addresses: impl Iterator<Item = &'a Address>,
+) -> Result<Vec<CoordinatorEntry>> {
+    let mut entries = Vec::new();
+    for address in addresses {
+        if let Some(CoordinatorEntry { id, .. }) =
+            old.members.iter().find(|it| it.address == *address)
+        {
+            anyhow::bail!(
+                "coordinator {id} has that address; start it there on an empty directory"
+            );
+        }
+        let issued = file.authority()?.issued()?.into_iter().filter_map(|it| match it.holder {
+            Holder::Coordinator(id) => Some(id),
+            _ => None,
+        });
+        let taken =
+            issued.chain(old.ids()).chain(entries.iter().map(|it: &CoordinatorEntry| it.id));
+        let id = taken.max().unwrap_or_default().saturating_add(1);
+        let metrics = address.for_metrics_like(&old.members[0].address, &old.members[0].metrics);
+        let earlier = drafted.iter().find(|it| it.address == *address).cloned();
+        entries.push(earlier.unwrap_or(CoordinatorEntry { id, address: address.clone(), metrics }));
+    }
+    Ok(entries)
+}
+
+fn await_start(control: &Control, newcomers: &[CoordinatorEntry], draft: &Path) {
+    for CoordinatorEntry { id, address, .. } in newcomers {
+        remark(format!(
+            "waiting for coordinator {id} at {address}: give its host coordinator-{id}.pem and {} \
+             as its cluster file, and run `onecopy coordinator --id {id} --data DIR`",
+            draft.display()
+        ));
+    }
+    while newcomers.iter().any(|entry| control.status_of(entry).pid.is_none()) {
+        thread::sleep(POLL);
+    }
+}
+
+/// The text of the file at `path` with these coordinators, and with its comments.
+fn with_coordinators(path: &Path, members: &[CoordinatorEntry]) -> Result<String> {
+    let mut document: DocumentMut = fs::read_to_string(path)?.parse()?;
+    let listed = document.remove("coordinator").and_then(|it| it.into_array_of_tables().ok());
+    let table = |entry: &CoordinatorEntry| {
+        let has_id = |it: &&Table| it.get("id").and_then(Item::as_integer) == Some(entry.id.into());
+        listed.iter().flatten().find(has_id).cloned().unwrap_or_else(|| {
+            let mut table = Table::new();
+            table["id"] = value(i64::from(entry.id));
+            table["address"] = value(entry.address.as_str());
+            table.extend(entry.metrics.iter().map(|it| ("metrics", it.as_str())));
+            table
+        })
+    };
+    document["coordinator"] = Item::ArrayOfTables(members.iter().map(table).collect());
+    Ok(document.to_string())
+}

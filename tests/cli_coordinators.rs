@@ -1,0 +1,109 @@
+//! Adding, draining and replacing the coordinators of a real cluster, under load.
+
+mod common;
+
+use std::fs;
+use std::process::Child;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::thread;
+
+use common::{TestCluster, assert_holds, eventually, fill, server};
+use onecopy_client::Placement;
+use onecopy_cluster::ClusterFile;
+use onecopy_launch::{Port, Role};
+use serde_json::json;
+
+const BLOCKS: u64 = 256;
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// Does as the command says, for coordinators that get `ids`. Its first run is interrupted.
+fn add(cluster: &TestCluster, ids: &[u32], ports: &[Port], flags: &str) -> Vec<Process> {
+    let addresses = Vec::from_iter(ports.iter().map(|port| port.address().to_string()));
+    let line = format!("add-coordinator {} {flags}", addresses.join(" "));
+    let draft = cluster.file_path().with_added_extension("next");
+    let interrupted = Process(cluster.onecopy(&line).spawn());
+    eventually("there is a draft", || draft.exists());
+    drop(interrupted);
+    let start = |id| {
+        let data = cluster.dir().join(format!("coordinator-{id}"));
+        let file = data.with_extension("toml");
+        fs::copy(&draft, &file).unwrap();
+        let command = cluster.onecopy(&format!("coordinator --id {id} --data")).arg(&data);
+        let mut command = command.cluster(&file);
+        command.command.stderr(fs::File::create(data.with_extension("log")).unwrap());
+        Process(command.spawn())
+    };
+    let started = ids.iter().map(start).collect();
+    cluster.onecopy(&line).ok();
+    started
+}
+
+#[test]
+fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
+    let mut cluster = TestCluster::start(3);
+    let (path, old_file) = (cluster.file_path().to_owned(), cluster.dir().join("old.toml"));
+    fs::write(&path, format!("# ours\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    fs::copy(&path, &old_file).unwrap();
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let (client, ports) = (cluster.client(1 << 20), Port::claim_any(3).unwrap());
+    let (volume, round) = (client.volume("db").unwrap(), AtomicU32::new(0));
+    let _added = thread::scope(|scope| {
+        let operator = scope.spawn(|| {
+            let mut added = add(&cluster, &[3, 4], &ports[..2], "");
+            let status = cluster.onecopy("status --cluster").arg(&old_file).json();
+            assert_eq!(status["coordinators"].as_array().unwrap().len(), 5);
+            let left = cluster.onecopy("drain-coordinator 0 1").json();
+            assert_eq!(left, json!({ "coordinators": [2, 3, 4] }));
+            added.extend(add(&cluster, &[5], &ports[2..], "--replaces 2"));
+            (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+            for id in [0, 1] {
+                cluster.kill(server(id));
+                let killed_in = round.load(SeqCst);
+                eventually("all is written again", || round.load(SeqCst) > killed_in + 1);
+                cluster.restart(server(id)).unwrap();
+                cluster.onecopy("status --wait 90s").ok();
+            }
+            added
+        });
+        while !operator.is_finished() {
+            fill(&volume, 0..BLOCKS, round.load(SeqCst), Placement::Evict);
+            assert_holds(&volume, 0..BLOCKS, round.fetch_add(1, SeqCst));
+        }
+        operator.join().unwrap()
+    });
+    cluster.onecopy("volume create later --size 1MiB").ok();
+    client.volume("later").unwrap();
+    cluster.onecopy("audit").ok();
+    assert!(fs::read_to_string(&path).unwrap().starts_with("# ours"));
+    let listed = ClusterFile::load(&path).unwrap().coordinators;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [3, 4, 5]);
+}
+
+#[test]
+fn a_change_that_cannot_be_made_leaves_no_trace() {
+    let cluster = TestCluster::start(2);
+    let (file, before) = (cluster.file().clone(), common::files(&cluster.file().credentials));
+    let (taken, server) = (&file.coordinators[0].address, &file.servers[0].address);
+    for (line, cause) in [
+        ("add-coordinator 127.0.0.1:1".into(), "3 or 5"),
+        ("drain-coordinator 0 1".into(), "3 or 5"),
+        ("drain-coordinator 7".into(), "no coordinator 7"),
+        ("add-coordinator 127.0.0.1:1 127.0.0.1:2 --replaces 0 --replaces 1".into(), "majority"),
+        ("add-coordinator 127.0.0.1:1 127.0.0.1:1".into(), "two processes"),
+        (format!("add-coordinator {server} --replaces 0"), "two processes"),
+        (format!("add-coordinator {taken}"), "already has"),
+        (format!("add-coordinator {taken} --replaces 0"), "empty directory"),
+    ] {
+        cluster.onecopy(&line).fails(cause);
+    }
+    assert_eq!(ClusterFile::load(cluster.file_path()).unwrap(), file);
+    assert_eq!(common::files(&file.credentials), before);
+    assert!(!cluster.file_path().with_added_extension("next").exists());
+}
