@@ -27,6 +27,11 @@ pub enum ServerError {
         format_size(*bytes)
     )]
     Ram { bytes: u64, cause: io::Error },
+    #[error(
+        "the coordinators' map is older than this server's data, which is left as it is; \
+         stop every coordinator, put back their latest data directories, and start them again"
+    )]
+    MapLost,
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

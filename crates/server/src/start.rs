@@ -59,6 +59,13 @@ pub fn start(
         return Ok(None);
     };
 
+    // Such a map gives out volumes' ids again, and deleting those would erase the real ones.
+    if store.is_ahead_of(&map) {
+        drop(map_updates);
+        store.close()?;
+        return Err(ServerError::MapLost);
+    }
+
     let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
     if !map.servers.by_id.contains_key(&id) {

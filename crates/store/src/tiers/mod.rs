@@ -14,6 +14,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 
@@ -57,6 +58,13 @@ impl Tiers {
         flash.keep_space();
         let backing = Backing::new(&flash, disk, options.flash_blocks.unwrap_or(usize::MAX));
         Ok(Self { flash, backing: Some(Box::new(backing)) })
+    }
+
+    /// Whether it holds a term or a volume that `map` has not reached, or has forgotten.
+    pub fn is_ahead_of(&self, map: &ClusterMap) -> bool {
+        let below = self.backing.as_ref().and_then(|backing| backing.disk.last_volume());
+        self.flash.last_volume().max(below) > Some(map.volumes.last_id)
+            || map.shards.iter().any(|it| self.state(it.shard).position.term() > it.term)
     }
 
     /// See [`Store::poll`].
