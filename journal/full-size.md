@@ -66,3 +66,14 @@ a resync and a reclaim would each read it.
 - An exclusive attachment looks through all grants of each shard. Going by the first table, that is about 30 ms at 192 GB.
 - A hand-over lists 32,768 slots a tick for each shard. Its pauses were not timed with a full RAM.
 - The flash cache's clock is one ring buffer, and is copied when it doubles.
+
+## Two goals that are still missed
+
+Neither was profiled, and no fix was tried.
+
+- **The p99 during a resync** is 2 to 4 times the calm one. The first guess was the measurement itself, which asked all 39 processes
+  for their status every 50 ms. Asking once a second changed nothing: 4.2 ms twice, against 3.9 and 5.0. Each of eight partners sends its
+  budget in bursts of up to 32 blocks a shard, and the figure includes the returning server's own shards. Next: a smaller window while
+  reads are waiting, and waits counted by shard.
+- **A mirrored write** takes 360 to 420 µs when both servers share a disk, and about 290 when one has it alone. A store by itself adds 55 to
+  65 µs to a bare write, for a second block (the head) and the hop to its writer thread and back. Next: let that thread poll.
