@@ -2,7 +2,8 @@
 
 On one machine a kill keeps unsynced writes, all clocks agree, and no link or disk is narrow. These runs remove those
 comforts. They followed only `docs/operations.md` and `docs/chaos.md`. No run lost a write, gave a stale read, held a
-second copy or gave a caller an error. Two broke the 5 s limit, both through something slow rather than dead.
+second copy or gave a caller an error. Two broke the 5 s limit, both through something slow rather than dead. Both causes are fixed,
+and [the last run](#the-last-run) passed.
 
 ## Set-up
 
@@ -57,10 +58,47 @@ e75047f, which slows a resync while heartbeats queue, run D repeated the same fa
 
 **A crawling disk was not taken for a hung one.** At 10 operations a second it stayed in service for 9 s, while
 writes to its shards waited. Its server then reported a hung disk twice more within 9 s. The limit of 2.5 s counted
-the time without any progress, not the age of a write. This was still open when these runs ended.
+the time without any progress, not the age of a write. It is fixed: in the last run the same cap cost a wait of 2.61 s.
 
 **On one machine: a lone survivor set back by under a second served old data** and called itself healthy. Since 7982993 the
 same steps end in a refusal. `docs/guarantees.md` states the window that remains.
+
+## The last run
+
+Commit 5d333aa ran on the same set-up for 7 minutes, with encrypted traffic and 16 callers a node with no limit. The
+servers' machines were over 90% busy when sampled. One node's machine lost a quarter of its time to its host, and did half
+the work of the others. `chaos check` passed on 5,617,692 operations and 4,569,321 copies, from all 16 server processes.
+No caller got an error, and both audits were clean. Each fault of a server cost exactly its 16 shards' failovers, so none
+was false.
+
+| fault | reads | writes |
+|---|--:|--:|
+| power cut of one server; of one with a coordinator, the worse | 0.66 | 0.77 |
+| a server cut off, alone or with a node, the worse | 0.84 | 1.33 |
+| 8 wall clocks set an hour ahead or a day behind, then back | 0.06 | 0.15 |
+| a server killed, and restarted with its clock a day before its certificate was made | 0.06 | 0.12 |
+| a primary frozen for 60 s | 0.77 | 0.86 |
+| one disk capped at 10 operations a second | 0.06 | 2.61 |
+| a server's machine destroyed and replaced | 0.65 | 0.71 |
+| power cut of all 12 machines, from the restart | 2.88 | 3.07 |
+| a coordinator moved by `add-coordinator --replaces` | 0.05 | 0.13 |
+
+The power cut with a coordinator came after that move, so the newcomer was needed for the majority, and both victims
+restarted from the old cluster file. `tests/promises` ran beside all up to the replaced machine, with nothing excused:
+1,206,004 calls, no failure, and a longest wait of 2.61 s. It made another 175,283 through the power cut of all, with no
+failure.
+
+On one machine, `PROMISES_ROUNDS=3` passed on the same commit, at the first try:
+
+| test | calls | faults | resumed, median | worst | failed calls |
+|---|--:|--:|--:|--:|---|
+| faults | 10,857,567 | 66 | 0.86 | 1.60 | 12, all excused |
+| upkeep | 1,406,247 | 15 | 0.22 | 1.43 | none |
+
+**Following the manual as an operator found one silent loss, just before.** With every coordinator started on an empty
+directory, servers refused to serve the new map but obeyed its deletions. A trial volume took the id of a real one, and
+deleting it erased that. A server now refuses to start on such a map, which `coordinators_that_lost_the_map_erase_nothing`
+checks. `docs/guarantees.md` states the case that remains.
 
 ## Not shown
 
