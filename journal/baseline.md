@@ -34,3 +34,21 @@ These show that it works, and their times say little: 32 Intel cores with a load
 | `--trace arc-oltp.csv --nodes 1` | 914,145 accesses; 56.1% of misses from storage RAM; no wrong answer; clean |
 | `demo` on 2 cores | 19 s; mean wait for a miss 322 µs with the victim cache off, 171 µs with it on |
 | `qemu-img convert` and `compare`, `fio --verify`, a stop and start | pass |
+
+## Later comparisons
+
+The peak, three runs of each commit in turn, on machines of one kind whose hosts were more or less busy. Each cell is
+the runs' range. No answer was wrong in any.
+
+| Series | Commit | Reads/s | Mean wait for a miss | RAM hit, p99 | CPU time lost to the host in a run |
+|---|---|--:|--:|--:|--:|
+| Quiet host | `baseline` | 415k to 437k | 7.6 to 48 ms | 26 to 276 ms | 0.1% or less, and once 7% |
+| | before a node judged congestion by delay, and before the policy's duel | 489k to 490k | 0.44 to 0.52 ms | 2.0 to 2.9 ms | 0.1% or less |
+| Somewhat busy host | `baseline` | 409k to 421k | 12 to 18 ms | 39 to 64 ms | 10 to 30 s |
+| | 12fd183 | 477k to 479k | 1.06 to 1.09 ms | 4.5 to 5.0 ms | 2 to 5 s |
+| Busy host | `baseline` | 281k to 375k | 230 to 1,213 ms | 641 to 2,777 ms | 89 to 137 s |
+| | 12fd183 | 367k to 455k | 2.6 to 22 ms | 17 to 171 ms | 8 to 132 s |
+
+The manual gives the middle series, as the best one measured on the present code. Whether the host alone explains its gap
+to the first was not established. `baseline` was slower in it too, but the two later commits were not timed side by side.
+In the worst run of the last series, 1.25% of populations were dropped.
