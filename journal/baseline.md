@@ -48,7 +48,10 @@ the runs' range. No answer was wrong in any.
 | | 12fd183 | 477k to 479k | 1.06 to 1.09 ms | 4.5 to 5.0 ms | 2 to 5 s |
 | Busy host | `baseline` | 281k to 375k | 230 to 1,213 ms | 641 to 2,777 ms | 89 to 137 s |
 | | 12fd183 | 367k to 455k | 2.6 to 22 ms | 17 to 171 ms | 8 to 132 s |
+| Quietest host | 433103d | 493k to 494k | 0.34 to 0.43 ms | 1.6 to 1.8 ms | under 0.2 s |
+| | 0429bb5, the same code as 12fd183 | 488k to 495k | 0.29 to 0.45 ms | 1.3 to 1.7 ms | under 0.2 s |
 
-The manual gives the middle series, as the best one measured on the present code. Whether the host alone explains its gap
-to the first was not established. `baseline` was slower in it too, but the two later commits were not timed side by side.
-In the worst run of the last series, 1.25% of populations were dropped.
+The second series looked like a regression from the first. The last one timed the commits from before and after those two
+changes side by side, and found none: the host alone moves the mean from 0.3 ms to over 20. The manual's table is the second
+series, the better of the two that have both `baseline` and the present code. In the worst run of the third, 1.25% of
+populations were dropped.
