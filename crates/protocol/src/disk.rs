@@ -1,5 +1,6 @@
 //! What a storage server needs from its durable store.
 
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, Version, VolumeId, ZERO_BLOCK, checksum};
@@ -39,6 +40,12 @@ impl ShardState {
                 }
             }
         }
+    }
+
+    /// Whether it holds a term that `entry` has not reached. The coordinators have then forgotten
+    /// that term, and would hand out its versions again.
+    pub fn is_ahead_of(&self, entry: &ShardEntry) -> bool {
+        self.position.term() > entry.term
     }
 
     /// The position, if the copy is complete.

@@ -41,8 +41,7 @@ impl Candidate {
         }
         let state = cx.disk.state(entry.shard);
         let position = state.position;
-        // Coordinators that have forgotten this disk's term would hand out its versions again.
-        if position.term() > entry.term {
+        if state.is_ahead_of(entry) {
             return None;
         }
         if !state.complete && entry.loss_accepted_below == entry.term {

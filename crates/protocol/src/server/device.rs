@@ -27,11 +27,6 @@ const PROBATION: Duration = Duration::from_secs(5);
 /// An unwritten block.
 pub(super) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
 
-/// Stands for a damaged block in a resync, and fails its checksum in turn.
-pub(super) fn spoiled() -> Content<'static> {
-    Content { checksum: !ZEROS.checksum, ..*ZEROS }
-}
-
 /// Why a block is being read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {

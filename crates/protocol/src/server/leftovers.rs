@@ -28,7 +28,7 @@ impl Leftovers {
     pub fn note(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let state = cx.disk.state(entry.shard);
         // Coordinators that have forgotten this disk's term may have forgotten that it is needed.
-        if *state == ShardState::default() || state.position.term() > entry.term {
+        if *state == ShardState::default() || state.is_ahead_of(entry) {
             return;
         }
         if state.complete {

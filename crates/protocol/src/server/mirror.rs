@@ -10,7 +10,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
-use super::device::{Load, Purpose, spoiled, stored_content};
+use super::device::{Load, Purpose, stored_content};
 use super::fence::Legacy;
 use super::host::Cx;
 use crate::disk::{Loaded, Ticket};
@@ -115,7 +115,7 @@ impl Mirror {
                 self.tell_of_sync(cx, SyncReply::Listed(page));
             }
             ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
-                if !content.is_intact() && content != spoiled() =>
+                if !content.is_intact() && Some(content) != Loaded::Damaged.to_copy() =>
             {
                 self.tell(cx, ToPrimary::Diverged);
             }

@@ -215,11 +215,10 @@ impl Shard {
         if let ToMirror::SyncBegin { entry, .. } = message
             && entry.shard == self.entry.shard
         {
-            let is_ahead_of_map = cx.disk.state(entry.shard).position.term() > entry.term;
             if entry.revision != self.entry.revision
                 || entry.primary != Some(sender)
                 || entry.has_in_sync(self.me)
-                || is_ahead_of_map
+                || cx.disk.state(entry.shard).is_ahead_of(&entry)
             {
                 return;
             }

@@ -64,7 +64,7 @@ impl Tiers {
     pub fn is_ahead_of(&self, map: &ClusterMap) -> bool {
         let below = self.backing.as_ref().and_then(|backing| backing.disk.last_volume());
         self.flash.last_volume().max(below) > Some(map.volumes.last_id)
-            || map.shards.iter().any(|it| self.state(it.shard).position.term() > it.term)
+            || map.shards.iter().any(|it| self.state(it.shard).is_ahead_of(it))
     }
 
     /// See [`Store::poll`].

@@ -15,7 +15,7 @@ use super::follower::{Follower, Standing};
 use crate::disk::{Loaded, Stored};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
-use crate::server::device::{Load, Purpose, spoiled, stored_content};
+use crate::server::device::{Load, Purpose};
 use crate::server::host::Cx;
 use crate::server::pace::Pace;
 
@@ -157,14 +157,7 @@ impl Primary {
         let to = resync.progress.server;
         if is_current {
             resync.progress.blocks_copied += 1;
-            // A damaged block must be unreadable at the newcomer too, rather than stay old there.
-            self.send_copy(
-                cx,
-                to,
-                addr,
-                version,
-                stored_content(loaded).unwrap_or(Some(spoiled())),
-            );
+            self.send_copy(cx, to, addr, version, loaded.to_copy());
         } else {
             resync.in_flight -= 1;
         }
