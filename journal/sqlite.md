@@ -21,6 +21,23 @@ attached to another database took `PERSIST` with `synchronous = OFF`, and lost a
 
 A conditional write needs no read first. Any guess at the version will do, since a conflict returns the right one.
 
+## Reads that ask for no lock
+
+SQLite can begin a transaction without calling the VFS at all. A process that froze and lost its lock then answers from
+its own old pages. We found three ways (`tests/sqlite/bypasses.rs`). The first and last gave an old answer in the test, and
+the second was seen to open with no lock:
+
+| Way | Closed by |
+|---|---|
+| `locking_mode = EXCLUSIVE`, set through a main database that is no volume | refusing to be attached to such a database |
+| `immutable=1`, `nolock=1` | refusing to open |
+| A shared cache, in which another connection holds the lock | giving each connection a path of its own, since the flag never reaches a VFS |
+
+We wanted to keep the first kind of `ATTACH`, and found no sound way. Checking the mode when a lock is taken misses a
+pragma inside a transaction, after which no call comes. An authorizer sees every pragma, but a connection has only one,
+so ours would silently replace the application's, or be replaced. The lock's thread could drop the pages, but it freezes
+with the rest.
+
 ## Dropping SQLite's private pages
 
 The first idea was to answer SQLite's check of the change counter with a new value each time, which makes it reset its

@@ -6,8 +6,10 @@
 //!
 //! `SQLITE_FREEZE_SECONDS` sets how long a server stays frozen.
 
+mod bypasses;
 #[path = "../common/mod.rs"]
 mod common;
+mod lossy;
 mod shell;
 mod transfers;
 
@@ -88,25 +90,15 @@ fn a_database_in_wal_mode_can_be_restored() {
     assert_eq!(Shell::open(cluster.file_path()).run(copy), "7");
 }
 
-/// SQLite asks only the main database's VFS about a pragma that names no schema.
 #[test]
 #[ignore = "needs sqlite3"]
-fn a_journal_mode_set_through_another_database_loses_nothing() {
+fn a_persistent_journal_loses_nothing_even_without_syncs() {
     let (cluster, mut other) = bank("");
-    let run = |mode: &str, change: &str| {
-        Shell::start(cluster.file_path()).run(&format!(
-            ".load {}\nATTACH 'file:db?vfs=onecopy' AS db; PRAGMA db.synchronous = OFF;
-             PRAGMA journal_mode = {mode}; {change}",
-            library()
-        ))
-    };
-    assert_eq!(run("PERSIST", "INSERT INTO transfers VALUES (1);"), "memory");
+    let insert = "PRAGMA synchronous = OFF; PRAGMA journal_mode = PERSIST;
+                  INSERT INTO transfers VALUES (1);";
+    assert_eq!(Shell::open(cluster.file_path()).run(insert), "persist");
     assert_eq!(other.run("SELECT id FROM transfers;"), "1");
-    for mode in ["MEMORY", "OFF", "WAL"] {
-        let said = run(mode, "INSERT INTO transfers VALUES (NULL);");
-        assert!(mode == "WAL" || said.contains("DELETE or TRUNCATE"), "{said}");
-        assert_sound(&mut other);
-    }
+    assert_sound(&mut other);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use crate::common::{TestCluster, eventually, server};
 use crate::shell::{Shell, signal};
-use crate::{ACCOUNTS, assert_sound, bank};
+use crate::{ACCOUNTS, assert_sound, bank, lossy};
 
 const WORKERS: usize = 3;
 
@@ -96,22 +96,40 @@ impl Load {
     }
 }
 
-#[test]
-#[ignore = "needs sqlite3"]
-fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
-    let (mut cluster, mut shell) = bank("");
-    let (load, file) = (&Load::default(), &cluster.file_path().to_owned());
+/// Runs the workers on `file` for as long as `faults` takes, and then checks the books.
+fn check_transfers(shell: &mut Shell, file: &Path, faults: impl FnOnce(&Load) + Send) {
+    let load = &Load::default();
     thread::scope(|scope| {
         (0..WORKERS).for_each(|worker| drop(scope.spawn(move || load.work(file, worker))));
-        let injected = scope.spawn(|| load.inject_faults(&mut cluster)).join();
+        let injected = scope.spawn(|| faults(load)).join();
         load.stop.store(true, SeqCst);
         injected.unwrap();
     });
-    assert_sound(&mut shell);
+    assert_sound(shell);
     let stored = shell.run("SELECT id FROM transfers ORDER BY id;");
     let stored: Vec<u64> = stored.lines().map(|id| id.parse().unwrap()).collect();
     let acknowledged = load.acknowledged.lock().unwrap();
     assert!(acknowledged.iter().all(|id| stored.binary_search(id).is_ok()));
     println!("{} transfers", acknowledged.len());
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
+    let (mut cluster, mut shell) = bank("");
+    let file = cluster.file_path().to_owned();
+    check_transfers(&mut shell, &file, |load| load.inject_faults(&mut cluster));
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn transfers_conserve_the_total_while_eviction_notices_are_lost_and_late() {
+    let (cluster, mut shell) = bank("");
+    let file = lossy::cluster_file(&cluster);
+    check_transfers(&mut shell, &file, |load| (0..20).for_each(|_| load.await_transfers()));
+    let status = cluster.onecopy("status").json();
+    let refused = status["servers"].as_array().unwrap().iter().map(|it| &it["late_notices"]);
+    assert!(refused.map(|count| count.as_u64().unwrap()).sum::<u64>() > 0, "{status}");
     cluster.onecopy("audit").ok();
 }

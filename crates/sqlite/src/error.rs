@@ -20,6 +20,13 @@ pub enum Error {
     LaterLayout(u8),
     #[error("a transaction cannot write this database together with another")]
     SeveralDatabases,
+    #[error(
+        "a volume can be attached only if the main database is a volume too; \
+         open the volume, and attach the other database as `file:PATH?vfs=unix`"
+    )]
+    ForeignMain,
+    #[error("`{0}` would let SQLite read without a lock; leave it out")]
+    Unlocked(String),
     #[error("a write needs a journal on the volume; set journal_mode to DELETE or TRUNCATE")]
     NoJournal,
     #[error("cannot start a thread: {0}")]

@@ -124,10 +124,25 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     if level == Level::Shared
         && let Some(&connection) = handle(file).connection.as_ref()
     {
+        if !has_volume_as_main(connection) {
+            return code(Err(Error::ForeignMain), SQLITE_CANTOPEN);
+        }
         // SQLite's private pages would be second copies, so each transaction starts without any.
         sqlite3_db_release_memory(connection);
     }
     code(handle(file).database.lock().lock.acquire(level), SQLITE_IOERR_LOCK)
+}
+
+/// A pragma that names no schema applies to every database, but only the main one may refuse it.
+unsafe fn has_volume_as_main(connection: *mut sqlite3) -> bool {
+    let mut main = ptr::null::<sqlite3_file>();
+    sqlite3_file_control(
+        connection,
+        ptr::null(),
+        SQLITE_FCNTL_FILE_POINTER,
+        (&raw mut main).cast(),
+    );
+    main.as_ref().is_some_and(|main| ptr::eq(main.pMethods, &METHODS))
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {

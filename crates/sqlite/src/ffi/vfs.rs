@@ -3,6 +3,8 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
 use parking_lot::Mutex;
@@ -70,15 +72,24 @@ unsafe extern "C" fn open(
 }
 
 unsafe fn open_database(name: *const c_char) -> Result<Handle> {
+    refuse_unlocked_reads(name)?;
     let parameter = |key: &CStr| {
         let value = sqlite3_uri_parameter(name, key.as_ptr());
         (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy())
     };
     let client = connect::client(parameter(c"cluster").as_deref(), parameter(c"pool").as_deref())?;
-    let database = Database::open(client, &CStr::from_ptr(name).to_string_lossy())?;
+    let database = Database::open(client, &volume_of(name))?;
     let database = Arc::new(Mutex::new(database));
     BY_JOURNAL.lock().push((sqlite3_filename_journal(name).addr(), Arc::clone(&database)));
     Ok(Handle::new(database, File::Database))
+}
+
+unsafe fn refuse_unlocked_reads(name: *const c_char) -> Result<()> {
+    let is_set = |key: &&CStr| sqlite3_uri_boolean(name, key.as_ptr(), 0) != 0;
+    let is_built_in = |option: &&CStr| sqlite3_compileoption_used(option.as_ptr()) != 0;
+    let setting = ([c"immutable", c"nolock"].into_iter().find(is_set))
+        .or(Some(c"SQLITE_DEFAULT_LOCKING_MODE=1").filter(is_built_in));
+    setting.map_or(Ok(()), |it| Err(Error::Unlocked(it.to_string_lossy().into())))
 }
 
 fn open_journal(database: Arc<Mutex<Database>>, flags: c_int) -> Result<Handle> {
@@ -108,16 +119,25 @@ unsafe extern "C" fn access(
     SQLITE_OK
 }
 
+/// Gives `VOLUME:NUMBER`, never the same twice. Connections with one path may share a cache, in which
+/// a transaction begins under another's lock, with no call here to find that broken.
 unsafe extern "C" fn full_pathname(
     _: *mut sqlite3_vfs,
     name: *const c_char,
     room: c_int,
     out: *mut c_char,
 ) -> c_int {
-    let name = CStr::from_ptr(name);
-    if name.count_bytes() >= room as usize {
+    static OPENED: AtomicU64 = AtomicU64::new(0);
+    let path = format!("{}:{}\0", volume_of(name), OPENED.fetch_add(1, Relaxed));
+    if path.len() > room as usize {
         return SQLITE_CANTOPEN;
     }
-    out.copy_from(name.as_ptr(), name.count_bytes() + 1);
+    out.copy_from(path.as_ptr().cast(), path.len());
     SQLITE_OK
+}
+
+unsafe fn volume_of(path: *const c_char) -> String {
+    let path = CStr::from_ptr(path).to_string_lossy();
+    let numbered = path.rsplit_once(':').filter(|(_, number)| number.parse::<u64>().is_ok());
+    numbered.map_or(&*path, |(volume, _)| volume).to_owned()
 }

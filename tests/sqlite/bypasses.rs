@@ -1,0 +1,72 @@
+//! The ways to make SQLite read without asking for a lock. None may give an old answer.
+
+use rustix::process::Signal;
+
+use crate::shell::{Shell, library, signal};
+use crate::{assert_sound, bank};
+
+const COUNT: &str = "SELECT count(*) FROM transfers;";
+
+/// Runs `setup` and a query in a shell that then sleeps through another's write. Returns what the
+/// shell said to `setup`, and then to `wake` and the same query.
+fn across_a_freeze(setup: &str, wake: &str) -> (String, String) {
+    let (cluster, mut other) = bank("");
+    let mut frozen = Shell::start(cluster.file_path());
+    let said = frozen.run(&format!(".load {}\n{setup}", library()));
+    frozen.run(COUNT);
+    signal(frozen.pid(), Signal::STOP);
+    assert_eq!(other.run("INSERT INTO transfers VALUES (1);"), "");
+    signal(frozen.pid(), Signal::CONT);
+    let answer = frozen.run(&format!("{wake}\n{COUNT}"));
+    assert_ne!(answer, "0", "an old answer after {setup}");
+    assert_sound(&mut other);
+    (said, answer)
+}
+
+/// SQLite shows a pragma that names no schema only to the main database's VFS.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_volume_cannot_be_attached_where_its_pragmas_would_go_unseen() {
+    let attach = "ATTACH 'file:db?vfs=onecopy' AS db;";
+    let exclusive = "PRAGMA locking_mode = EXCLUSIVE;";
+    for setup in [
+        format!("{exclusive}\n{attach}"),
+        format!("{attach}\nBEGIN;\n{COUNT}\n{exclusive}\nCOMMIT;"),
+        format!(".open file::memory:?vfs=onecopy\n{attach}\n{exclusive}"),
+    ] {
+        let (said, _) = across_a_freeze(&setup, "");
+        assert!(said.contains("main database"), "{said}");
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_local_file_can_be_attached_to_a_volume() {
+    let (cluster, mut shell) = bank("");
+    let said = shell.run(&format!(
+        "ATTACH 'file:{}/local.db?vfs=unix' AS local; CREATE TABLE local.t AS SELECT 7;
+         INSERT INTO transfers SELECT * FROM t; SELECT id FROM transfers;",
+        cluster.dir().display()
+    ));
+    assert_eq!(said, "7");
+    assert!(shell.run("PRAGMA locking_mode = EXCLUSIVE;").contains("NORMAL"));
+    assert!(shell.run("PRAGMA journal_mode = OFF;").contains("DELETE or TRUNCATE"));
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_uri_that_turns_locks_off_is_refused() {
+    for parameter in ["immutable", "nolock"] {
+        let (said, _) = across_a_freeze(&format!(".open file:db?vfs=onecopy&{parameter}=1"), "");
+        assert!(said.contains(&format!("`{parameter}`")), "{said}");
+    }
+}
+
+/// In a shared cache, a transaction begins under whatever lock another connection has.
+#[test]
+#[ignore = "needs sqlite3"]
+fn connections_share_no_cache_even_if_they_ask_to() {
+    let open = ".open file:db?vfs=onecopy&cache=shared\nPRAGMA mmap_size = 0;";
+    let setup = format!("{open}\n.connection 1\n{open}\nBEGIN;");
+    assert_eq!(across_a_freeze(&setup, ".connection 0").1, "1");
+}
