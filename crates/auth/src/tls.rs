@@ -45,12 +45,14 @@ impl Settings {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         dialling.resumption = Resumption::disabled();
+        dialling.enable_secret_extraction = true;
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(callers.build()?)
             .with_single_cert(chain, key)?;
         accepting.send_tls13_tickets = 0;
+        accepting.enable_secret_extraction = true;
 
         let offers = [vec![SEALED.to_vec()], vec![CLEAR.to_vec(), SEALED.to_vec()]];
         let dialling = offers.clone().map(|offer| {

@@ -27,9 +27,9 @@ fn samples() -> Vec<Vec<u8>> {
     let mut server = Channel::accept(&CREDENTIAL, LOOPBACK);
     let (mut first, mut answer) = (Vec::new(), Vec::new());
     dialler.seal(&[], &mut first);
-    server.open(&first, Vec::new()).expect("it is valid");
+    server.open(&first, &mut Vec::new()).expect("it is valid");
     server.seal(&[], &mut answer);
-    dialler.open(&answer, Vec::new()).expect("it is valid");
+    dialler.open(&answer, &mut Vec::new()).expect("it is valid");
     let mut whole = first.clone();
     dialler.seal(b"a message", &mut whole);
     vec![first, whole]

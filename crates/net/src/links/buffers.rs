@@ -136,7 +136,7 @@ impl Inbox {
         self.unread = 0..0;
         let (start, mut end) = (left.len(), left.len());
         if frame::body(left, limit)?.is_none() {
-            let mut room = &mut self.bytes[start..start + RECEIVE_BYTES];
+            let room = &mut self.bytes[start..start + RECEIVE_BYTES];
             let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
             let count = match net::recv(socket, into, RecvFlags::empty()) {
                 Ok((0, _)) => return Err(NetError::HungUp),
@@ -145,10 +145,7 @@ impl Inbox {
                 Err(errno) => return Err(errno.into()),
             };
             end += match channel {
-                Some(channel) => {
-                    channel.open(&self.sealed[..count], &mut room)?;
-                    RECEIVE_BYTES - room.len()
-                }
+                Some(channel) => channel.open_into(&self.sealed[..count], room)?,
                 None => count,
             };
         }

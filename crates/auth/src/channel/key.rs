@@ -1,0 +1,67 @@
+//! The protection of one record, as in RFC 8446, section 5.2.
+
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
+use rustls::{ConnectionTrafficSecrets, ContentType, Error};
+
+use super::split::{HEADER, MAX_CONTENT};
+
+const TAG: usize = 16;
+
+/// One direction's key, with the number of its next record. No number is used twice.
+pub struct Key {
+    key: LessSafeKey,
+    iv: Iv,
+    next: u64,
+}
+
+impl Key {
+    pub fn new((next, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+            unreachable!("the settings allow no other cipher");
+        };
+        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is this cipher's key");
+        Self { key: LessSafeKey::new(key), iv, next }
+    }
+
+    /// How many records it has been used for.
+    pub fn uses(&self) -> u64 {
+        self.next
+    }
+
+    /// Appends a record to `wire`.
+    pub fn seal(&mut self, kind: ContentType, content: &[u8], wire: &mut Vec<u8>) {
+        let (nonce, header) = (self.nonce(), make_tls13_aad(content.len() + 1 + TAG));
+        wire.extend_from_slice(&header);
+        let start = wire.len();
+        wire.extend_from_slice(content);
+        wire.push(kind.into());
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), &mut wire[start..]);
+        wire.extend_from_slice(tag.expect("a record is short").as_ref());
+    }
+
+    /// Opens a whole record into the start of `room`, and returns its kind and content.
+    pub fn open<'a>(
+        &mut self,
+        record: &[u8],
+        room: &'a mut [u8],
+    ) -> Result<(ContentType, &'a [u8]), Error> {
+        let (header, body) = record.split_at(HEADER);
+        let (sealed, _) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
+        if sealed.len() > MAX_CONTENT + 1 {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let (nonce, padded) = (self.nonce(), &mut room[..body.len()]);
+        padded.copy_from_slice(body);
+        let padded = (self.key.open_in_place(nonce, Aad::from(header), padded))
+            .map_err(|_| Error::DecryptError)?;
+        let end = padded.iter().rposition(|&byte| byte != 0).ok_or(Error::DecryptError)?;
+        Ok((padded[end].into(), &padded[..end]))
+    }
+
+    fn nonce(&mut self) -> Nonce {
+        let nonce = cipher::Nonce::new(&self.iv, self.next);
+        self.next += 1;
+        Nonce::assume_unique_for_key(nonce.0)
+    }
+}
