@@ -67,19 +67,24 @@ pub enum AuthError {
     WrongPeer { wanted: Holder, actual: Holder },
     #[error("the credential of {holder} does not allow {what}")]
     Forbidden { holder: Holder, what: String },
+    #[error("encrypted bytes were changed on their way; check the network between the two hosts")]
+    Tampered,
     #[error("TLS failed ({0}); is the other side a onecopy process of this version?")]
     Tls(rustls::Error),
 }
 
 impl From<rustls::Error> for AuthError {
     fn from(error: rustls::Error) -> Self {
-        use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+        use rustls::Error::{
+            AlertReceived, DecryptError, InvalidCertificate, NoCertificatesPresented,
+        };
         match error {
             InvalidCertificate(Flaw::UnknownIssuer | Flaw::BadSignature)
             | AlertReceived(Alert::UnknownCA | Alert::DecryptError) => Self::Foreign,
             InvalidCertificate(Flaw::Expired | Flaw::ExpiredContext { .. })
             | AlertReceived(Alert::CertificateExpired) => Self::Expired,
             NoCertificatesPresented | AlertReceived(Alert::CertificateRequired) => Self::Anonymous,
+            DecryptError | AlertReceived(Alert::BadRecordMac) => Self::Tampered,
             other => Self::Tls(other),
         }
     }

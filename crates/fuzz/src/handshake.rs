@@ -10,10 +10,10 @@ use crate::Target;
 
 pub const TARGET: Target = Target { name: "handshake", samples, parse };
 
-const SERVER: Holder = Holder::Server(ServerId(0));
+pub const SERVER: Holder = Holder::Server(ServerId(0));
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-static CREDENTIAL: LazyLock<Credential> = LazyLock::new(|| {
+pub static CREDENTIAL: LazyLock<Credential> = LazyLock::new(|| {
     let (dir, cluster) = (tempfile::tempdir().expect("a temporary directory"), ClusterId(7));
     Authority::create(&dir.path().join("keys"), cluster)
         .and_then(|authority| authority.issue(SERVER, None))
@@ -21,7 +21,7 @@ static CREDENTIAL: LazyLock<Credential> = LazyLock::new(|| {
         .expect("a credential")
 });
 
-/// A dialler's first flight, and all that it sent in a handshake that succeeded.
+/// A dialler's first flight, the same in several records, and all that it sent in a handshake that succeeded.
 fn samples() -> Vec<Vec<u8>> {
     let mut dialler = Channel::dial(&CREDENTIAL, LOOPBACK, SERVER);
     let mut server = Channel::accept(&CREDENTIAL, LOOPBACK);
@@ -32,13 +32,15 @@ fn samples() -> Vec<Vec<u8>> {
     dialler.open(&answer, &mut Vec::new()).expect("it is valid");
     let mut whole = first.clone();
     dialler.seal(b"a message", &mut whole);
-    vec![first, whole]
+    let record = |part: &[u8]| [&[22, 3, 1, 0, part.len() as u8], part].concat();
+    vec![first[5..].chunks(50).flat_map(record).collect(), first, whole]
 }
 
 fn parse(bytes: &[u8]) -> bool {
     let (mut server, mut let_through) = (Channel::accept(&CREDENTIAL, LOOPBACK), Vec::new());
     let piece = 1 + bytes.len() % 97;
     let opened = bytes.chunks(piece).try_for_each(|piece| server.open(piece, &mut let_through));
+    assert!(!server.seal(b"a message", &mut Vec::new()), "it would speak to a stranger");
     assert!(server.peer().is_none() && let_through.is_empty(), "it was let in without a key");
     opened.is_ok()
 }

@@ -6,6 +6,7 @@
 mod files;
 mod handshake;
 mod nbd;
+mod records;
 mod wire;
 
 use rand::Rng;
@@ -21,8 +22,14 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 5] =
-    [wire::TARGET, handshake::TARGET, nbd::TARGET, files::TRACE, files::CLUSTER_FILE];
+pub const TARGETS: [Target; 6] = [
+    wire::TARGET,
+    handshake::TARGET,
+    records::TARGET,
+    nbd::TARGET,
+    files::TRACE,
+    files::CLUSTER_FILE,
+];
 
 /// `sample` with a few bytes changed, added or removed, mostly near its start.
 pub fn mutate(sample: &[u8], random: &mut impl Rng) -> Vec<u8> {

@@ -1,6 +1,9 @@
 //! The protection of one record, as in RFC 8446, section 5.2.
+//!
+//! The cipher is AWS-LC's, which uses AVX-512 and writes to another buffer than it reads. All else
+//! stays with ring, because AWS-LC takes 28 ms over a process's first random number.
 
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error};
 
@@ -33,11 +36,9 @@ impl Key {
     pub fn seal(&mut self, kind: ContentType, content: &[u8], wire: &mut Vec<u8>) {
         let (nonce, header) = (self.nonce(), make_tls13_aad(content.len() + 1 + TAG));
         wire.extend_from_slice(&header);
-        let start = wire.len();
-        wire.extend_from_slice(content);
-        wire.push(kind.into());
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), &mut wire[start..]);
-        wire.extend_from_slice(tag.expect("a record is short").as_ref());
+        self.key
+            .seal_out_of_place_append(nonce, Aad::from(header), content, &[kind.into()], wire)
+            .expect("a record is short");
     }
 
     /// Opens a whole record into the start of `room`, and returns its kind and content.
@@ -47,13 +48,13 @@ impl Key {
         room: &'a mut [u8],
     ) -> Result<(ContentType, &'a [u8]), Error> {
         let (header, body) = record.split_at(HEADER);
-        let (sealed, _) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
+        let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
         if sealed.len() > MAX_CONTENT + 1 {
             return Err(Error::PeerSentOversizedRecord);
         }
-        let (nonce, padded) = (self.nonce(), &mut room[..body.len()]);
-        padded.copy_from_slice(body);
-        let padded = (self.key.open_in_place(nonce, Aad::from(header), padded))
+        let (nonce, padded) = (self.nonce(), &mut room[..sealed.len()]);
+        self.key
+            .open_separate_gather(nonce, Aad::from(header), sealed, tag, padded)
             .map_err(|_| Error::DecryptError)?;
         let end = padded.iter().rposition(|&byte| byte != 0).ok_or(Error::DecryptError)?;
         Ok((padded[end].into(), &padded[..end]))

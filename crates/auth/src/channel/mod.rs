@@ -4,6 +4,8 @@ mod handshake;
 mod key;
 mod records;
 mod split;
+#[cfg(test)]
+mod tests;
 
 use std::mem;
 use std::net::IpAddr;
@@ -85,9 +87,6 @@ impl Channel {
     /// A failure is final. Afterwards, failed or not, [`Self::seal`] may have something to send.
     pub fn open_into(&mut self, wire: &[u8], room: &mut [u8]) -> Result<usize, AuthError> {
         self.open_records(wire, room).inspect_err(|error| {
-            if let (Stage::Sealed(records), AuthError::Tls(error)) = (&mut self.stage, error) {
-                records.complain(error, &mut self.unsent);
-            }
             self.stage = Stage::Failed(error.clone());
         })
     }
@@ -128,7 +127,9 @@ impl Channel {
                 }
                 Stage::Sealed(records) | Stage::SendsClear(records) => {
                     let Some(record) = self.splitter.next(&mut wire) else { return Ok(count) };
-                    count += records.open(&record, &mut room[count..])?;
+                    let opened = records.open(&record, &mut room[count..]);
+                    count +=
+                        opened.inspect_err(|error| records.complain(error, &mut self.unsent))?;
                 }
                 Stage::Clear => {
                     room[count..][..wire.len()].copy_from_slice(wire);

@@ -13,7 +13,7 @@ use super::key::Key;
 use super::split::MAX_CONTENT;
 
 /// The records that one key seals. RFC 8446, section 5.5, allows over twenty times as many.
-const KEY_USES: u64 = 1 << 20;
+pub const KEY_USES: u64 = 1 << 20;
 /// A new key costs far more than its record, so a peer must not send a flood of them. It may send
 /// this many at once, and earns one more with each [`RECORDS_FOR_AN_UPDATE`] records.
 const UPDATES_AT_ONCE: u64 = 32;
@@ -37,6 +37,7 @@ pub struct Records {
     schedule: Schedule,
     update_was_requested: bool,
     updates_allowed: u64,
+    has_closed: bool,
     peer_has_closed: bool,
 }
 
@@ -48,6 +49,7 @@ impl Records {
             schedule,
             update_was_requested: false,
             updates_allowed: UPDATES_AT_ONCE,
+            has_closed: false,
             peer_has_closed: false,
         }
     }
@@ -69,11 +71,13 @@ impl Records {
     /// Appends our last record to `wire`.
     pub fn close(&mut self, wire: &mut Vec<u8>) {
         self.sending.seal(Alert, CLOSE_NOTIFY, wire);
+        self.has_closed = true;
     }
 
     /// Appends the alert that tells the other end of `error`, unless that came from there.
     pub fn complain(&mut self, error: &Error, wire: &mut Vec<u8>) {
         let alert = match error {
+            _ if self.has_closed => return,
             Error::AlertReceived(_) => return,
             Error::DecryptError => AlertDescription::BadRecordMac,
             Error::PeerSentOversizedRecord => AlertDescription::RecordOverflow,
