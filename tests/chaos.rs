@@ -4,11 +4,11 @@ mod common;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::UNIX_EPOCH;
 
-use common::{Onecopy, TestCluster, pattern, scratch, server};
+use common::{Onecopy, TestCluster, files, pattern, scratch, server};
 use onecopy_launch::Port;
 use onecopy_net::copy_log;
 use rustix::process::{Pid, Signal, kill_process};
@@ -81,6 +81,11 @@ fn records_of_two_hosts_are_checked_together_with_faults_from_elsewhere() {
     let timeline = fs::read_to_string(hosts[0].path().join("timeline.svg")).unwrap();
     assert!(timeline.contains("&lt;kill&gt;"));
     assert!(check().fails("a promise was broken").contains("are all records here?"));
+
+    let is_of_server_1 = |path: &PathBuf| path.to_str().unwrap().contains("/server-1-");
+    fs::remove_file(files(hosts[0].path()).into_iter().find(is_of_server_1).unwrap()).unwrap();
+    let partial = check().arg(hosts[1].path()).arg(extra.path()).fails("could not be checked");
+    assert!(partial.contains("no copy log of server 1 "), "{partial}");
 }
 
 #[test]

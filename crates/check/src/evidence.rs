@@ -1,11 +1,12 @@
 //! Everything that a run left behind, from all its hosts, on one clock.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use onecopy_net::copy_log::{self, Owner};
-use onecopy_protocol::copies::LeaseKey;
-use onecopy_wire::{BlockAddr, Time};
+use onecopy_protocol::copies::{CopyEvent, LeaseKey};
+use onecopy_wire::{BlockAddr, Member, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clocks::Clock;
@@ -46,6 +47,10 @@ pub struct Evidence {
     pub(crate) spans: Vec<Span>,
     /// The owner of each copy log.
     pub(crate) holders: Vec<Owner>,
+    /// Every server process that some node knew as a primary. No other has copies.
+    primaries: BTreeSet<Member>,
+    /// The directories with fewer nodes' copy logs than records.
+    short_of_nodes: Vec<PathBuf>,
     /// Until when some node certainly took answers from each primary, named by its RAM's lease.
     heeded: FxHashMap<LeaseKey, Time>,
 }
@@ -66,6 +71,8 @@ impl Evidence {
             cut_off: FxHashSet::default(),
             spans: Vec::new(),
             holders: Vec::new(),
+            primaries: BTreeSet::new(),
+            short_of_nodes: Vec::new(),
             heeded: FxHashMap::default(),
         };
         for host in hosts {
@@ -103,6 +110,14 @@ impl Evidence {
         heeded.map_or(span.until, |&heeded| heeded.min(span.until))
     }
 
+    /// The processes that may have held copies, and whose logs are not here.
+    pub(crate) fn unlogged(&self) -> Vec<String> {
+        let servers = self.primaries.iter().map(|&member| Owner::Server(member));
+        let servers = servers.filter(|it| !self.holders.contains(it)).map(describe_holder);
+        let nodes = self.short_of_nodes.iter().map(|dir| format!("a node in {}", dir.display()));
+        servers.chain(nodes).collect()
+    }
+
     pub(crate) fn addr(&self, block: u32) -> BlockAddr {
         BlockAddr::new(self.subject.volume, block.into())
     }
@@ -120,10 +135,7 @@ impl Evidence {
 
     pub(crate) fn describe_span(&self, span: &Span) -> String {
         let (from, until) = (self.seconds(span.from), self.seconds(span.until));
-        let holder = match self.holders[span.holder as usize] {
-            Owner::Server(member) => format!("server {} ({})", member.server, member.incarnation),
-            Owner::Node(node) => format!("node {node}"),
-        };
+        let holder = describe_holder(self.holders[span.holder as usize]);
         let Span { addr, version, token, .. } = span;
         format!("{from:.6}..{until:.6} s, {addr:?}: {holder} held {version} as copy {token}")
     }
@@ -150,7 +162,16 @@ impl Evidence {
     }
 
     fn add_copies(&mut self, host: &Host, clock: &Clock) -> Result<(), Error> {
-        for log in copy_log::read_dir(&host.dir).map_err(Error::io(&host.dir))? {
+        let logs = copy_log::read_dir(&host.dir).map_err(Error::io(&host.dir))?;
+        let nodes = host.records.iter().filter(|record| record.header.subject.is_some());
+        if logs.iter().filter(|log| matches!(log.owner, Owner::Node(_))).count() < nodes.count() {
+            self.short_of_nodes.push(host.dir.clone());
+        }
+        for log in logs {
+            self.primaries.extend(log.events.iter().filter_map(|(_, event)| match event {
+                CopyEvent::Accepts(_, _, primary) => *primary,
+                _ => None,
+            }));
             // Process ids are reused, so only a kill that follows the log's start is its own.
             let began = log.events.first().map_or(Time::ZERO, |&(time, _)| time);
             let kills = host.kills.iter().filter(|&&(pid, at)| pid == log.pid && at >= began);
@@ -165,6 +186,13 @@ impl Evidence {
             self.holders.push(log.owner);
         }
         Ok(())
+    }
+}
+
+fn describe_holder(holder: Owner) -> String {
+    match holder {
+        Owner::Server(member) => format!("server {} ({})", member.server, member.incarnation),
+        Owner::Node(node) => format!("node {node}"),
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) fn accepted_terms(log: &[(Time, CopyEvent)], killed: Time) -> Vec<(Le
     let mut current = FxHashMap::default();
     let mut ended = Vec::new();
     for &(now, event) in log {
-        if let CopyEvent::Accepts(shard, term) = event {
+        if let CopyEvent::Accepts(shard, term, _) = event {
             let earlier = current.insert(shard, LeaseKey { shard, epoch: term.0 });
             ended.extend(earlier.map(|key| (key, now)));
         }

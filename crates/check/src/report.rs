@@ -135,11 +135,15 @@ fn one_copy(evidence: &Evidence) -> Verdict {
 fn verdict_on_copies(promise: &'static str, evidence: &Evidence) -> Verdict {
     let servers = evidence.holders.iter().filter(|it| matches!(it, Owner::Server(_))).count();
     let (nodes, spans) = (evidence.holders.len() - servers, evidence.spans.len());
-    let missing = "copy logs are missing; start each server with ONECOPY_COPY_LOG set to the \
-                   directory that its host records in";
+    let unlogged = evidence.unlogged();
+    let missing = format!(
+        "there is no copy log of {}; name every host's directory, and start each server with \
+         ONECOPY_COPY_LOG set to the one that its host records in",
+        unlogged.join(", ")
+    );
     Verdict {
         examined: format!("{spans} copies in {servers} server and {nodes} node processes"),
-        not_checked: (servers == 0 || nodes == 0).then(|| missing.to_owned()),
+        not_checked: (!unlogged.is_empty()).then_some(missing),
         ..Verdict::on(promise)
     }
 }

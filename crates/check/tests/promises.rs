@@ -16,6 +16,7 @@ use tempfile::TempDir;
 const SUBJECT: Subject = Subject { volume: VolumeId(1), shards: 1 };
 const ADDR: BlockAddr = BlockAddr::new(SUBJECT.volume, 0);
 const LEASE: LeaseKey = LeaseKey { shard: ShardId(0), epoch: 1 };
+const PRIMARY: Member = Member { server: ServerId(0), incarnation: Incarnation(1) };
 const SERVER: usize = 0;
 const NODE: usize = 1;
 
@@ -31,8 +32,7 @@ impl Host {
     fn new() -> Self {
         let dir = TempDir::new().unwrap();
         let recorder = Recorder::create(dir.path(), "a", Some((1, SUBJECT))).unwrap();
-        let server = Owner::Server(Member { server: ServerId(0), incarnation: Incarnation(1) });
-        let logs = [server, Owner::Node(NodeId(1))].map(|owner| {
+        let logs = [Owner::Server(PRIMARY), Owner::Node(NodeId(1))].map(|owner| {
             let mut log = CopyLog::create(dir.path(), owner).unwrap();
             log.record(CopyEvent::Lease(LEASE, Time::NEVER));
             log
@@ -87,7 +87,7 @@ impl Host {
     }
 
     fn accept(&mut self, term: u32) -> &mut Self {
-        self.logs[NODE].record(CopyEvent::Accepts(LEASE.shard, Term(term)));
+        self.logs[NODE].record(CopyEvent::Accepts(LEASE.shard, Term(term), Some(PRIMARY)));
         self
     }
 
@@ -184,9 +184,19 @@ fn one_long_wait_is_found_without_a_fault() {
 fn missing_evidence_is_no_pass() {
     assert!(!Host::new().write(0, 1, 1).report().passed(), "no final pass");
     assert!(!Host::good().fault(25_000, 26_000, Excused::Nobody).report().passed(), "no load");
-    let mut host = Host::good();
-    fs::remove_file(host.dir.path().join("server-0-0000000000000001.copies")).unwrap();
-    assert!(!host.report().passed(), "no server's copy log");
+}
+
+#[test]
+fn one_missing_copy_log_among_others_is_named_and_is_no_pass() {
+    for (file, name) in [("server-0", "server 0 (0000000000000001)"), ("node", "a node in")] {
+        let mut host = Host::good();
+        let later_run = Member { incarnation: Incarnation(2), ..PRIMARY };
+        CopyLog::create(host.dir.path(), Owner::Server(later_run)).unwrap();
+        assert!(host.accept(1).report().passed());
+        fs::remove_file(host.dir.path().join(format!("{file}-0000000000000001.copies"))).unwrap();
+        let report = host.report();
+        assert!(!report.passed() && report.to_string().contains(name), "{report}");
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The record of when each cached copy was readable, from which a checker proves that no two overlap.
 
-use onecopy_wire::{BlockAddr, ShardId, Term, Time, Token, Version};
+use onecopy_wire::{BlockAddr, Member, ShardId, Term, Time, Token, Version};
 use serde::{Deserialize, Serialize};
 
 /// Names, within one process, the lease under which some copies are readable.
@@ -39,8 +39,9 @@ pub enum CopyEvent {
     /// From now the lease is live until this time on the process's clock. Zero ends it.
     Lease(LeaseKey, Time),
     /// From now this node takes the shard's answers from this term's primary only. A primary's RAM
-    /// answers no read once every node has moved on, whatever its lease says.
-    Accepts(ShardId, Term),
+    /// answers no read once every node has moved on, whatever its lease says. Its process is named so
+    /// that a checker can tell whose record it lacks.
+    Accepts(ShardId, Term, Option<Member>),
 }
 
 /// One page of a scan over `count` slots, and the next page's cursor. It is short, since looking at

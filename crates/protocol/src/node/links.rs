@@ -69,7 +69,8 @@ impl<F: Frames + ?Sized> Node<F> {
         link.state = State::Up;
         link.heard();
         for shard in self.led_by(server) {
-            io.net.observe(CopyEvent::Accepts(shard, self.shard(shard).entry.term));
+            let entry = &self.shard(shard).entry;
+            io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
             io.net.send(server, &self.shard(shard).witness());
         }
         self.send_waiting(io, |entry| entry.home.contains(&server));

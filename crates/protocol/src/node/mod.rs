@@ -190,7 +190,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return false;
         }
         self.forget_primary(io, &[entry.shard]);
-        io.net.observe(CopyEvent::Accepts(entry.shard, entry.term));
+        io.net.observe(CopyEvent::Accepts(entry.shard, entry.term, entry.primary));
         let in_touch =
             entry.home.iter().chain(&old.home).any(|server| self.links[server].is_wanted());
         if let Some(primary) = entry.primary

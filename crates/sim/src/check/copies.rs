@@ -97,7 +97,7 @@ impl Ledger {
                 copies.retain(|copy| (copy.host, copy.token) != (host, token));
                 ensure(known, Promise::Counted, || format!("{host:?} never had {event:?}"))
             }
-            CopyEvent::Accepts(shard, term) => {
+            CopyEvent::Accepts(shard, term, _) => {
                 holder.accepts.insert(shard, term);
                 Ok(())
             }
