@@ -124,6 +124,27 @@ Replacing a frozen coordinator takes 0.21 s from the call to the next committed 
 Once a set has been replaced entirely, nothing inside it can stop it from starting again on old disks; only marks and revocation do.
 The tests in `changes.rs` kill and freeze real processes. They make no partitions, and `chaos` does not change the set.
 
+## A map that was restored from a backup
+
+A link's mark catches coordinators that were all set back, but it died with its process. A restarted server looked only for a
+term or a volume that the map had not reached, and one `volume create` before it started hid both: the new volume took the lost
+one's id and showed its blocks. `a_restored_map_shows_no_lost_volume_through_a_new_one` failed on that.
+
+| option | verdict |
+|---|---|
+| Ids that never repeat | An address has 24 bits for the volume, too few for chance or a clock. It would not bring back a lost revocation or resize. |
+| No change after a stop of all, until servers have vouched | Which servers? One dead server must not block the map, and the dead one may be the witness. |
+| **A server stores its mark** | Chosen, and the only one built. The leader's check existed, and no stored format changes. |
+
+The mark is synced before the server acts on a change of volumes, servers or credentials. Other changes are written without a
+sync, so a failover never waits for one. The older check stays for directories from 0.1.0, and runs before the first mark is
+written: otherwise a refused map would lock the true one out.
+
+What is left: a mirror takes its primary's writes for a volume that it has not heard of, so one that was cut off from the
+coordinators from that volume's creation until its own stop accepts the old map. It serves nothing without its primary, which
+refuses, but it would obey a deletion. Holding back its acknowledgements would close that, and would stall a healthy shard whenever
+the coordinators fail just after a `volume create`, which is far likelier.
+
 ## Not done
 
 A follower does not forward. A process that reaches only followers waits, as it would with no majority.

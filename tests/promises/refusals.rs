@@ -1,5 +1,6 @@
 //! When no current disk is left, a read must fail and say why, rather than give an old value.
 
+use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 use std::thread::sleep;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use crate::callers::{block, bytes_of, decode};
 use crate::judge::Outcome;
 use crate::rig::Process::{Coordinator, Server};
-use crate::rig::Rig;
+use crate::rig::{Rig, within_a_minute};
 
 /// Enough stripes for each server to lead some.
 pub const BLOCKS: [u64; 6] = [0, 16, 32, 48, 64, 80];
@@ -140,6 +141,40 @@ fn coordinators_that_lost_the_map_erase_nothing() {
     rig.stopped_by_themselves();
     rig.kill(&everyone);
     coordinators.iter().for_each(|&coordinator| rig.set_disk_back(coordinator));
+    rig.restart_cluster();
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+}
+
+/// The backup is of the same terms, and the map's next volume gets the id of the one it lacks.
+#[test]
+fn a_restored_map_shows_no_lost_volume_through_a_new_one() {
+    let (mut rig, coordinators) = (Rig::start(2), [0, 1, 2].map(Coordinator));
+    let servers = [Server(0), Server(1)];
+    coordinators.iter().for_each(|&coordinator| rig.save_disk(coordinator));
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.kill(&[&coordinators[..], &servers].concat());
+    for coordinator in coordinators {
+        let [data, latest] = ["data", "latest"].map(|it| rig.path(coordinator, it));
+        fs::rename(&data, latest).unwrap();
+        fs::rename(rig.path(coordinator, "saved"), data).unwrap();
+        rig.spawn(coordinator);
+    }
+    rig.cli.ok("volume create fresh --size 1MiB");
+    servers.iter().for_each(|&server| rig.spawn(server));
+    let mut refusals = 0;
+    assert!(within_a_minute(|| {
+        assert_ne!(rig.cli.json("status")["healthy"], true, "the servers took the old map");
+        refusals += rig.stopped_by_themselves().len();
+        refusals == servers.len()
+    }));
+    assert!(rig.log(Server(0)).contains("put back their latest"));
+
+    rig.kill(&coordinators);
+    for coordinator in coordinators {
+        fs::rename(rig.path(coordinator, "latest"), rig.path(coordinator, "saved")).unwrap();
+        rig.set_disk_back(coordinator);
+    }
     rig.restart_cluster();
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
 }

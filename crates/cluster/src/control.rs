@@ -33,6 +33,12 @@ pub enum ControlError {
     /// The coordinators will not talk to this caller, such as one of another cluster or release.
     #[error("{0}")]
     Rejected(String),
+    /// The coordinators' map does not descend from one that this process has seen.
+    #[error(
+        "its map lacks changes that this process has seen, so every coordinator's disk was set \
+         back; stop them, and restore the newest of their directories"
+    )]
+    SetBack,
 }
 
 /// Calls to the coordinators. Each finds the leader, retries until its time is up, sees every

@@ -49,12 +49,14 @@ impl Interest {
 /// A standing connection to the coordinators. Dropping it ends its threads.
 pub struct MapLink(Arc<Shared>);
 
+type OnUpdate = Box<dyn FnMut(Mark, MapUpdate) + Send>;
+
 struct Shared {
     credential: Credential,
     roster: Arc<Roster>,
     interest: Interest,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
-    on_update: Mutex<Box<dyn FnMut(MapUpdate) + Send>>,
+    on_update: Mutex<OnUpdate>,
     state: Mutex<State>,
     /// Signalled at the first map, at a failure, and when the link is dropped.
     changed: Condvar,
@@ -63,6 +65,7 @@ struct Shared {
 struct State {
     first_map: Option<ClusterMap>,
     mark: Option<Mark>,
+    is_set_back: bool,
     /// By id, each coordinator's connection, and its reign if it says that it leads.
     lines: BTreeMap<u32, (Arc<Stream>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
@@ -80,7 +83,19 @@ impl MapLink {
         file: &ClusterFile,
         credential: Credential,
         interest: Interest,
-        on_update: impl FnMut(MapUpdate) + Send + 'static,
+        mut on_update: impl FnMut(MapUpdate) + Send + 'static,
+    ) -> Self {
+        Self::resume(file, credential, interest, None, move |_, update| on_update(update))
+    }
+
+    /// The same, for a process that stores how far it has `seen` the map, and takes no map that
+    /// does not descend from that. `on_update` also gets the new [`Self::mark`].
+    pub fn resume(
+        file: &ClusterFile,
+        credential: Credential,
+        interest: Interest,
+        seen: Option<Mark>,
+        on_update: impl FnMut(Mark, MapUpdate) + Send + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
             credential,
@@ -89,7 +104,8 @@ impl MapLink {
             on_update: Mutex::new(Box::new(on_update)),
             state: Mutex::new(State {
                 first_map: None,
-                mark: None,
+                mark: seen,
+                is_set_back: false,
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
@@ -106,6 +122,11 @@ impl MapLink {
         Control::of(Arc::clone(&self.0.roster), Ok(self.0.credential.clone()))
     }
 
+    /// How far it has seen the map's history.
+    pub fn mark(&self) -> Mark {
+        self.0.state.lock().mark.unwrap_or_default()
+    }
+
     /// Waits for the first map, which is whole whatever the interest. May be called again.
     pub fn first_map(&self, timeout: Duration) -> Result<ClusterMap, ControlError> {
         let deadline = after(timeout);
@@ -113,6 +134,9 @@ impl MapLink {
         loop {
             if let Some(map) = &state.first_map {
                 return Ok(map.clone());
+            }
+            if state.is_set_back {
+                return Err(ControlError::SetBack);
             }
             let error =
                 ControlError::from_failures(state.failures.values().map(|(to, it)| (to, it)));
@@ -229,7 +253,8 @@ impl Shared {
                 ToLink::Leading(reign) => {
                     let mut state = self.state.lock();
                     state.lines.insert(to.id, (Arc::clone(&stream), Some(reign)));
-                    let watch = FromLink::Watch { interest: self.interest, since: state.mark };
+                    let (seen, has_map) = (state.mark, state.first_map.is_some());
+                    let watch = FromLink::Watch { interest: self.interest, seen, has_map };
                     send_or_hang_up(&stream, &watch);
                 }
                 ToLink::NotLeading(reason) => {
@@ -239,6 +264,10 @@ impl Shared {
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::StillHere => {}
+                ToLink::SetBack => {
+                    self.state.lock().is_set_back = true;
+                    return Err(Failure::Rejected(ControlError::SetBack.to_string()));
+                }
             }
             self.state.lock().release_proposals(&stream);
         }
@@ -256,7 +285,10 @@ impl Shared {
             self.changed.notify_all();
         } else {
             drop(state);
-            (self.on_update.lock())(update);
+            let mut on_update = self.on_update.lock();
+            // Read under that lock, so that the owner never sees it go back.
+            let mark = self.state.lock().mark.unwrap_or(mark);
+            on_update(mark, update);
         }
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CoordinatorState, Interest, Panel};
 
 /// The version of these messages, and of those between coordinators.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 /// The longest frame that a coordinator accepts from a caller.
 pub const MAX_REQUEST: usize = 64 << 10;
 /// The most proposals in one frame. So many fit [`MAX_REQUEST`].
@@ -115,8 +115,10 @@ pub enum FromLink {
     Watch {
         /// Which changes.
         interest: Interest,
-        /// What the link already has. Without it, the first update is the whole map.
-        since: Option<Mark>,
+        /// How far its process has ever seen the map. The leader's history must pass through this.
+        seen: Option<Mark>,
+        /// Whether it has the map up to there. If not, the first update is the whole map.
+        has_map: bool,
     },
     /// A server's proposals.
     Propose(Vec<Proposal>),
@@ -135,4 +137,6 @@ pub enum ToLink {
     Update(Mark, MapUpdate),
     /// Nothing has changed.
     StillHere,
+    /// Refuses a watch: this history lacks what the process has seen.
+    SetBack,
 }

@@ -33,7 +33,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             Some(shards) = in_flight.next() => link.push(shards).await?,
             message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
                 match message? {
-                    FromLink::Watch { interest, since } => link.start(interest, since).await?,
+                    FromLink::Watch { interest, seen, has_map } => {
+                        link.start(interest, seen, has_map).await?;
+                    }
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -84,24 +86,25 @@ impl Link<'_> {
         if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
     }
 
-    async fn start(&mut self, interest: Interest, since: Option<Mark>) -> Result<(), Ended> {
-        let covered = || since.is_some_and(|it| self.node.machine.ledger.borrow().has_passed(it));
+    async fn start(
+        &mut self,
+        interest: Interest,
+        seen: Option<Mark>,
+        has_map: bool,
+    ) -> Result<(), Ended> {
+        let covered = || seen.is_some_and(|it| self.node.machine.ledger.borrow().has_passed(it));
         // A first map must be fresh. And only a true leader can say that a link knows too much.
-        if !covered() {
+        if !has_map || !covered() {
             if let Err(reason) = self.node.confirm().await {
                 self.send(ToLink::NotLeading(reason)).await?;
                 sleep(PAUSE).await;
                 return self.announce().await;
             }
-            if since.is_some() && !covered() {
-                return Err(Ended::Rejected(
-                    "its map lacks changes that this process has seen, so every coordinator's \
-                     disk was set back; stop them, and restore the newest of their directories"
-                        .into(),
-                ));
+            if seen.is_some() && !covered() {
+                return self.send(ToLink::SetBack).await;
             }
         }
-        self.watch = Some((interest, since));
+        self.watch = Some((interest, seen.filter(|_| has_map)));
         self.push(BTreeSet::new()).await
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use onecopy_auth::CredentialError;
 use onecopy_cluster::{DataDirError, FileError, format_size};
@@ -32,6 +33,8 @@ pub enum ServerError {
          stop every coordinator, put back their latest data directories, and start them again"
     )]
     MapLost,
+    #[error("{0} is damaged; if the coordinators were not restored from a backup, delete it")]
+    BookmarkDamaged(PathBuf),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

@@ -6,6 +6,7 @@
 //! bytes that it is given had arrived.
 
 mod arena;
+mod bookmark;
 mod error;
 mod event_loop;
 mod gate;

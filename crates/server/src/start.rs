@@ -4,19 +4,23 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, Interest, MapLink, Role};
+use onecopy_cluster::messages::Mark;
+use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, clock, socket};
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
+use crate::bookmark::Bookmark;
 use crate::event_loop::{EventLoop, Machine};
 use crate::gate::Gate;
 use crate::network::Network;
@@ -52,19 +56,21 @@ pub fn start(
     let mut store = Tiers::open(dir, tier_options(file))?;
 
     let poller = Poller::new(file.poll)?;
-    let (map_link, map_updates) = follow_map(file, credential.clone(), id, poller.waker());
-    let Some(map) = wait_for_map(&map_link, stop)? else {
-        drop(map_updates);
-        store.close()?;
-        return Ok(None);
+    let (seen, bookmark) = (Bookmark::read(dir)?, Arc::default());
+    let (map_link, map_updates) =
+        follow_map(file, credential.clone(), id, seen, Arc::clone(&bookmark), poller.waker());
+    let map = match wait_for_map(&map_link, &store, stop) {
+        Ok(Some(map)) => map,
+        stopped_or_refused => {
+            drop(map_updates);
+            store.close()?;
+            return stopped_or_refused.map(|_| None);
+        }
     };
-
-    // Such a map gives out volumes' ids again, and deleting those would erase the real ones.
-    if store.is_ahead_of(&map) {
-        drop(map_updates);
-        store.close()?;
-        return Err(ServerError::MapLost);
-    }
+    // Not sooner, or a refused map would lock the true one out. Later updates wait for the lock.
+    let mut slot = bookmark.lock();
+    *slot = Some(Bookmark::open(dir, map_link.mark())?);
+    drop(slot);
 
     let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
@@ -91,23 +97,36 @@ fn follow_map(
     file: &ClusterFile,
     credential: Credential,
     id: ServerId,
+    seen: Option<Mark>,
+    bookmark: Arc<Mutex<Option<Bookmark>>>,
     waker: Waker,
 ) -> (MapLink, Receiver<MapUpdate>) {
     let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
-    let link = MapLink::start(file, credential, Interest::Server(id), move |update| {
-        if sender.send(update).is_ok() {
-            waker.wake();
-        }
-    });
+    let link =
+        MapLink::resume(file, credential, Interest::Server(id), seen, move |mark, update| {
+            if let Some(bookmark) = &*bookmark.lock() {
+                bookmark.advance(mark, &update);
+            }
+            if sender.send(update).is_ok() {
+                waker.wake();
+            }
+        });
     (link, updates)
 }
 
-fn wait_for_map(link: &MapLink, stop: BorrowedFd<'_>) -> io::Result<Option<ClusterMap>> {
+/// Refuses a map that was set back. It gives out volumes' ids again, so a new volume would show a
+/// lost one's blocks, and deleting it would erase them.
+fn wait_for_map(
+    link: &MapLink,
+    store: &Tiers,
+    stop: BorrowedFd<'_>,
+) -> Result<Option<ClusterMap>, ServerError> {
     let mut checks = 0u64;
     while !is_readable(stop)? {
         checks += 1;
         match link.first_map(STOP_CHECK) {
-            Ok(map) => return Ok(Some(map)),
+            Ok(map) if !store.is_ahead_of(&map) => return Ok(Some(map)),
+            Ok(_) | Err(ControlError::SetBack) => return Err(ServerError::MapLost),
             Err(error) if checks.is_multiple_of(CHECKS_PER_WARNING) => {
                 tracing::warn!("still waiting for the map: {error}");
             }
