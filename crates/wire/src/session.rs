@@ -50,6 +50,18 @@ pub enum ToServer<'a> {
     Attend(Attend),
 }
 
+impl ToServer<'_> {
+    /// The block that it is about.
+    pub fn addr(&self) -> Option<BlockAddr> {
+        match *self {
+            Self::Request(Request { addr, .. })
+            | Self::Notice(Notice { addr, .. })
+            | Self::Lend { addr, .. } => Some(addr),
+            _ => None,
+        }
+    }
+}
+
 /// A read, write or reclaim. A node has at most one in flight for a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {

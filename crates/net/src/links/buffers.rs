@@ -173,6 +173,17 @@ impl Inbox {
         Ok(Some(start..self.unread.start))
     }
 
+    /// The bodies of the frames that this turn has yet to deliver.
+    pub fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[self.unread.clone()];
+        let bodies = std::iter::from_fn(move || {
+            let body = frame::body(rest, MAX_FRAME).ok()??;
+            rest = &rest[PREFIX + body.len()..];
+            Some(body)
+        });
+        bodies.take(self.turn.map_or(0, |(_, allowed)| allowed))
+    }
+
     pub(super) fn body(&self, at: Range<usize>) -> &[u8] {
         &self.bytes[at]
     }

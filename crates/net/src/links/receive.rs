@@ -37,6 +37,15 @@ impl<T: Copy> Links<T> {
     /// The round's next event, with its link and that link's tag. Call it until it gives `None`,
     /// always with the same inbox. A clock read after it returns is later than the bytes' arrival.
     pub fn next_event<'a>(&mut self, inbox: &'a mut Inbox) -> Option<(LinkId, T, LinkEvent<'a>)> {
+        self.next_event_previewed(inbox, |_, _| {})
+    }
+
+    /// As [`Self::next_event`]. When a link's turn begins, `preview` sees what it has sent.
+    pub fn next_event_previewed<'a>(
+        &mut self,
+        inbox: &'a mut Inbox,
+        mut preview: impl FnMut(T, &Inbox),
+    ) -> Option<(LinkId, T, LinkEvent<'a>)> {
         loop {
             if let Some((id, _)) = inbox.turn {
                 match self.step(id, inbox) {
@@ -57,6 +66,8 @@ impl<T: Copy> Links<T> {
                 let id = self.turns.pop_front()?;
                 if let Err(error) = self.begin_turn(id, inbox) {
                     self.reject(id, error);
+                } else if let Some(link) = self.table.get(id) {
+                    preview(link.tag, inbox);
                 }
             }
         }

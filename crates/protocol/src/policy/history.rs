@@ -75,11 +75,21 @@ impl History {
         self.lines.len()
     }
 
+    pub fn preload(&self, addr: BlockAddr) {
+        std::hint::black_box(self.lines[self.locate(addr).0].0[0]);
+    }
+
+    /// A block's line and fingerprint.
     #[inline(always)]
-    pub fn find(&self, addr: BlockAddr) -> Entry {
+    fn locate(&self, addr: BlockAddr) -> (usize, u32) {
         let hash = mix(!addr.0);
         let line = (((hash >> 32) * self.lines.len() as u64) >> 32) as usize;
-        let fingerprint = (u64::from(hash as u32) % FINGERPRINTS) as u32 + 1;
+        (line, (u64::from(hash as u32) % FINGERPRINTS) as u32 + 1)
+    }
+
+    #[inline(always)]
+    pub fn find(&self, addr: BlockAddr) -> Entry {
+        let (line, fingerprint) = self.locate(addr);
         let words = &self.lines[line].0;
         let matches = self.lines[line].ways_where(|word| word >> 21 == fingerprint);
         let way = (matches != 0).then(|| matches.trailing_zeros() as usize);

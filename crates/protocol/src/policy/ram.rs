@@ -73,6 +73,11 @@ impl RamPolicy {
         }
     }
 
+    /// Brings a block's history into the processor's cache.
+    pub fn preload(&self, addr: BlockAddr) {
+        self.history.preload(addr);
+    }
+
     /// A node asks for a block that it would like to keep.
     pub fn note_read(&mut self, addr: BlockAddr, lookup: Lookup) {
         let (entry, mut record) = self.recall(addr);

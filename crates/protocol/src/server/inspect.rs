@@ -67,7 +67,7 @@ impl Server {
         self.shards.by_id.get(&shard)?.primary()
     }
 
-    fn primary_of(&self, addr: BlockAddr) -> Option<&Primary> {
+    pub(super) fn primary_of(&self, addr: BlockAddr) -> Option<&Primary> {
         self.primary(self.shards.id_of(addr))
     }
 

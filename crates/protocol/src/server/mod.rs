@@ -17,6 +17,7 @@ mod io;
 mod leaving;
 mod leftovers;
 mod listing;
+mod lookahead;
 mod mirror;
 mod nodes;
 mod pace;

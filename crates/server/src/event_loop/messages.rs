@@ -1,7 +1,7 @@
 //! What nodes, partners and tools say on an open link.
 
 use onecopy_auth::{Holder, Pass};
-use onecopy_net::{LinkId, clock};
+use onecopy_net::{Inbox, LinkEvent, LinkId, clock};
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
@@ -9,11 +9,26 @@ use onecopy_wire::inspect::{Answer, PAGE, Query};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToServer;
 
-use super::EventLoop;
+use super::{EventLoop, Machine};
 use crate::network::Remote;
 use crate::rights::{self, Ruling};
 
 impl EventLoop {
+    /// The round's next event. The machine gets a look at all of a node's turn beforehand.
+    pub(super) fn next_event<'a>(
+        &mut self,
+        inbox: &'a mut Inbox,
+    ) -> Option<(LinkId, Remote, LinkEvent<'a>)> {
+        let Self { machine: Machine { server, net, .. }, upcoming, .. } = self;
+        net.links.next_event_previewed(inbox, |remote, inbox| {
+            if remote == Remote::Node {
+                upcoming.clear();
+                upcoming.extend(inbox.frames().filter_map(|it| decode::<ToServer>(it).ok()?.addr()));
+                server.look_ahead(upcoming);
+            }
+        })
+    }
+
     pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
         let handled = match remote {
             Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),

@@ -13,7 +13,7 @@ use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_protocol::timing::TICK;
 use onecopy_store::{StoreError, Tiers};
-use onecopy_wire::{Member, Time};
+use onecopy_wire::{BlockAddr, Member, Time};
 
 use crate::ServerError;
 use crate::gate::Gate;
@@ -50,6 +50,8 @@ pub struct EventLoop {
     machine: Machine,
     poller: Poller,
     relays: Relays,
+    /// The blocks that the present turn's messages are about.
+    upcoming: Vec<BlockAddr>,
     /// The highest ticket that the machine knows to be durable.
     durable: Ticket,
     next_tick: Time,
@@ -73,6 +75,7 @@ impl EventLoop {
             machine,
             poller,
             relays: Relays::default(),
+            upcoming: Vec::new(),
             durable: Ticket::default(),
             next_tick: Time::ZERO,
             next_complaint: Time::ZERO,
@@ -117,7 +120,7 @@ impl EventLoop {
             self.machine.apply(|server, io| server.on_map(io, update));
         }
         let mut store_due = self.machine.store.deadline();
-        while let Some((link, remote, event)) = self.machine.net.links.next_event(inbox) {
+        while let Some((link, remote, event)) = self.next_event(inbox) {
             match event {
                 LinkEvent::Frame(body) => self.on_frame(link, remote, body),
                 LinkEvent::Hello(caller) => self.on_hello(link, caller),

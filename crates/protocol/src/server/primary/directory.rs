@@ -1,5 +1,7 @@
 //! The parts of the directory besides RAM: which node holds a block, and what is under way for it.
 
+use std::hint::black_box;
+
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::DirectoryRow;
 use onecopy_wire::session::Demand;
@@ -51,6 +53,10 @@ impl Holdings {
 
     pub fn get(&self, addr: BlockAddr) -> Option<&Holding> {
         self.parts[Self::part_of(addr)].get(&addr).filter(|it| it.stands(&self.sweep))
+    }
+
+    pub fn preload_part(&self, addr: BlockAddr) {
+        black_box(self.parts[Self::part_of(addr)].len());
     }
 
     pub fn part(&self, part: usize) -> impl Iterator<Item = (&BlockAddr, &Holding)> {

@@ -19,8 +19,13 @@ impl Index {
     /// The slots that may hold the block.
     pub fn candidates(&self, addr: BlockAddr) -> impl Iterator<Item = u32> {
         let linked = |slot: u32| (slot != END).then_some(slot);
-        let first = linked(self.heads[self.bucket(addr)]);
+        let first = linked(self.head(addr));
         std::iter::successors(first, move |&slot| linked(self.next[slot as usize]))
+    }
+
+    /// The first candidate, or a number above any slot's.
+    pub fn head(&self, addr: BlockAddr) -> u32 {
+        self.heads[self.bucket(addr)]
     }
 
     pub fn insert(&mut self, addr: BlockAddr, slot: u32) {

@@ -4,6 +4,8 @@
 mod index;
 mod quotas;
 
+use std::hint::black_box;
+
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Content, ShardId, Token, Version};
 
@@ -95,6 +97,24 @@ impl Ram {
         self.index
             .candidates(addr)
             .find_map(|slot| Some((slot, self.resident(slot).filter(is_copy)?)))
+    }
+
+    pub fn preload_bucket(&self, addr: BlockAddr) {
+        black_box(self.index.head(addr));
+    }
+
+    pub fn preload_slot(&self, addr: BlockAddr) {
+        // A branch on whether the bucket is empty would be mispredicted, and stall the next loads.
+        let slot = (self.index.head(addr) as usize).min(self.slots.len().wrapping_sub(1));
+        black_box(self.slots.get(slot).map(Option::is_some));
+    }
+
+    /// One byte of each page finds the page, and starts the processor's own prefetcher on it.
+    pub fn preload_bytes(&self, addr: BlockAddr) {
+        if let Some((slot, it)) = self.find(addr) {
+            let bytes = self.content(slot, it).bytes.0;
+            black_box([bytes[0], bytes[bytes.len() / 2]]);
+        }
     }
 
     /// A slot's bytes. They outlast the removal of its copy, until the next insert.

@@ -1,0 +1,30 @@
+//! Brings what a batch of messages will need into the processor's caches.
+//!
+//! A read meets about eight cache misses, one after another. Here they are taken a level at a time,
+//! for all tables and the whole batch, so that they overlap. It changes nothing.
+
+use std::hint::black_box;
+
+use onecopy_wire::BlockAddr;
+
+use super::Server;
+
+impl Server {
+    /// Messages about these blocks are about to be handled.
+    pub fn look_ahead(&self, blocks: &[BlockAddr]) {
+        let ram = &self.host.ram;
+        let holdings = |addr| Some(self.primary_of(addr)?.holdings());
+        for &addr in blocks {
+            ram.preload_bucket(addr);
+            ram.policy.preload(addr);
+            holdings(addr).inspect(|it| it.preload_part(addr));
+        }
+        for &addr in blocks {
+            ram.preload_slot(addr);
+            black_box(holdings(addr).and_then(|it| it.get(addr)));
+        }
+        for &addr in blocks {
+            ram.preload_bytes(addr);
+        }
+    }
+}
