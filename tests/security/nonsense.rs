@@ -38,8 +38,13 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         content,
     };
     let writes = [None, Some(Content::of(&ZERO_BLOCK))].map(write).map(Action::Write);
-    let reads =
-        [Action::Read, Action::Scan, Action::Claim, Action::Reclaim { version, checksum: 0 }];
+    let reads = [
+        Action::Read,
+        Action::Scan,
+        Action::Check,
+        Action::Claim,
+        Action::Reclaim { version, checksum: 0 },
+    ];
     let volumes_revision = map.volumes.revision;
     let request = |action| {
         ToServer::Request(Request { id: 1, addr, term, volumes_revision, generation: None, action })

@@ -18,10 +18,14 @@ pub enum Guard {
     ReleaseNeverShed,
     /// 4: a writer hides its own frame first.
     WriterHidesFrame,
+    /// 4: a check, which may cross a grant on its way, leaves that grant standing.
+    CheckFreesNoGrant,
     /// 5: a recall hides the frame.
     RecallHidesFrame,
     /// 6: a loan answers only callers who asked before its request was sent.
     LoanForEarlierCallers,
+    /// 6: a later caller takes a loan only if its own check shows the same version.
+    CheckNamesVersion,
     /// 6: a read never joins a load that began before the last commit.
     JoinOnlyCurrentLoad,
     /// 7: a commit waits for the previous holder.

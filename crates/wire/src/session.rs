@@ -62,7 +62,7 @@ impl ToServer<'_> {
     }
 }
 
-/// A read, write or reclaim. A node has at most one in flight for a block.
+/// A read, write or reclaim. A node has at most one in flight for a block, besides checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// New for each attempt.
@@ -98,6 +98,8 @@ pub enum Action<'a> {
     Write(#[serde(borrow)] Write<'a>),
     /// A grant without the bytes.
     Claim,
+    /// The version in storage RAM, for a reader who may share the loan of an earlier request.
+    Check,
 }
 
 /// A write, or a retry of one.
@@ -249,6 +251,8 @@ pub enum Reply<'a> {
     Failed(Failure),
     /// The claim is decided, and the block is at this version.
     Claimed(Version),
+    /// The block's version, if it is in storage RAM.
+    Checked(Option<Version>),
 }
 
 /// The tier that answered a read.

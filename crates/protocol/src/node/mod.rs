@@ -2,10 +2,11 @@
 //!
 //! A frame is readable only under the live lease of the session that was granted it, and it is
 //! hidden before any message that lets another copy exist. At most one request is in flight for a
-//! block, and it is given up only together with its session.
+//! block, besides checks, and it is given up only together with its session.
 
 mod attachment;
 mod cache;
+mod checks;
 mod congestion;
 mod frames;
 mod io;

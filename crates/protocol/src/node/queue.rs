@@ -4,6 +4,7 @@ use onecopy_wire::session::Failure;
 use onecopy_wire::{ServerId, Time, Version};
 use smallvec::SmallVec;
 
+use super::checks::Check;
 use super::{OpId, Operation};
 
 pub(super) struct Waiter<P> {
@@ -12,6 +13,8 @@ pub(super) struct Waiter<P> {
     pub deadline: Time,
     /// Set when a write is first sent.
     pub write: Option<SentWrite>,
+    /// Set while a reader's check is in flight.
+    pub check: Option<Box<Check<P>>>,
 }
 
 /// What every attempt at a write has in common.
@@ -68,13 +71,14 @@ impl<P> Queue<P> {
 
     /// Removes the first waiter if its time is up. Its request stays in flight.
     pub fn pop_expired(&mut self, now: Time) -> Option<Waiter<P>> {
-        if self.waiters.first()?.deadline > now {
-            return None;
-        }
+        (self.waiters.first()?.deadline <= now).then(|| self.pop_first())
+    }
+
+    pub fn pop_first(&mut self) -> Waiter<P> {
         if let Some(request) = &mut self.in_flight {
             request.covers = request.covers.saturating_sub(1);
         }
-        Some(self.waiters.remove(0))
+        self.waiters.remove(0)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -33,7 +33,7 @@ impl<F: Frames + ?Sized> Node<F> {
             if let Some(grant) = grant {
                 release(io, server, addr, grant.token, Reason::Unwanted);
             }
-            return;
+            return self.on_checked(io, (id, addr), reply);
         };
         let mut queue = self.queues.remove(&addr).expect("it has a request in flight");
         queue.in_flight = None;
@@ -50,7 +50,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if let Some(Grant { token, .. }) = grant {
             release(io, server, addr, token, Reason::Unwanted);
         }
-        if settled || request.is_reclaim {
+        if settled && !queue.awaits_checks() || request.is_reclaim {
             self.advance(io, addr, queue);
         } else if !queue.is_idle() {
             self.queues.insert(addr, queue);
@@ -102,7 +102,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 it.not_ordered();
                 return false;
             }
-            Reply::NotPrimary(_) => return false,
+            Reply::NotPrimary(_) | Reply::Checked(_) => return false,
         }
         true
     }
@@ -120,7 +120,11 @@ impl<F: Frames + ?Sized> Node<F> {
         if !Guard::LoanForEarlierCallers.holds() {
             it.request.covers = it.queue.readers();
         }
-        self.finish(io, it, &Outcome::Read { page, version, source });
+        let outcome = Outcome::Read { page, version, source };
+        self.finish(io, it, &outcome);
+        if !it.is_installed {
+            it.queue.share_loan(&outcome);
+        }
     }
 
     fn written(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, version: Version) {

@@ -22,13 +22,16 @@ impl<F: Frames + ?Sized> Node<F> {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
         let deadline = io.now + self.settings.timeout;
-        let waiter = Waiter { op, operation, deadline, write: None };
-        if let Some(queue) = self.queues.get_mut(&addr) {
-            return queue.waiters.push(waiter);
-        }
-        let mut queue = Queue::default();
+        let waiter = Waiter { op, operation, deadline, write: None, check: None };
+        let mut queue = self.queues.remove(&addr).unwrap_or_default();
+        let is_next = queue.is_idle()
+            || queue.in_flight.is_none() && waiter.is_reader() && queue.awaits_checks();
         queue.waiters.push(waiter);
-        self.advance(io, addr, queue);
+        if is_next {
+            return self.advance(io, addr, queue);
+        }
+        self.send_check(io, addr, &mut queue);
+        self.queues.insert(addr, queue);
     }
 
     /// Answers the waiters who now hit, and sends a request for the next. Puts the queue back.
@@ -93,17 +96,29 @@ impl<F: Frames + ?Sized> Node<F> {
         action: Action<'_>,
         covers: usize,
     ) -> InFlight {
-        let id = self.next_number();
-        let term = self.shard(self.shard_of(addr)).entry.term;
-        let (volumes_revision, generation) = (self.volumes.revision, self.generation());
-        let request = Request { id, addr, term, volumes_revision, generation, action };
-        io.net.send(server, &ToServer::Request(request));
+        let id = self.send_action(io, server, addr, action);
         let link = self.link(server);
         link.asked(io.now);
         link.requests += 1;
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.sweep.reclaims += usize::from(is_reclaim);
         InFlight { id, server, sent: io.now, covers, is_reclaim }
+    }
+
+    /// Returns the id that the reply will have.
+    pub(super) fn send_action(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        action: Action<'_>,
+    ) -> u64 {
+        let id = self.next_number();
+        let term = self.shard(self.shard_of(addr)).entry.term;
+        let (volumes_revision, generation) = (self.volumes.revision, self.generation());
+        let request = Request { id, addr, term, volumes_revision, generation, action };
+        io.net.send(server, &ToServer::Request(request));
+        id
     }
 
     /// Accounts for a request that is no longer in flight.
@@ -117,6 +132,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.queues.retain(|addr, queue| {
             if shards.contains(&addr.shard(self.shards.len())) {
                 abandoned.extend(queue.in_flight.take());
+                queue.waiters.iter_mut().for_each(|waiter| waiter.check = None);
             }
             !queue.is_idle()
         });

@@ -30,7 +30,7 @@ use rustc_hash::FxHashMap;
 
 use self::absence::Absences;
 pub(super) use self::directory::Holdings;
-use self::directory::Transits;
+use self::directory::{Holding, Transits};
 use self::follower::{Follower, Standing};
 use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
@@ -148,8 +148,10 @@ impl Primary {
     }
 
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
-        // A node never asks for a block whose grant it still uses.
-        if self.holdings.get(caller.addr).is_some_and(|it| it.node == caller.sender.node) {
+        // A node never asks for a block whose grant it still uses. But a check may cross a grant.
+        let is_holder = |it: &Holding| it.node == caller.sender.node;
+        let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
+        if !is_check && self.holdings.get(caller.addr).is_some_and(is_holder) {
             self.release(cx, caller.addr);
         }
         if let Phase::Behind(_) = self.phase {
@@ -166,6 +168,7 @@ impl Primary {
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
             (Action::Read, None) => self.read(cx, caller, true),
             (Action::Scan, None) => self.read(cx, caller, false),
+            (Action::Check, None) => reads::check(cx, caller),
             (Action::Claim, None) => self.claim(cx, caller),
             (Action::Reclaim { version, checksum }, None) => {
                 self.reclaim(cx, caller, version, checksum)

@@ -34,6 +34,14 @@ pub(super) enum Landing {
     Shared,
 }
 
+/// Answers a check. It counts as the loan that it saves.
+pub(super) fn check(cx: &mut Cx<'_>, caller: Caller) {
+    let version = cx.host.ram.find(caller.addr).map(|(_, it)| it.version);
+    cx.host.counters.ram_hits += u64::from(version.is_some());
+    cx.host.counters.loans += u64::from(version.is_some());
+    cx.reply(caller, None, Reply::Checked(version));
+}
+
 impl Primary {
     pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wants_grant: bool) {
         let addr = caller.addr;
