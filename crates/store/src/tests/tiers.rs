@@ -265,6 +265,32 @@ fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
 }
 
 #[test]
+fn discards_of_blocks_on_flash_reach_a_full_disk_past_the_blocks_that_cannot() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 200);
+    rig.write(0..16);
+    fs::write(dir.path().join(DISK_DIR).join("fault"), "full").unwrap();
+    while !rig.tiers.is_full() {
+        rig.poll(DISK);
+    }
+    let discarded = [3, 4, 5, 100];
+    // The last is overwritten by a write that was on its way.
+    for (number, seed) in
+        discarded.map(|it| (it, None)).into_iter().chain([(101, None), (101, Some(1))])
+    {
+        rig.counter += 1;
+        rig.stage(Change::Write(block(number), (Version(rig.counter), seed)));
+        rig.publish_oldest();
+    }
+    rig.settle();
+    rig.assert_contents();
+    rig.tiers.close().unwrap();
+    let disk = crate::Store::open(&dir.path().join(DISK_DIR), StoreOptions::default()).unwrap();
+    let takes_space = |number| disk.has_bytes(block(number).shard(SHARDS), block(number));
+    assert_eq!(discarded.map(takes_space), [false; 4]);
+}
+
+#[test]
 fn a_deleted_volume_leaves_both_tiers_even_in_the_middle_of_a_round() {
     for polls in 0..12 {
         let dir = directory();

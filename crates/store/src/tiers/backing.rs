@@ -110,13 +110,14 @@ impl Backing {
         let shard = resident.shard;
         self.shadows.toggle(flash, &self.disk, shard, addr);
         flash.publish(ticket);
+        self.purge.may_find_discards |= !flash.has_bytes(shard, addr);
         self.shadows.toggle(flash, &self.disk, shard, addr);
     }
 
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
         self.read_favoured();
         self.disk.poll(now)?;
-        self.purge_some();
+        self.purge_some(flash);
         self.demote(flash, now);
         while self.may_acknowledge(flash) {
             self.acknowledged = self.unacknowledged.pop_front().expect("one is durable");
@@ -128,6 +129,7 @@ impl Backing {
     pub fn deadline(&self, flash: &Store) -> Option<Time> {
         let has_work = self.can_demote(flash)
             || self.purge.is_running()
+            || self.must_seek_discards(flash)
             || self.may_acknowledge(flash)
             || self.can_read_favoured();
         if has_work { Some(Time::ZERO) } else { self.disk.deadline() }

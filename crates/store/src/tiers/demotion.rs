@@ -109,10 +109,13 @@ impl Backing {
     }
 
     fn is_discard_next(&self, flash: &Store) -> bool {
-        self.discards.last().or(self.clock.front()).is_some_and(|addr| {
-            let resident = &self.residents[addr];
-            resident.unpublished == 0 && !flash.has_bytes(resident.shard, *addr)
-        })
+        let next = self.discards.last().or(self.clock.front());
+        next.is_some_and(|&addr| self.is_discard(flash, addr))
+    }
+
+    pub fn is_discard(&self, flash: &Store, addr: BlockAddr) -> bool {
+        let resident = &self.residents[&addr];
+        resident.unpublished == 0 && !flash.has_bytes(resident.shard, addr)
     }
 
     fn take_next(&mut self) -> Option<BlockAddr> {

@@ -1,6 +1,7 @@
-//! Takes deleted volumes off the list of what flash holds, a few blocks at a time.
+//! Goes through the list of what flash holds, a few blocks at a time. Deleted volumes leave it, and
+//! discards go to the front, since a full disk takes nothing that is ahead of them.
 //!
-//! One of their blocks that comes up for demotion first reads as unwritten, and leaves that way.
+//! A deleted block that comes up for demotion first reads as unwritten, and leaves that way.
 
 use onecopy_protocol::disk::Disk;
 use onecopy_wire::VolumeId;
@@ -16,6 +17,8 @@ const STEP: usize = if cfg!(test) { 4 } else { 256 };
 pub struct Purge {
     volumes: Vec<VolumeId>,
     blocks_left: usize,
+    /// A discard has come since the last turn began, and may wait behind other blocks.
+    pub may_find_discards: bool,
 }
 
 impl Purge {
@@ -41,7 +44,20 @@ impl Backing {
         }
     }
 
-    pub fn purge_some(&mut self) {
+    /// Whether a full disk has stopped demotion, though some discard may be left.
+    pub fn must_seek_discards(&self, flash: &Store) -> bool {
+        self.purge.may_find_discards
+            && !self.purge.is_running()
+            && self.disk.is_full()
+            && self.round.is_none()
+            && !self.can_demote(flash)
+    }
+
+    pub fn purge_some(&mut self, flash: &Store) {
+        if self.must_seek_discards(flash) {
+            self.clock.extend(self.discards.drain(..));
+            (self.purge.blocks_left, self.purge.may_find_discards) = (self.clock.len(), false);
+        }
         for _ in 0..STEP.min(self.purge.blocks_left) {
             self.purge.blocks_left -= 1;
             let Some(addr) = self.clock.pop_front() else { continue };
@@ -49,6 +65,8 @@ impl Backing {
             if self.purge.volumes.contains(&addr.volume()) && self.residents[&addr].unpublished == 0
             {
                 self.residents.remove(&addr);
+            } else if self.is_discard(flash, addr) {
+                self.discards.push(addr);
             } else {
                 self.clock.push_back(addr);
             }
