@@ -104,7 +104,8 @@ What grows with the cluster:
 
 ## What remains
 
-- With no node connected to either partner, or the coordinators away while the healthy one has its head
-  start, a deaf server that still reaches them can win the map. Its shards then wait until it hears again.
+- A server with a single partner, which hears the coordinators and nothing else, can win the map while no node
+  runs. Nothing then tells it from one whose partner is mute. Its shards wait until it hears again, and lose nothing.
+  With several partners this was reproduced and closed: a server that hears none of them and no node proposes nothing.
 - Nothing scrubs a mirror. A block that rots there is found only when the mirror must supply it.
 - The seeds never shrink a volume, and never start a process on an outdated map.

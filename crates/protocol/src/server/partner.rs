@@ -82,6 +82,11 @@ impl Partner {
         self.silence(stalls) > DOUBT
     }
 
+    /// Whether it has fallen silent, as opposed to hanging up, however long ago.
+    fn has_faded(&self, stalls: &Stalls) -> bool {
+        self.is_missed(stalls) || self.link.is_none() && self.link_changed - self.heard > SUSPECT
+    }
+
     /// Whether it hears neither this server nor any node.
     fn is_deaf(&self, stalls: &Stalls) -> bool {
         self.nodes_heard == 0
@@ -105,6 +110,14 @@ impl Host {
         self.partners.values().filter(|partner| partner.is_missed(&self.stalls)).count() > 1
     }
 
+    /// Whether every node and all of several partners are silent. Then this server is likely the
+    /// deaf one, and has nobody to serve if it is not.
+    fn hears_nobody(&self) -> bool {
+        self.nodes.heard_lately == 0
+            && self.partners.len() > 1
+            && self.partners.values().all(|partner| partner.has_faded(&self.stalls))
+    }
+
     /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
     pub fn has_failed(&self, member: Member) -> bool {
         let partner = &self.partners[&member.server];
@@ -117,6 +130,7 @@ impl Host {
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         match partner.link {
             Some(linked) if linked != member => true,
+            _ if self.hears_nobody() => false,
             Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
             Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,

@@ -3,6 +3,7 @@
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement, Source};
 
@@ -149,6 +150,20 @@ fn a_deaf_or_mute_server_is_the_one_that_leaves_even_while_nodes_are_idle() -> V
         sim.inject(&cuts)?;
         sim.run_for(ms(3000))?;
         assert_eq!(sim.in_sync(), [good]);
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_server_that_hears_only_the_coordinators_takes_nothing_over_while_no_node_runs() -> Verdict {
+    for_each_timing(20, |config| {
+        let homes = [[0, 1], [1, 0], [0, 2], [2, 0]].map(|home| home.map(ServerId)).to_vec();
+        let mut sim = Sim::healthy(Config { servers: 3, nodes: 1, homes, ..config })?;
+        sim.inject(&[Close(0), Cut(S1, S0), Cut(S2, S0), Cut(N0, S0)])?;
+        sim.run_for(ms(4000))?;
+        assert!(sim.map().shards.iter().all(|entry| !entry.has_in_sync(ServerId(0))));
+        sim.inject(&[Start(N0)])?;
         sim.write(0, BLOCK, Placement::Keep)?;
         sim.finish()
     })
