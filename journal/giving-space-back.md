@@ -30,3 +30,20 @@ cursor, and serves exports and long trims too. `qemu-io` discarded a nearly empt
 
 Only an administrator may inspect a server, so a gateway with a node's credential still reads every block. A listing in the
 nodes' own protocol would lift that, and would serve the library's `discard_range` too.
+
+## A burst beyond the reserve
+
+The store keeps 2,048 free slots, but a server's 16 shards may have 8,192 writes on their way. With four writers of 4,096
+blocks at once and files limited to 64 MiB (`tests/server/full_disks.rs`), a commit was given slots that the file could not
+get. Commits keep their order, so it also held up every discard that would have freed space. The disk counted as hung, and
+the calls timed out.
+
+| Option | Against |
+|---|---|
+| A reserve for the whole window | 64 MiB or more of every disk, and more with every shard that a server takes on |
+| A window that fits the reserve | 128 writes a shard, at all times, for the sake of a rare moment |
+| Wait for the file to grow, inside the call | the server's one thread would wait for a disk |
+| Stage nothing without room | a mirror cannot refuse a write, so it needs a way to ask for it again |
+
+We took the last, since a primary could already repeat its unacknowledged writes for a new link. The file now also grows by
+all that the reserve lacks, and a disk that fills says so with its next commit, so a mirror seldom gets that far.

@@ -3,6 +3,7 @@
 mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;
+mod full_disks;
 mod lifecycle;
 mod partners;
 mod pressure;

@@ -126,6 +126,10 @@ pub trait Disk {
     /// The device is out of space, but for a reserve that takes the writes already on their way.
     fn is_full(&self) -> bool;
 
+    /// Whether another block may be staged. If not, a burst has used the reserve up, and a block
+    /// that found no space would hold up every later record, even those that free some.
+    fn has_room(&self) -> bool;
+
     /// If a flash cache is in front of the disk, the blocks that have lately earned a place in it.
     fn take_favoured(&mut self) -> Vec<BlockAddr> {
         Vec::new()

@@ -20,15 +20,18 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
 
 pub use error::ServerError;
 pub use gate::{MAX_NODES, MAX_STRANGERS, MAX_TOOLS};
 use onecopy_cluster::{ClusterFile, DataDir, Role};
 use onecopy_wire::ServerId;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 /// Runs server `id` on the directory `data`, until SIGINT or SIGTERM.
 pub fn run(file: &ClusterFile, id: ServerId, data: &Path) -> Result<(), ServerError> {
+    // A limit on the size of files is a full disk, and no reason to die.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     run_until(file, id, data, readable_on_signal()?)
 }
 

@@ -62,6 +62,8 @@ pub enum Fault {
     ResumeDisk(usize),
     /// Fills a server's disk, or frees space on it.
     DiskFull(usize, bool),
+    /// Leaves a disk room for only one record that is not durable.
+    SmallReserve(usize),
     /// Spoils a stored block.
     Damage(usize, BlockAddr),
     /// Copies a server's disk, for [`Self::OldDisk`].
@@ -172,6 +174,7 @@ impl Sim {
             Fault::Crawl(at) => self.servers[at].crawls = true,
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
+            Fault::SmallReserve(at) => self.servers[at].disk.reserve = Some(1),
             Fault::Damage(at, addr) => {
                 let shard = world.coordinators.map().locate(addr).shard;
                 let disk = &mut self.servers[at].disk;

@@ -13,8 +13,10 @@ use crate::slot_set::{SlotSet, WORD};
 
 /// Free slots that the file keeps for writes on their way.
 pub const RESERVE: u64 = 2048;
+/// The part of it that no block takes, so that the journal can record what frees space.
+const JOURNAL_RESERVE: i64 = 128;
 /// And one more for this many in use, so that the journal can always be rewritten.
-const USED_PER_RESERVED: u64 = 128;
+const USED_PER_RESERVED: i64 = 128;
 const GROWTH: Slot = 256;
 /// Leaves numbers for slots that are taken before the file has them.
 const MAX_SLOTS: Slot = Slot::MAX - (1 << 24);
@@ -144,27 +146,32 @@ impl Space {
         self.capacity
     }
 
-    /// How many more slots are free than the reserve needs. `None` if it has been eaten into.
-    fn surplus(&self) -> Option<u64> {
-        let used = u64::from(self.frontier - self.free.len() - self.holes.len());
-        let spare = u64::from(self.capacity.checked_sub(self.frontier)? + self.free.len());
-        spare.checked_sub(RESERVE + used / USED_PER_RESERVED)
+    /// The free slots that the file has, less those kept for rewriting the journal.
+    fn spare(&self) -> i64 {
+        let used = i64::from(self.frontier - self.free.len() - self.holes.len());
+        let unused = i64::from(self.capacity) - i64::from(self.frontier);
+        unused + i64::from(self.free.len()) - used / USED_PER_RESERVED
     }
 
     pub fn is_short(&self) -> bool {
-        self.surplus().is_none()
+        self.spare() < RESERVE as i64
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.spare() > JOURNAL_RESERVE
     }
 
     pub fn can_give_back(&self) -> bool {
-        self.free.len() > 0 && self.surplus().is_some_and(|slots| slots > SLACK)
+        self.free.len() > 0 && self.spare() > (RESERVE + SLACK) as i64
     }
 
-    /// The next step towards a whole reserve, unless the file is as large as it can be.
+    /// What makes the reserve whole, unless the file is as large as it can be.
     pub fn next_growth(&self) -> Option<Resize> {
+        let step = ((RESERVE as i64 - self.spare()).max(1) as Slot).next_multiple_of(GROWTH);
         if self.holes.len() > 0 && self.frontier <= self.capacity {
-            return Some(Resize::Refill(self.holes.iter().take(GROWTH as usize).collect()));
+            return Some(Resize::Refill(self.holes.iter().take(step as usize).collect()));
         }
-        let end = self.capacity.checked_add(GROWTH).filter(|&slots| slots <= MAX_SLOTS)?;
+        let end = self.capacity.checked_add(step).filter(|&slots| slots <= MAX_SLOTS)?;
         Some(Resize::Extend(self.capacity..end))
     }
 

@@ -179,7 +179,7 @@ pub enum ToMirror<'a> {
 pub enum ToPrimary<'a> {
     /// The shard is durable up to here.
     Durable(Version),
-    /// A record did not follow the mirror's position, or failed its checksum. It needs a resync.
+    /// A record was out of turn, failed its checksum or found no space. The mirror needs a resync.
     Diverged,
     /// Answers a fetch, without content if the mirror lacks that version intact.
     Fetched(BlockAddr, Version, #[serde(borrow)] Option<Content<'a>>),
@@ -187,6 +187,8 @@ pub enum ToPrimary<'a> {
     Sync(u64, SyncReply),
     /// A scrub found other bytes than the primary's.
     Damaged(BlockAddr),
+    /// The mirror passed over records for want of room, and has room again.
+    Resend,
 }
 
 /// A newcomer's answers in a resync.

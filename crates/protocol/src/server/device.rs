@@ -76,6 +76,8 @@ pub(super) struct Device {
     writes_moved: Time,
     loads_moved: Time,
     pub is_hung: bool,
+    /// As of the last commit.
+    pub was_full: bool,
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest work had waited at the last tick.

@@ -23,6 +23,13 @@ enum Ack {
     Complete,
 }
 
+/// Writes that found no room on the disk. Every later one is passed over too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Gap {
+    AwaitsRoom,
+    AwaitsResend,
+}
+
 pub(super) struct Mirror {
     shard: ShardId,
     term: Term,
@@ -30,6 +37,7 @@ pub(super) struct Mirror {
     legacy: Legacy,
     owed: VecDeque<(Ticket, Ack)>,
     durable: Option<Version>,
+    gap: Option<Gap>,
     /// The resync that it takes part in, or last did.
     attempt: u64,
     /// Blocks to put in RAM if it comes to lead.
@@ -45,6 +53,7 @@ impl Mirror {
             legacy,
             owed: VecDeque::new(),
             durable: None,
+            gap: None,
             attempt: 0,
             warm: Vec::new(),
         }
@@ -119,11 +128,12 @@ impl Mirror {
             {
                 self.tell(cx, ToPrimary::Diverged);
             }
+            ToMirror::SyncCopy(_) if !cx.disk.has_room() => self.tell(cx, ToPrimary::Diverged),
             ToMirror::SyncCopy(record) => {
                 self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
             }
             ToMirror::Scrub(addr, version, checksum) => self.scrub(cx, addr, version, checksum),
-            ToMirror::Mend(addr, version, content) if content.is_intact() => {
+            ToMirror::Mend(addr, version, content) if content.is_intact() && cx.disk.has_room() => {
                 tracing::warn!(block = ?addr, "repaired a damaged block from the primary");
                 cx.apply(self.shard, &Record::Copy { addr, version, content: Some(content) });
                 cx.host.counters.repairs += 1;
@@ -153,6 +163,16 @@ impl Mirror {
         }
         if complete {
             self.tell_of_sync(cx, SyncReply::Complete);
+        }
+    }
+
+    /// Asks again for the writes that were passed over, or gives up if the disk has no more space.
+    pub fn close_gap(&mut self, cx: &mut Cx<'_>) {
+        if self.gap == Some(Gap::AwaitsRoom) && cx.disk.has_room() {
+            self.gap = Some(Gap::AwaitsResend);
+            self.tell(cx, ToPrimary::Resend);
+        } else if self.gap == Some(Gap::AwaitsRoom) && cx.disk.is_full() {
+            self.tell(cx, ToPrimary::Diverged);
         }
     }
 
@@ -200,9 +220,17 @@ impl Mirror {
         if version <= position {
             return;
         }
+        if after != position && self.gap.is_some() {
+            return;
+        }
         if after != position || !is_intact {
             return self.tell(cx, ToPrimary::Diverged);
         }
+        if matches!(record, Record::Write { content: Some(_), .. }) && !cx.disk.has_room() {
+            self.gap = Some(Gap::AwaitsRoom);
+            return;
+        }
+        self.gap = None;
         self.owed.push_back((cx.apply(self.shard, record), Ack::Position(version)));
     }
 

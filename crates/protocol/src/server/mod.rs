@@ -99,6 +99,11 @@ impl Server {
     pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
         self.handle(io, |shards, cx| {
             cx.host.device.note_durable(cx.now, ticket);
+            // Partners must stop sending writes before these eat the reserve.
+            let is_full = cx.disk.is_full();
+            if std::mem::replace(&mut cx.host.device.was_full, is_full) != is_full {
+                cx.host.beat_all_now();
+            }
             for shard in shards.all() {
                 shard.on_durable(cx);
             }

@@ -148,7 +148,10 @@ impl Shard {
         let (entry, stance) = (&self.entry, self.stances.get(&self.partner()).copied());
         let change = match &mut self.role {
             Role::Outside(candidate) => candidate.review(cx, entry, stance, &self.witnesses),
-            Role::Mirror(mirror) => mirror.review(cx, entry, stance),
+            Role::Mirror(mirror) => {
+                mirror.close_gap(cx);
+                mirror.review(cx, entry, stance)
+            }
             Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
         }?;
         if cx.host.leaving_since.is_some() && !matches!(change, Change::Floor(_)) {

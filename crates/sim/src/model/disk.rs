@@ -79,6 +79,8 @@ pub struct SimDisk {
     /// What a power cut would leave at the least.
     pub durable: Image,
     pub full: bool,
+    /// It has no room while this many records are not durable.
+    pub reserve: Option<usize>,
     /// The staged states and the published blocks.
     visible: Image,
     unsynced: VecDeque<Staged>,
@@ -174,6 +176,9 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let takes_room = matches!(record, Record::Write { content: Some(_), .. });
+        let crowded = || "a write is staged without room".to_owned();
+        self.judge(ensure(!takes_room || self.has_room(), Promise::Contract, crowded));
         self.last_ticket.0 += 1;
         self.visible.shard_mut(shard).state.note(record);
         let (record, block) = match record.clone() {
@@ -256,5 +261,9 @@ impl Disk for SimDisk {
 
     fn is_full(&self) -> bool {
         self.full
+    }
+
+    fn has_room(&self) -> bool {
+        self.reserve.is_none_or(|reserve| self.unsynced.len() < reserve)
     }
 }

@@ -31,6 +31,30 @@ fn full_disks_fail_writes_clearly_and_reads_go_on() -> Verdict {
 }
 
 #[test]
+fn bursts_beyond_a_disks_reserve_only_wait() -> Verdict {
+    for_each_timing(20, |config| {
+        let server = config.seed as usize % 2;
+        let mut sim = busy(config, Load::default())?;
+        sim.inject(&[SmallReserve(server), StallSyncs(server)])?;
+        sim.run_without_failover(ms(200))?;
+        sim.inject(&[ResumeDisk(server)])?;
+        sim.run_without_failover(ms(1000))?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_mirror_that_has_no_space_for_a_write_on_its_way_leaves() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.inject(&[SmallReserve(1), StallSyncs(1), DiskFull(1, true)])?;
+    let writes = [sim.call(0, block(0), WRITE)?, sim.call(0, block(1), WRITE)?];
+    sim.run_for(ms(500))?;
+    assert!(writes.iter().all(|&write| matches!(sim.result(write), Some(Done::Written(_)))));
+    assert_eq!(sim.in_sync(), [S0]);
+    sim.finish()
+}
+
+#[test]
 fn a_mirror_whose_sync_fails_acknowledges_nothing_and_leaves_service() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     sim.inject(&[StallSyncs(1)])?;

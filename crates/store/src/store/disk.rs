@@ -115,4 +115,8 @@ impl Disk for Store {
     fn is_full(&self) -> bool {
         self.growth.refused && self.space.is_short() || self.fault == Some(Fault::Full)
     }
+
+    fn has_room(&self) -> bool {
+        self.space.has_room()
+    }
 }

@@ -90,6 +90,19 @@ fn freeing_space_in_any_way_ends_it() {
 }
 
 #[test]
+fn a_burst_that_takes_all_the_room_commits_and_can_be_discarded() {
+    let (_, mut driver, mut count) = full_store();
+    while driver.store.has_room() {
+        driver.set(block(count), true);
+        count += 1;
+    }
+    driver.wait();
+    (0..count).for_each(|number| driver.set(block(number), false));
+    driver.poll_until(Duration::from_millis(5), |store| !store.is_full());
+    driver.assert_contents();
+}
+
+#[test]
 fn writes_beyond_the_reserve_wait_for_space() {
     let (medium, mut driver, count) = full_store();
     (count..count + 2 * RESERVE).for_each(|number| driver.set(block(number), true));

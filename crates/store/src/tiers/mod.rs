@@ -178,6 +178,10 @@ impl Disk for Tiers {
         self.flash.is_full() || self.backing.as_ref().is_some_and(|it| it.disk.is_full())
     }
 
+    fn has_room(&self) -> bool {
+        self.flash.has_room()
+    }
+
     fn take_favoured(&mut self) -> Vec<BlockAddr> {
         let favoured = self.backing.as_mut().map(|it| std::mem::take(&mut it.promotions.favoured));
         favoured.unwrap_or_default()

@@ -86,6 +86,7 @@ impl Backing {
             && !self.residents.contains_key(&addr)
             && self.disk.version(shard, addr) == version
             && !flash.is_full()
+            && flash.has_room()
         {
             put(flash, shard, addr, version, Some(content));
             self.admit(shard, addr, true).is_clean = true;

@@ -34,7 +34,7 @@ pub(super) struct Follower {
     pub lease: (Time, u64),
     /// It has refused a record, and needs a resync.
     has_diverged: bool,
-    /// Records may have been lost with a link.
+    /// Records may have been lost with a link, or passed over for want of room.
     needs_resend: bool,
 }
 
@@ -108,6 +108,7 @@ impl Primary {
                 self.commit_durable(cx);
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
+            ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
             ToPrimary::Fetched(addr, version, content) => self.repair(cx, addr, version, content),
             ToPrimary::Damaged(addr) => self.on_mirror_damaged(cx, addr),
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
@@ -162,7 +163,7 @@ impl Primary {
         }
     }
 
-    /// Repeats, on a new link, the records that were not acknowledged on the old one.
+    /// Repeats the unacknowledged records for each follower that may have missed some.
     pub(super) fn resend(&mut self, cx: &mut Cx<'_>) {
         for follower in self.followers.iter().filter(|it| it.needs_resend) {
             if matches!(self.phase, Phase::Marking(_)) {
