@@ -7,8 +7,8 @@ use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
 use onecopy_wire::{
-    BlockAddr, ClusterId, Incarnation, Member, ServerId, SessionId, ShardId, Term, Time, Version,
-    VolumeId,
+    BlockAddr, ClusterId, Incarnation, Member, NodeId, ServerId, SessionId, ShardId, Term, Time,
+    Version, VolumeId,
 };
 
 use crate::common::{TestCluster, eventually};
@@ -86,7 +86,7 @@ fn well_formed_nonsense_is_answered_or_ignored() {
     let mut tool = Wire::open(cluster.file(), FIRST, Caller::Admin);
     let queries = [
         Query::Ram(Scope::Page(u64::MAX)),
-        Query::Ram(Scope::Block(addr)),
+        Query::Ram(Scope::Blocks(vec![addr])),
         Query::Directory(Scope::Page(u64::MAX)),
         Query::Versions(vec![addr]),
         Query::Digests(shard),
@@ -97,8 +97,11 @@ fn well_formed_nonsense_is_answered_or_ignored() {
         tool.send(&query);
         tool.receive::<Answer>();
     }
-    tool.send(&Query::Versions(vec![addr; PAGE + 1]));
-    assert!(matches!(tool.receive(), Answer::Unavailable(why) if why.contains("at most")));
+    let many = vec![addr; PAGE + 1];
+    for query in [Query::Versions(many.clone()), Query::Frames(NodeId(1), Scope::Blocks(many))] {
+        tool.send(&query);
+        assert!(matches!(tool.receive(), Answer::Unavailable(why) if why.contains("at most")));
+    }
 
     let mut wire = Wire::open(cluster.file(), FIRST, node(1, 1));
     wire.send(&ToServer::Left(shard, SessionId(u32::MAX)));

@@ -1,14 +1,21 @@
 //! Checks every cached copy against every other, the directory and the committed versions.
+//!
+//! It holds one slice of the copies at a time, so two copies of a block rarely meet in it. But a
+//! directory lists only one of them, and the other's block is then looked for in every cache.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_wire::BlockAddr;
 use serde::Serialize;
 
-use crate::findings::{Cache, Suspicion, Trial};
+use crate::findings::{Cache, Suspicion};
 use crate::plan::Plan;
 use crate::scanner::{Scanner, Unreachable};
+use crate::trial::Trial;
+use crate::walk::Walk;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -32,7 +39,7 @@ pub struct Audit {
     pub miscounted: u64,
     /// Regions in which the two in-sync disks of a shard differ.
     pub diverged: u64,
-    /// What looked wrong in the first scan only because blocks were moving.
+    /// What looked wrong at first only because blocks were moving.
     pub cleared: u64,
     /// The processes that did not answer.
     pub unreachable: Vec<Unreachable>,
@@ -46,39 +53,82 @@ pub struct Audit {
     pub findings: Vec<String>,
 }
 
-/// Scans every cache, then looks again at whatever seemed wrong until it is cleared or proved.
+/// Goes through every cache, and looks again at whatever seems wrong until it is cleared or proved.
 pub fn audit(file: &ClusterFile) -> Audit {
-    let mut scanner = Scanner::new(file);
-    let first = scanner.scan(&scanner.everything());
-    let (first_ended, mut pause) = (Instant::now(), FIRST_PAUSE);
-    let mut trial = Trial::new(&first);
-    let suspected = trial.open.len();
-    while !trial.open.is_empty() {
+    let scanner = Scanner::new(file);
+    let mut walk = Walk::new(&scanner.census);
+    let mut auditor = Auditor { scanner, trial: Trial::default(), began: Instant::now() };
+    let shards_compared = auditor.compare_mirrors();
+    while let Some(plan) = walk.next_slice() {
+        auditor.examine(&plan, &mut walk);
+        auditor.recheck();
+    }
+    let mut pause = FIRST_PAUSE;
+    while !auditor.trial.open.is_empty() {
         thread::sleep(pause);
         pause = (pause * 2).min(LONGEST_PAUSE);
-        let after = first_ended.elapsed();
-        trial.recheck(&scanner.scan(&Plan::to_recheck(&trial.open, &first)), after);
+        auditor.recheck();
     }
-    let mut audit = Audit {
-        cleared: (suspected - trial.proved.len()) as u64,
-        unreachable: scanner.unreachable(),
-        shards_compared: first.digests.len() as u64,
-        findings: trial.proved.iter().take(DESCRIBED).map(Suspicion::to_string).collect(),
-        ..Audit::default()
-    };
-    for (cache, scan) in &first.caches {
-        let readable = scan.rows.iter().filter(|row| row.readable).count() as u64;
-        audit.copies += readable;
-        audit.hidden += scan.rows.len() as u64 - readable;
-        if let Cache::Ram(_) = cache {
-            audit.ram_copies += readable;
-            audit.servers += 1;
-        } else {
-            audit.database_nodes += 1;
+    Audit { shards_compared, ..auditor.report(&walk) }
+}
+
+struct Auditor<'a> {
+    scanner: Scanner<'a>,
+    trial: Trial,
+    began: Instant,
+}
+
+impl Auditor<'_> {
+    /// Says how many shards had two disks to compare.
+    fn compare_mirrors(&mut self) -> u64 {
+        let shards = self.scanner.census.map.shards.iter().map(|entry| entry.shard).collect();
+        let scan = self.scanner.read(&Plan { shards, ..Plan::default() });
+        self.trial.admit(scan.suspicions(&scan), self.began.elapsed());
+        scan.digests.len() as u64
+    }
+
+    fn examine(&mut self, plan: &Plan, walk: &mut Walk) {
+        let mut slice = self.scanner.scan(plan);
+        walk.advance(&mut slice);
+        let across = self.scanner.read(&Plan::across(&slice));
+        self.trial.admit(slice.suspicions(&across), self.began.elapsed());
+        self.search(BTreeSet::from_iter(slice.unvouched(&across)));
+    }
+
+    fn recheck(&mut self) {
+        let (plan, now) = (Plan::to_recheck(self.trial.open.keys().copied()), self.began.elapsed());
+        let unlisted = self.trial.recheck(&self.scanner.scan(&plan), now);
+        self.search(unlisted);
+    }
+
+    fn search(&mut self, blocks: BTreeSet<BlockAddr>) {
+        if !blocks.is_empty() {
+            let scan = self.scanner.search(blocks);
+            self.trial.admit(scan.suspicions(&scan), self.began.elapsed());
         }
     }
-    trial.proved.iter().for_each(|finding| *audit.count_of(finding) += 1);
-    audit
+
+    fn report(&self, walk: &Walk) -> Audit {
+        let proved = &self.trial.proved;
+        let mut audit = Audit {
+            cleared: self.trial.cleared,
+            unreachable: self.scanner.unreachable(),
+            findings: proved.iter().take(DESCRIBED).map(Suspicion::to_string).collect(),
+            ..Audit::default()
+        };
+        for (cache, tally) in &walk.finished {
+            audit.copies += tally.readable;
+            audit.hidden += tally.count.found - tally.readable;
+            if let Cache::Ram(_) = cache {
+                audit.ram_copies += tally.readable;
+                audit.servers += 1;
+            } else {
+                audit.database_nodes += 1;
+            }
+        }
+        proved.iter().for_each(|finding| *audit.count_of(finding) += 1);
+        audit
+    }
 }
 
 impl Audit {
@@ -96,7 +146,7 @@ impl Audit {
         match finding {
             Suspicion::Duplicate(..) => &mut self.duplicates,
             Suspicion::Outdated(..) | Suspicion::Damaged(_) => &mut self.stale,
-            Suspicion::Missing(..) | Suspicion::Unlisted(..) | Suspicion::Count { .. } => {
+            Suspicion::Missing(..) | Suspicion::Unlisted(..) | Suspicion::Count(..) => {
                 &mut self.miscounted
             }
             Suspicion::Diverged { .. } => &mut self.diverged,

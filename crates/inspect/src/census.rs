@@ -12,6 +12,7 @@ use onecopy_wire::inspect::{Answer, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId};
 
+use crate::findings::Cache;
 use crate::parallel;
 
 /// Why a server gave no answer.
@@ -88,6 +89,12 @@ impl Census {
                 *known = entry;
             }
         }
+    }
+
+    /// Every server's RAM and every database node's frames.
+    pub fn caches(&self) -> impl Iterator<Item = Cache> {
+        let servers = self.servers.keys().map(|&server| Cache::Ram(server));
+        servers.chain(self.nodes.keys().map(|&node| Cache::Node(node)))
     }
 
     /// The servers that answered.

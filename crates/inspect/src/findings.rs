@@ -1,20 +1,15 @@
-//! What one scan makes suspicious, and when a suspicion becomes a finding. No I/O.
+//! What one scan makes suspicious. No I/O.
 //!
 //! A scan is not an instant, so it can meet a moving block twice or not at all. But a token is never
 //! reused, so a suspicion that names tokens and recurs in later scans is no such accident.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
 
 use onecopy_wire::block::mix;
-use onecopy_wire::inspect::{DirectoryRow, FrameRow};
+use onecopy_wire::inspect::{DirectoryRow, FramePage, FrameRow};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Token, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
-
-/// How long a grant, a notice or a mirrored write may be on its way. It is longer than a dead
-/// node's lease, and than a hung disk stays in service.
-pub const IN_FLIGHT: Duration = Duration::from_secs(4);
 
 /// A process's cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,19 +28,37 @@ pub struct CopyId {
     pub token: Token,
 }
 
-/// What a scan saw in one cache.
+/// How many frames a cache says that it holds, and how many were found in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Count {
+    pub counted: u64,
+    pub found: u64,
+    /// Of their tokens, so that any traffic changes it.
+    fingerprint: u64,
+}
+
+impl Count {
+    pub fn add(&mut self, page: &FramePage) {
+        self.counted = page.counted;
+        self.found += page.rows.len() as u64;
+        page.rows.iter().for_each(|row| self.fingerprint ^= mix(row.token.0));
+    }
+}
+
+/// What a scan saw of one directory.
 #[derive(Clone, Debug, Default)]
-pub struct CacheScan {
-    pub rows: Vec<FrameRow>,
-    /// The process's own count, if the scan covered the whole cache.
-    pub counted: Option<u64>,
+pub struct DirectoryPage {
+    pub rows: Vec<DirectoryRow>,
+    pub next: Option<u64>,
 }
 
 /// What one scan saw. A process that it did not reach has no entry.
 #[derive(Clone, Debug, Default)]
 pub struct Scan {
-    pub caches: BTreeMap<Cache, CacheScan>,
-    pub directories: BTreeMap<ServerId, Vec<DirectoryRow>>,
+    pub caches: BTreeMap<Cache, FramePage>,
+    pub directories: BTreeMap<ServerId, DirectoryPage>,
+    /// Of whole caches.
+    pub counts: BTreeMap<Cache, Count>,
     /// Each block's primary and committed version, asked after the caches were read.
     pub committed: FxHashMap<BlockAddr, (ServerId, Version)>,
     /// The region digests of a shard's two in-sync disks.
@@ -65,17 +78,10 @@ pub enum Suspicion {
     Missing(CopyId, ServerId),
     /// A readable copy that its primary's directory does not list.
     Unlisted(CopyId, ServerId),
-    /// A cache's count is not what it holds. Any traffic changes the fingerprint of its tokens.
-    Count { cache: Cache, counted: u64, found: u64, fingerprint: u64 },
+    /// A cache's count is not what it holds.
+    Count(Cache, Count),
     /// Two disks differ. Writes that reach both leave the difference as it is.
     Diverged { shard: ShardId, region: usize, difference: u64 },
-}
-
-impl Suspicion {
-    /// Whether a message on its way could explain it. If not, seeing it twice proves it.
-    fn may_be_in_flight(&self) -> bool {
-        !matches!(self, Self::Duplicate(..) | Self::Outdated(..) | Self::Damaged(_))
-    }
 }
 
 impl Scan {
@@ -92,12 +98,29 @@ impl Scan {
         self.frames().filter(|(_, row)| row.readable)
     }
 
-    /// All that looks wrong in this scan alone.
-    pub fn suspicions(&self) -> BTreeSet<Suspicion> {
+    /// The directories' rows whose frames it did not see.
+    pub fn unmet(&self) -> impl Iterator<Item = (CopyId, ServerId)> {
+        let present = self.present();
+        self.listed().filter(move |(copy, _)| !present.contains(copy))
+    }
+
+    /// All that looks wrong in this scan. `across` has looked for the rows of its copies and the
+    /// frames of its rows, and may be the same scan.
+    pub fn suspicions(&self, across: &Self) -> BTreeSet<Suspicion> {
         let mut all = BTreeSet::from_iter(self.duplicates());
-        all.extend(self.stale().chain(self.missing()).chain(self.unlisted()));
-        all.extend(self.counts().chain(self.diverged()));
+        all.extend(self.stale().chain(self.missing(across)).chain(self.unlisted(across)));
+        all.extend(self.miscounts().chain(self.diverged()));
         all
+    }
+
+    /// The cached blocks for which no directory answered, or one lists two copies. Any other block's
+    /// second copy would be unlisted.
+    pub fn unvouched(&self, across: &Self) -> Vec<BlockAddr> {
+        let unanswered = self.copies().filter(|(copy, _)| self.lister(copy, across).is_none());
+        // A block's rows come together.
+        let rows = across.directories.values().flat_map(|page| page.rows.windows(2));
+        let doubled = rows.filter(|pair| pair[0].addr == pair[1].addr).map(|pair| pair[0].addr);
+        unanswered.map(|(copy, _)| copy.addr).chain(doubled).collect()
     }
 
     fn duplicates(&self) -> Vec<Suspicion> {
@@ -125,39 +148,42 @@ impl Scan {
     }
 
     fn listed(&self) -> impl Iterator<Item = (CopyId, ServerId)> {
-        self.directories.iter().flat_map(|(&server, rows)| {
-            rows.iter().map(move |row| {
+        self.directories.iter().flat_map(|(&server, page)| {
+            page.rows.iter().map(move |row| {
                 let cache = row.holder.map_or(Cache::Ram(server), Cache::Node);
                 (CopyId { addr: row.addr, cache, token: row.token }, server)
             })
         })
     }
 
-    fn missing(&self) -> impl Iterator<Item = Suspicion> {
-        let present: FxHashSet<CopyId> = self.frames().map(|(copy, _)| copy).collect();
-        self.listed()
-            .filter(move |(copy, _)| {
-                self.caches.contains_key(&copy.cache) && !present.contains(copy)
-            })
+    fn present(&self) -> FxHashSet<CopyId> {
+        self.frames().map(|(copy, _)| copy).collect()
+    }
+
+    /// The server that should list the copy, if `across` has read its directory.
+    fn lister(&self, copy: &CopyId, across: &Self) -> Option<ServerId> {
+        let &(primary, _) = self.committed.get(&copy.addr)?;
+        across.directories.contains_key(&primary).then_some(primary)
+    }
+
+    fn missing(&self, across: &Self) -> impl Iterator<Item = Suspicion> {
+        let present = across.present();
+        self.unmet()
+            .filter(move |(it, _)| across.caches.contains_key(&it.cache) && !present.contains(it))
             .map(|(copy, server)| Suspicion::Missing(copy, server))
     }
 
-    fn unlisted(&self) -> impl Iterator<Item = Suspicion> {
-        let listed: FxHashSet<(CopyId, ServerId)> = self.listed().collect();
-        self.copies().filter_map(move |(copy, _)| {
-            let &(primary, _) = self.committed.get(&copy.addr)?;
-            let known = self.directories.contains_key(&primary);
-            (known && !listed.contains(&(copy, primary)))
-                .then_some(Suspicion::Unlisted(copy, primary))
-        })
+    fn unlisted(&self, across: &Self) -> impl Iterator<Item = Suspicion> {
+        let listed: FxHashSet<(CopyId, ServerId)> = across.listed().collect();
+        self.copies()
+            .filter_map(|(copy, _)| Some((copy, self.lister(&copy, across)?)))
+            .filter(move |row| !listed.contains(row))
+            .map(|(copy, primary)| Suspicion::Unlisted(copy, primary))
     }
 
-    fn counts(&self) -> impl Iterator<Item = Suspicion> {
-        self.caches.iter().filter_map(|(&cache, scan)| {
-            let (counted, found) = (scan.counted?, scan.rows.len() as u64);
-            let fingerprint = scan.rows.iter().fold(0, |sum, row| sum ^ mix(row.token.0));
-            (counted != found).then_some(Suspicion::Count { cache, counted, found, fingerprint })
-        })
+    fn miscounts(&self) -> impl Iterator<Item = Suspicion> {
+        let wrong = self.counts.iter().filter(|(_, count)| count.counted != count.found);
+        wrong.map(|(&cache, &count)| Suspicion::Count(cache, count))
     }
 
     fn diverged(&self) -> impl Iterator<Item = Suspicion> {
@@ -167,30 +193,6 @@ impl Scan {
                 .filter(|&(_, difference)| difference != 0)
                 .map(move |(region, difference)| Suspicion::Diverged { shard, region, difference })
         })
-    }
-}
-
-/// Follows the first scan's suspicions through later scans, until each is cleared or proved.
-#[derive(Debug)]
-pub struct Trial {
-    /// Seen in every scan so far.
-    pub open: BTreeSet<Suspicion>,
-    /// The findings.
-    pub proved: BTreeSet<Suspicion>,
-}
-
-impl Trial {
-    pub fn new(first: &Scan) -> Self {
-        Self { open: first.suspicions(), proved: BTreeSet::new() }
-    }
-
-    /// Takes a scan that covers all that is open, and that began `after` the first one ended.
-    pub fn recheck(&mut self, scan: &Scan, after: Duration) {
-        let recurring = &self.open & &scan.suspicions();
-        let undecided = |suspicion: &Suspicion| suspicion.may_be_in_flight() && after < IN_FLIGHT;
-        let (open, proved): (BTreeSet<_>, BTreeSet<_>) = recurring.into_iter().partition(undecided);
-        self.open = open;
-        self.proved.extend(proved);
     }
 }
 
@@ -224,7 +226,7 @@ impl fmt::Display for Suspicion {
                 write!(f, "server {server} lists {copy}, which is not there")
             }
             Self::Unlisted(copy, server) => write!(f, "server {server} does not list {copy}"),
-            Self::Count { cache, counted, found, .. } => {
+            Self::Count(cache, Count { counted, found, .. }) => {
                 write!(f, "{cache} counts {counted} blocks and holds {found}")
             }
             Self::Diverged { shard, region, .. } => {

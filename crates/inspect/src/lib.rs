@@ -16,6 +16,8 @@ mod plan;
 mod scanner;
 mod server_report;
 mod status;
+mod trial;
+mod walk;
 mod warnings;
 
 pub use self::audit::{Audit, audit};

@@ -7,7 +7,6 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 use serde::Serialize;
 
 use crate::findings::{Cache, CopyId};
-use crate::plan::Reach;
 use crate::scanner::{Scanner, Unreachable};
 
 /// Where a block is. The field names are those of `where --json`.
@@ -63,11 +62,10 @@ pub enum Holder {
 /// Asks every server's RAM and every database node for the block.
 pub fn locate(file: &ClusterFile, addr: BlockAddr) -> Location {
     let mut scanner = Scanner::new(file);
-    let plan = scanner.every_cache(&Reach::Blocks(BTreeSet::from([addr])));
-    let scan = scanner.scan(&plan);
+    let scan = scanner.search(BTreeSet::from([addr]));
     let mut found = Vec::from_iter(scan.copies());
     if found.len() > 1 {
-        let again = scanner.scan(&plan);
+        let again = scanner.search(BTreeSet::from([addr]));
         let lasting = |(copy, _): &&(CopyId, _)| again.copies().any(|(other, _)| other == *copy);
         if found.iter().filter(lasting).count() < 2 {
             // It moved during the scan, and was met twice. Each sighting was true in its moment.

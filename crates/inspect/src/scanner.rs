@@ -1,15 +1,16 @@
 //! Reads caches, directories, versions and digests from the processes that a census found.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_wire::inspect::{Answer, DirectoryRow, PAGE, Query, Scope};
+use onecopy_wire::inspect::{Answer, FramePage, PAGE, Query, Scope};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Version};
 use serde::Serialize;
 
 use crate::census::{Census, Silence, dial};
-use crate::findings::{Cache, CacheScan, Scan};
+use crate::findings::{Cache, Count, DirectoryPage, Scan};
 use crate::parallel;
 use crate::plan::{Plan, Reach};
 
@@ -41,31 +42,34 @@ impl<'a> Scanner<'a> {
         Self { file, missed: silent.collect(), census }
     }
 
-    /// The same reach in every cache.
-    pub fn every_cache(&self, reach: &Reach) -> Plan {
-        let servers = self.census.servers.keys().map(|&server| Cache::Ram(server));
-        let caches = servers.chain(self.census.nodes.keys().map(|&node| Cache::Node(node)));
-        Plan { caches: caches.map(|cache| (cache, reach.clone())).collect(), ..Plan::default() }
-    }
-
-    /// Every cache, directory and shard, whole.
-    pub fn everything(&self) -> Plan {
-        Plan {
-            directories: self.census.servers.keys().map(|&id| (id, Reach::Whole)).collect(),
-            shards: self.census.map.shards.iter().map(|entry| entry.shard).collect(),
-            ..self.every_cache(&Reach::Whole)
-        }
+    /// Looks for the blocks in every cache.
+    pub fn search(&mut self, blocks: BTreeSet<BlockAddr>) -> Scan {
+        let reach = Reach::Blocks(Arc::new(Vec::from_iter(blocks)));
+        let caches = self.census.caches().map(|cache| (cache, reach.clone())).collect();
+        self.scan(&Plan { caches, ..Plan::default() })
     }
 
     /// Reads what `plan` names, and then the committed version of each copy found.
     pub fn scan(&mut self, plan: &Plan) -> Scan {
-        let caches = self.gather(&plan.caches, |it| it, Self::read_cache);
-        let directories = self.gather(&plan.directories, Cache::Ram, Self::read_directory);
-        let mut scan = Scan { caches, directories, ..Scan::default() };
+        let mut scan = self.read(plan);
         let blocks = Vec::from_iter(scan.copies().map(|(copy, _)| copy.addr));
         scan.committed.extend(self.committed(blocks));
-        scan.digests = self.digests(&plan.shards);
         scan
+    }
+
+    /// Reads only what `plan` names.
+    pub fn read(&mut self, plan: &Plan) -> Scan {
+        let keep = |all: &mut FramePage, page: FramePage| {
+            all.rows.extend(page.rows);
+            (all.next, all.counted) = (page.next, page.counted);
+        };
+        Scan {
+            caches: self.read_caches(&plan.caches, keep),
+            directories: self.gather(&plan.directories, Cache::Ram, Self::read_directory),
+            counts: self.read_caches(&plan.counts, |count: &mut Count, page| count.add(&page)),
+            digests: self.digests(&plan.shards),
+            ..Scan::default()
+        }
     }
 
     /// The primary and the committed version of each block whose primary can say.
@@ -116,8 +120,7 @@ impl<'a> Scanner<'a> {
         process: impl Fn(Key) -> Cache,
         read: impl Fn(&Self, Key, &Part) -> Result<Found, Silence> + Sync,
     ) -> BTreeMap<Key, Found> {
-        let parts = parts.iter().filter(|&(&key, _)| !self.missed.contains_key(&process(key)));
-        let parts = Vec::from_iter(parts);
+        let parts = Vec::from_iter(parts.iter().filter(|&(&key, _)| self.may_ask(process(key))));
         let results = parallel::map(&parts, |&(&key, part)| read(self, key, part));
         let mut found = BTreeMap::new();
         for ((&key, _), result) in parts.into_iter().zip(results) {
@@ -129,53 +132,65 @@ impl<'a> Scanner<'a> {
         found
     }
 
-    fn read_cache(&self, cache: Cache, reach: &Reach) -> Result<CacheScan, Silence> {
-        match cache {
-            Cache::Ram(server) => self.read_frames(server, reach, Query::Ram),
-            Cache::Node(node) => self.read_node(node, reach),
-        }
+    /// A directory may name a node that came after the census.
+    fn may_ask(&self, cache: Cache) -> bool {
+        let is_new = matches!(cache, Cache::Node(node) if !self.census.nodes.contains_key(&node));
+        !is_new && !self.missed.contains_key(&cache)
     }
 
-    fn read_node(&self, node: NodeId, reach: &Reach) -> Result<CacheScan, Silence> {
-        let routes = self.census.nodes.get(&node).map_or(&[][..], |known| &known.routes);
+    /// Reads the caches, and adds up each one's pages.
+    fn read_caches<Sum: Default + Send>(
+        &mut self,
+        caches: &BTreeMap<Cache, Reach>,
+        add: impl Fn(&mut Sum, FramePage) + Sync,
+    ) -> BTreeMap<Cache, Sum> {
+        let read = |scanner: &Self, cache, reach: &Reach| {
+            let through = |server, query: &dyn Fn(Scope) -> Query| {
+                let (mut client, mut sum) = (scanner.dial(server)?, Sum::default());
+                reach.walk(|scope| match client.ask(&query(scope))? {
+                    Answer::Frames(page) => {
+                        let progress = (page.rows.len(), page.next);
+                        add(&mut sum, page);
+                        Ok(progress)
+                    }
+                    other => Err(Silence::from(other)),
+                })?;
+                Ok(sum)
+            };
+            match cache {
+                Cache::Ram(server) => through(server, &Query::Ram),
+                Cache::Node(node) => {
+                    scanner.relay_to(node, |server| through(server, &|it| Query::Frames(node, it)))
+                }
+            }
+        };
+        self.gather(caches, |it| it, read)
+    }
+
+    /// Calls `ask` with a server that can reach the node, and with another if that fails.
+    fn relay_to<T>(
+        &self,
+        node: NodeId,
+        ask: impl Fn(ServerId) -> Result<T, Silence>,
+    ) -> Result<T, Silence> {
+        let all = self.census.nodes[&node].routes.iter().copied();
+        let routes = Vec::from_iter(all.filter(|&server| self.may_ask(Cache::Ram(server))));
         let mut result = Err(Silence::Declined("it holds a lease but has no connection".into()));
         // Node ids are random, so this spreads the nodes over the servers.
         let first = node.0 as usize % routes.len().max(1);
         for &server in routes.iter().cycle().skip(first).take(routes.len().min(ROUTES)) {
-            result =
-                result.or_else(|_| self.read_frames(server, reach, |it| Query::Frames(node, it)));
+            result = result.or_else(|_| ask(server));
         }
         result
     }
 
-    fn read_frames(
-        &self,
-        server: ServerId,
-        reach: &Reach,
-        query: impl Fn(Scope) -> Query,
-    ) -> Result<CacheScan, Silence> {
-        let (mut client, mut scan) = (self.dial(server)?, CacheScan::default());
-        reach.walk(|scope| match client.ask(&query(scope))? {
-            Answer::Frames(page) => {
-                scan.rows.extend(page.rows);
-                scan.counted = (*reach == Reach::Whole).then_some(page.counted);
-                Ok(page.next)
-            }
-            other => Err(Silence::from(other)),
-        })?;
-        Ok(scan)
-    }
-
-    fn read_directory(
-        &self,
-        server: ServerId,
-        reach: &Reach,
-    ) -> Result<Vec<DirectoryRow>, Silence> {
-        let (mut client, mut all) = (self.dial(server)?, Vec::new());
+    fn read_directory(&self, server: ServerId, reach: &Reach) -> Result<DirectoryPage, Silence> {
+        let (mut client, mut all) = (self.dial(server)?, DirectoryPage::default());
         reach.walk(|scope| match client.ask(&Query::Directory(scope))? {
             Answer::Directory { rows, next } => {
-                all.extend(rows);
-                Ok(next)
+                all.rows.extend(&rows);
+                all.next = next;
+                Ok((rows.len(), next))
             }
             other => Err(Silence::from(other)),
         })?;

@@ -52,8 +52,19 @@ fn each_kind_of_damage_is_found_among_moving_blocks() {
 }
 
 #[test]
+fn two_copies_in_different_slices_are_found_even_if_no_primary_answers() {
+    let fake = Fake::start(6, 1, 60_000);
+    // The node gives a slice the same number of frames as each server, and holds six times as many.
+    fake.change(|world| [30_001, 59_999].map(|number| world.put(block(number), true)));
+    let leased = audit(&fake.file);
+    assert_eq!((damage(&leased), leased.copies), ([2, 0, 2, 0], 60_002), "{leased:?}");
+    fake.change(|world| world.is_fenced = true);
+    assert_eq!(damage(&audit(&fake.file)), [2, 0, 0, 0]);
+}
+
+#[test]
 fn a_counter_that_disagrees_with_the_slots_is_found() {
-    let fake = Fake::start(2, 1, 300);
+    let fake = Fake::start(2, 1, 30_000);
     fake.change(|world| world.overcounting = Some(Place::Node(NodeId(0))));
     assert_eq!(damage(&audit(&fake.file)), [0, 0, 1, 0]);
 }

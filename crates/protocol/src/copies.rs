@@ -1,5 +1,6 @@
 //! The record of when each cached copy was readable, from which a checker proves that no two overlap.
 
+use onecopy_wire::inspect::FRAME_PAGE;
 use onecopy_wire::{BlockAddr, Member, ShardId, Term, Time, Token, Version};
 use serde::{Deserialize, Serialize};
 
@@ -44,19 +45,17 @@ pub enum CopyEvent {
     Accepts(ShardId, Term, Option<Member>),
 }
 
-/// One page of a scan over `count` slots, and the next page's cursor. It is short, since looking at
-/// a slot may mean checksumming its block on the thread that answers reads.
+/// One page of a scan over `count` slots, and the next page's cursor.
 pub(crate) fn scan_slots<Row>(
     from: u64,
     count: usize,
     mut row: impl FnMut(usize) -> Option<Row>,
 ) -> (Vec<Row>, Option<u64>) {
-    const ROWS: usize = 128;
     const SLOTS: usize = 16_384;
 
     let mut rows = Vec::new();
     for (looked_at, slot) in (from as usize..count).enumerate() {
-        if rows.len() == ROWS || looked_at == SLOTS {
+        if rows.len() == FRAME_PAGE || looked_at == SLOTS {
             return (rows, Some(slot as u64));
         }
         rows.extend(row(slot));

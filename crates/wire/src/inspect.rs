@@ -49,12 +49,15 @@ pub enum Query {
 
 /// The most rows in a page.
 pub const PAGE: usize = 1024;
+/// The most frames in a page, and blocks in a [`Scope`]. It is short, since looking at a frame means
+/// checksumming its block on the thread that answers reads.
+pub const FRAME_PAGE: usize = 128;
 
 /// Which blocks to look at.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// This one.
-    Block(BlockAddr),
+    /// These, [`FRAME_PAGE`] at most.
+    Blocks(Vec<BlockAddr>),
     /// A page of all of them, from this cursor. The first is zero.
     Page(u64),
 }

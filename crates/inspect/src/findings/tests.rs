@@ -1,8 +1,11 @@
 //! Fabricated scans: each kind of damage is caught, and each harmless race is not.
 
+use std::time::Duration;
+
 use onecopy_wire::VolumeId;
 
 use super::*;
+use crate::trial::{IN_FLIGHT, Trial};
 
 const PRIMARY: ServerId = ServerId(0);
 const RAM: Cache = Cache::Ram(PRIMARY);
@@ -28,13 +31,13 @@ fn scan(frames: &[CopyId], listed: &[CopyId]) -> Scan {
             readable: true,
             intact: true,
         }));
-        scan.caches.insert(cache, CacheScan { counted: Some(rows.len() as u64), rows });
+        scan.caches.insert(cache, FramePage { rows, ..FramePage::default() });
     }
     let rows = listed.iter().map(|&CopyId { addr, cache, token }| {
         let holder = if let Cache::Node(node) = cache { Some(node) } else { None };
         DirectoryRow { addr, token, holder }
     });
-    scan.directories.insert(PRIMARY, rows.collect());
+    scan.directories.insert(PRIMARY, DirectoryPage { rows: rows.collect(), next: None });
     scan.committed.insert(ADDR, (PRIMARY, COMMITTED));
     scan
 }
@@ -47,8 +50,14 @@ fn frame(scan: &mut Scan, cache: Cache) -> &mut FrameRow {
     &mut scan.caches.get_mut(&cache).unwrap().rows[0]
 }
 
+fn trial_of(first: &Scan) -> Trial {
+    let mut trial = Trial::default();
+    trial.admit(first.suspicions(first), Duration::ZERO);
+    trial
+}
+
 fn proved(first: &Scan, second: &Scan, after: Duration) -> Vec<Suspicion> {
-    let mut trial = Trial::new(first);
+    let mut trial = trial_of(first);
     trial.recheck(second, after);
     trial.proved.into_iter().collect()
 }
@@ -56,7 +65,7 @@ fn proved(first: &Scan, second: &Scan, after: Duration) -> Vec<Suspicion> {
 #[test]
 fn a_sound_cluster_raises_no_suspicion() {
     for scan in [scan(&[], &[]), sound(copy(RAM, 1)), sound(copy(A, 1))] {
-        assert_eq!(scan.suspicions(), BTreeSet::new());
+        assert_eq!(scan.suspicions(&scan), BTreeSet::new());
     }
 }
 
@@ -73,7 +82,7 @@ fn two_copies_seen_twice_are_a_duplicate() {
 fn a_block_met_twice_in_every_scan_as_it_moves_is_no_duplicate() {
     let first = scan(&[copy(RAM, 1), copy(A, 2)], &[copy(A, 2)]);
     let second = scan(&[copy(A, 2), copy(RAM, 3)], &[copy(RAM, 3)]);
-    assert!(!first.suspicions().is_empty() && !second.suspicions().is_empty());
+    assert!(!first.suspicions(&first).is_empty() && !second.suspicions(&second).is_empty());
     assert_eq!(proved(&first, &second, IN_FLIGHT), []);
 }
 
@@ -82,14 +91,14 @@ fn a_hidden_frame_is_no_copy_however_old() {
     let mut scan = scan(&[copy(A, 1), copy(B, 2)], &[copy(B, 2)]);
     frame(&mut scan, A).readable = false;
     frame(&mut scan, A).version = Version(1);
-    assert_eq!(scan.suspicions(), BTreeSet::new());
+    assert_eq!(scan.suspicions(&scan), BTreeSet::new());
 }
 
 #[test]
 fn a_suspended_frame_still_answers_for_its_row() {
     let mut scan = sound(copy(A, 1));
     frame(&mut scan, A).readable = false;
-    assert_eq!(scan.suspicions(), BTreeSet::new());
+    assert_eq!(scan.suspicions(&scan), BTreeSet::new());
 }
 
 #[test]
@@ -127,7 +136,7 @@ fn a_row_without_its_copy_counts_only_when_no_message_can_explain_it() {
 #[test]
 fn a_slow_grant_is_cleared_when_it_arrives() {
     let travelling = scan(&[], &[copy(A, 1)]);
-    let mut trial = Trial::new(&travelling);
+    let mut trial = trial_of(&travelling);
     trial.recheck(&travelling, IN_FLIGHT / 2);
     assert_eq!(trial.open.len(), 1);
     trial.recheck(&sound(copy(A, 1)), IN_FLIGHT);
@@ -149,19 +158,30 @@ fn nothing_is_concluded_from_a_process_that_was_not_reached() {
     let mut no_primary = scan(&[copy(A, 1)], &[]);
     no_primary.committed.clear();
     for scan in [no_node, no_directory, no_primary] {
-        assert_eq!(scan.suspicions(), BTreeSet::new());
+        assert_eq!(scan.suspicions(&scan), BTreeSet::new());
     }
+}
+
+#[test]
+fn a_block_is_searched_for_unless_a_directory_lists_its_copy_alone() {
+    let (slice, other) = (sound(copy(A, 1)), copy(RAM, 2));
+    assert_eq!(slice.unvouched(&slice), []);
+    assert_eq!(slice.unvouched(&Scan::default()), [ADDR]);
+    assert_eq!(slice.unvouched(&scan(&[], &[other, copy(A, 1)])), [ADDR]);
+    let unlisted = scan(&[copy(A, 1)], &[other]);
+    assert_eq!(trial_of(&unlisted).recheck(&unlisted, IN_FLIGHT), BTreeSet::from([ADDR]));
 }
 
 #[test]
 fn a_wrong_count_is_caught_in_a_quiet_cache_and_not_in_a_busy_one() {
     let [quiet, changed] = [1, 2].map(|token| {
         let mut scan = sound(copy(RAM, token));
-        scan.caches.get_mut(&RAM).unwrap().counted = Some(2);
+        let page = FramePage { counted: 2, ..scan.caches[&RAM].clone() };
+        scan.counts.entry(RAM).or_default().add(&page);
         scan
     });
     let found = proved(&quiet, &quiet, IN_FLIGHT);
-    assert!(matches!(found[..], [Suspicion::Count { cache: RAM, counted: 2, found: 1, .. }]));
+    assert!(matches!(found[..], [Suspicion::Count(RAM, Count { counted: 2, found: 1, .. })]));
     assert_eq!(proved(&quiet, &changed, IN_FLIGHT), []);
 }
 

@@ -32,6 +32,8 @@ pub struct World {
     pub caches: BTreeMap<Place, BTreeMap<BlockAddr, FrameRow>>,
     pub directories: BTreeMap<ServerId, BTreeMap<BlockAddr, DirectoryRow>>,
     pub frozen: BTreeSet<Place>,
+    /// Primaries give no version.
+    pub is_fenced: bool,
     pub overcounting: Option<Place>,
     pub outdated_disk: Option<(ServerId, ShardId)>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -157,7 +159,9 @@ impl World {
                 let (rows, next) = page(self.directories.get(&server), scope);
                 Answer::Directory { rows, next }
             }
-            Query::Versions(blocks) => Answer::Versions(vec![Some(COMMITTED); blocks.len()]),
+            Query::Versions(blocks) => {
+                Answer::Versions(vec![(!self.is_fenced).then_some(COMMITTED); blocks.len()])
+            }
             Query::Digests(shard) => {
                 Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
             }
@@ -206,7 +210,9 @@ fn page<Row: Copy>(
 ) -> (Vec<Row>, Option<u64>) {
     let Some(all) = all else { return Default::default() };
     match scope {
-        Scope::Block(addr) => (Vec::from_iter(all.get(&addr).copied()), None),
+        Scope::Blocks(addrs) => {
+            (addrs.iter().filter_map(|it| all.get(it).copied()).collect(), None)
+        }
         Scope::Page(cursor) => {
             let mut rest = all.range(BlockAddr(cursor)..);
             let rows = rest.by_ref().take(PAGE_ROWS).map(|(_, &row)| row).collect();

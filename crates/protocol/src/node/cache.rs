@@ -86,7 +86,7 @@ impl<F: Frames + ?Sized> Node<F> {
             })
         };
         let (rows, next) = match scope {
-            Scope::Block(addr) => (row(addr).into_iter().collect(), None),
+            Scope::Blocks(addrs) => (addrs.into_iter().filter_map(row).collect(), None),
             Scope::Page(from) => {
                 scan_slots(from, self.frames.capacity(), |at| row(self.frames.frame_at(at)?.addr))
             }

@@ -25,9 +25,9 @@ impl Server {
             |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
         match *query {
             Query::Status => Answer::Status(Box::new(self.status(io))),
-            Query::Ram(scope) => Answer::Frames(self.ram_page(io, scope)),
+            Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
             Query::Frames(node, _) => Answer::Unavailable(format!("node {node} is not connected")),
-            Query::Directory(scope) => {
+            Query::Directory(ref scope) => {
                 let (rows, next) = self.directory_page(scope);
                 Answer::Directory { rows, next }
             }
@@ -122,7 +122,7 @@ impl Server {
         (exists && primary.may_show(io.now, version)).then_some(version)
     }
 
-    fn ram_page(&self, io: &ServerIo<'_>, scope: Scope) -> FramePage {
+    fn ram_page(&self, io: &ServerIo<'_>, scope: &Scope) -> FramePage {
         let ram = &self.host.ram;
         let row = |slot| {
             let it = ram.resident(slot)?;
@@ -135,25 +135,24 @@ impl Server {
                 intact: ram.content(slot, it).is_intact(),
             })
         };
-        let (rows, next) = match scope {
-            Scope::Block(addr) => {
-                (ram.find(addr).and_then(|it| row(it.0)).into_iter().collect(), None)
+        let (rows, next) = match *scope {
+            Scope::Blocks(ref addrs) => {
+                (addrs.iter().filter_map(|&addr| row(ram.find(addr)?.0)).collect(), None)
             }
             Scope::Page(from) => scan_slots(from, ram.high_water(), |slot| row(slot as u32)),
         };
         FramePage { rows, next, counted: ram.occupied() as u64 }
     }
 
-    fn directory_page(&self, scope: Scope) -> (Vec<DirectoryRow>, Option<u64>) {
+    fn directory_page(&self, scope: &Scope) -> (Vec<DirectoryRow>, Option<u64>) {
         let ram = &self.host.ram;
         let in_ram =
             |addr| Some(DirectoryRow { addr, token: ram.find(addr)?.1.token, holder: None });
-        match scope {
-            Scope::Block(addr) => {
-                let holding =
-                    self.primary_of(addr).and_then(|primary| primary.holdings().get(addr));
-                let held = holding.map(|holding| holding.row(addr));
-                (in_ram(addr).into_iter().chain(held).collect(), None)
+        match *scope {
+            Scope::Blocks(ref addrs) => {
+                let held = |addr| Some(self.primary_of(addr)?.holdings().get(addr)?.row(addr));
+                let rows = addrs.iter().flat_map(|&addr| [in_ram(addr), held(addr)]);
+                (rows.flatten().collect(), None)
             }
             Scope::Page(from @ ..HOLDINGS) => {
                 let row =

@@ -5,7 +5,7 @@ use onecopy_net::{Inbox, LinkEvent, LinkId, clock};
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
-use onecopy_wire::inspect::{Answer, PAGE, Query};
+use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToServer;
 
@@ -80,16 +80,29 @@ impl EventLoop {
     fn on_query(&mut self, tool: LinkId, query: &Query) {
         let links = &mut self.machine.net.links;
         self.relays.withdraw(tool, links);
+        let too_many =
+            |most| Answer::Unavailable(format!("a query may name {most} blocks at most"));
         let mut answer = match *query {
-            Query::Frames(node, scope) => match self.machine.server.connection_of(node) {
+            Query::Ram(Scope::Blocks(ref blocks))
+            | Query::Frames(_, Scope::Blocks(ref blocks))
+            | Query::Directory(Scope::Blocks(ref blocks))
+                if blocks.len() > FRAME_PAGE =>
+            {
+                too_many(FRAME_PAGE)
+            }
+            Query::Frames(node, ref scope) => match self.machine.server.connection_of(node) {
                 Some(conn) => {
-                    return self.relays.ask(tool, LinkId(conn.0), scope, clock::now(), links);
+                    return self.relays.ask(
+                        tool,
+                        LinkId(conn.0),
+                        scope.clone(),
+                        clock::now(),
+                        links,
+                    );
                 }
                 None => Answer::Unavailable(format!("node {node} is not connected to this server")),
             },
-            Query::Versions(ref blocks) if blocks.len() > PAGE => {
-                Answer::Unavailable(format!("a query may name {PAGE} blocks at most"))
-            }
+            Query::Versions(ref blocks) if blocks.len() > PAGE => too_many(PAGE),
             _ => self.machine.apply(|server, io| server.inspect(io, query)),
         };
         if let Answer::Status(status) = &mut answer {

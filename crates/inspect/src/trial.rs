@@ -1,0 +1,56 @@
+//! Follows suspicions through later scans, until each is cleared or proved. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use onecopy_wire::BlockAddr;
+
+use crate::findings::{Scan, Suspicion};
+
+/// How long a grant, a notice or a mirrored write may be on its way. It is longer than a dead
+/// node's lease, and than a hung disk stays in service.
+pub const IN_FLIGHT: Duration = Duration::from_secs(4);
+
+/// Its times count from the start of the audit.
+#[derive(Debug, Default)]
+pub struct Trial {
+    /// What every scan has shown so far, and when the first of them ended.
+    pub open: BTreeMap<Suspicion, Duration>,
+    /// The findings.
+    pub proved: BTreeSet<Suspicion>,
+    /// How many suspicions came to nothing.
+    pub cleared: u64,
+}
+
+impl Trial {
+    pub fn admit(&mut self, suspicions: BTreeSet<Suspicion>, scan_ended: Duration) {
+        for suspicion in suspicions.difference(&self.proved) {
+            self.open.entry(*suspicion).or_insert(scan_ended);
+        }
+    }
+
+    /// Takes a scan that covers all that is open. Returns the blocks of the copies that are still
+    /// unlisted, and so may have a second copy anywhere. A sound cluster has none.
+    pub fn recheck(&mut self, scan: &Scan, scan_began: Duration) -> BTreeSet<BlockAddr> {
+        let recurring = scan.suspicions(scan);
+        self.cleared += self.open.extract_if(.., |it, _| !recurring.contains(it)).count() as u64;
+        let unlisted = self.unlisted().collect();
+        let decided = self.open.extract_if(.., |suspicion, since| {
+            !may_be_in_flight(suspicion) || scan_began >= *since + IN_FLIGHT
+        });
+        self.proved.extend(decided.map(|(finding, _)| finding));
+        unlisted
+    }
+
+    fn unlisted(&self) -> impl Iterator<Item = BlockAddr> {
+        self.open.keys().filter_map(|suspicion| match suspicion {
+            Suspicion::Unlisted(copy, _) => Some(copy.addr),
+            _ => None,
+        })
+    }
+}
+
+/// Whether a message on its way could explain it. If not, seeing it twice proves it.
+fn may_be_in_flight(suspicion: &Suspicion) -> bool {
+    !matches!(suspicion, Suspicion::Duplicate(..) | Suspicion::Outdated(..) | Suspicion::Damaged(_))
+}
