@@ -46,6 +46,10 @@ pub struct Receipts {
 impl Receipts {
     const MAX_WRITERS: usize = 1024;
     const MAX_UNCONFIRMED: usize = 1024;
+    /// Of all writers together, so that they fit a frame.
+    const MAX_TOTAL: usize = 32_768;
+    /// The total is counted only when a writer has this many more, so each may add as many to it.
+    const COUNTED_EVERY: usize = 16;
 
     /// Records that `id` was ordered at `version`.
     pub fn record(&mut self, id: WriteId, version: Version) {
@@ -54,15 +58,22 @@ impl Receipts {
         writer.unconfirmed.retain(|&(number, _)| number >= id.confirmed_below);
         writer.unconfirmed.push((id.number, version));
         writer.latest = version;
+        let may_be_large = writer.unconfirmed.len() % Self::COUNTED_EVERY == 0;
         if writer.unconfirmed.len() > Self::MAX_UNCONFIRMED {
             self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).1);
         }
-        if self.writers.len() > Self::MAX_WRITERS {
+        while self.writers.len() > Self::MAX_WRITERS
+            || may_be_large && self.total() > Self::MAX_TOTAL
+        {
             let by_age = self.writers.iter().map(|(&node, writer)| (writer.latest, node));
             let (latest, node) = by_age.min().expect("there are writers");
             self.forgotten = self.forgotten.max(latest);
             self.writers.remove(&node);
         }
+    }
+
+    fn total(&self) -> usize {
+        self.writers.values().map(|writer| writer.unconfirmed.len()).sum()
     }
 
     /// Looks for an earlier attempt. A retry says which version that attempt must have followed.
@@ -78,6 +89,38 @@ impl Receipts {
         match retry_after {
             Some(after) if after < self.forgotten => Attempt::Unknown,
             _ => Attempt::None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::{self, MAX_FRAME};
+
+    /// A resync begins with them, and a frame that is too long would end its link every time.
+    #[test]
+    fn they_fit_a_frame_whatever_bursts_their_writers_left_unconfirmed() {
+        const LARGE: u64 = 1 << 63;
+        for burst in [15, 47, 500, 2000] {
+            let (mut receipts, mut version) = (Receipts::default(), Version(LARGE));
+            let id = |node, number| WriteId { node: NodeId(node), number, confirmed_below: LARGE };
+            for node in LARGE..LARGE + 1100 {
+                for number in LARGE..LARGE + burst {
+                    version = version.next();
+                    receipts.record(id(node, number), version);
+                }
+                if node % 25 == 0 {
+                    let mut encoded = Vec::new();
+                    frame::encode(&receipts, &mut encoded);
+                    assert!(encoded.len() < MAX_FRAME - 4096, "{} bytes", encoded.len());
+                }
+                assert_eq!(
+                    receipts.find(id(node, LARGE + burst - 1), None),
+                    Attempt::Ordered(version)
+                );
+            }
+            assert_eq!(receipts.find(id(LARGE, LARGE), Some(Version(LARGE))), Attempt::Unknown);
         }
     }
 }
