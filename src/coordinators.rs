@@ -10,19 +10,21 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use onecopy_auth::Holder;
 use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, Panel, replace_file};
+use onecopy_inspect::name_some;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Table, value};
 
 use crate::global::Global;
+use crate::host::{COORDINATOR_PORT, Host};
 use crate::output::remark;
 
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct AddOptions {
-    /// Where the new ones will listen
-    #[arg(required = true, value_name = "HOST:PORT")]
-    addresses: Vec<Address>,
+    /// Where the new ones will listen, by default on port 7300
+    #[arg(required = true, value_name = "HOST[:PORT]")]
+    hosts: Vec<Host>,
     /// Drain this coordinator, dead or alive, in the same step
     #[arg(long, value_name = "K")]
     replaces: Vec<u32>,
@@ -35,8 +37,9 @@ pub struct DrainOptions {
     ids: Vec<u32>,
 }
 
-pub fn add(AddOptions { addresses, replaces }: AddOptions, global: &Global) -> Result<()> {
-    change(&addresses, &replaces, global)
+pub fn add(AddOptions { hosts, replaces }: AddOptions, global: &Global) -> Result<()> {
+    let addresses = hosts.iter().map(|host| host.address(COORDINATOR_PORT));
+    change(&addresses.collect::<Result<Vec<_>>>()?, &replaces, global)
 }
 
 pub fn drain(DrainOptions { ids }: DrainOptions, global: &Global) -> Result<()> {
@@ -74,10 +77,11 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
         control.change_coordinators(next.clone())?;
     }
     fs::rename(&draft, path).with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
-    let stop = if drain.is_empty() { String::new() } else { format!("stop {drain:?}, and ") };
+    let stop = name_some("coordinator", drain).map(|names| format!("stop {names}, and "));
     let text = format!(
-        "the coordinators are now {:?}\nnext: {stop}give every host {} before its next start",
-        Vec::from_iter(next.ids()),
+        "the cluster now has {}\nnext: {}give every host {} before its next start",
+        name_some("coordinator", next.ids()).unwrap_or_default(),
+        stop.unwrap_or_default(),
         path.display()
     );
     global.print(&json!({ "coordinators": next.ids() }), text)

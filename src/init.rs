@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use onecopy_cluster::{Address, ClusterFile};
 
 use crate::global::Global;
+use crate::host::{self, COORDINATOR_PORT, Host, SERVER_PORT};
 use crate::output::{or_dash, table};
 use crate::up::Settings;
 
-const SERVER_PORT: u16 = 7400;
-const COORDINATOR_PORT: u16 = 7300;
 const COORDINATORS: usize = 3;
 
 #[derive(clap::Args)]
@@ -34,14 +33,6 @@ pub struct Options {
     settings: Settings,
 }
 
-/// One line of the list.
-#[derive(Clone)]
-struct Host {
-    name: String,
-    port: Option<u16>,
-    domain: Option<String>,
-}
-
 pub fn run(options: Options, global: &Global) -> Result<()> {
     let path = global.cluster.as_deref().unwrap_or(Path::new("cluster.toml"));
     let shown = path.display();
@@ -50,7 +41,7 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         Some(list) => fs::read_to_string(list).with_context(|| format!("cannot read {list:?}"))?,
         None => options.servers.join("\n"),
     };
-    let mut file = plan(&parse(&list)?, parse(&options.coordinators.join("\n"))?)?;
+    let mut file = plan(&host::list(&list)?, host::list(&options.coordinators.join("\n"))?)?;
     options.settings.spec().apply(&mut file);
     for (address, metrics) in file.addresses_mut() {
         *metrics = address.for_metrics(options.expose_metrics);
@@ -115,33 +106,9 @@ fn addresses(
     taken: &mut BTreeSet<(String, u16)>,
 ) -> Result<Vec<Address>> {
     taken.extend(hosts.iter().filter_map(|host| Some((host.name.clone(), host.port?))));
-    let address = |Host { name, port, .. }: &Host| {
+    let address = |host @ Host { name, port, .. }: &Host| {
         let free = || (usual..=u16::MAX).find(|&port| taken.insert((name.clone(), port)));
-        let port = port.or_else(free).with_context(|| format!("{name} has no port left"))?;
-        format!("{name}:{port}").parse().map_err(|cause: String| anyhow!(cause))
+        host.address(port.or_else(free).with_context(|| format!("{name} has no port left"))?)
     };
     hosts.iter().map(address).collect()
-}
-
-fn parse(list: &str) -> Result<Vec<Host>> {
-    let lines = list.trim_start_matches('\u{feff}').lines();
-    let lines = lines.map(|line| line.split('#').next().unwrap_or_default().trim());
-    lines.filter(|line| !line.is_empty()).map(parse_host).collect()
-}
-
-fn parse_host(line: &str) -> Result<Host> {
-    let is_gap = |c: char| c.is_whitespace() || c == '=' || c == ',';
-    let line = line.to_lowercase();
-    let (address, domain) = line.split_once(is_gap).unwrap_or((&line, ""));
-    let domain = Some(domain.trim_matches(is_gap).to_owned()).filter(|it| !it.is_empty());
-    let (name, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
-        None => (address, None),
-        Some((name, port)) => match port.parse() {
-            Ok(port) => (name, Some(port)),
-            Err(_) => {
-                bail!("{address:?} is no host; write HOST or HOST:PORT, and IPv6 in brackets")
-            }
-        },
-    };
-    Ok(Host { name: name.into(), port, domain })
 }

@@ -11,6 +11,7 @@ mod copies;
 mod credential;
 mod demo;
 mod global;
+mod host;
 mod init;
 mod loss;
 mod manual;

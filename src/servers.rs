@@ -4,21 +4,23 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_cluster::{Address, Control, Role, ServerEntry, replace_file};
-use onecopy_inspect::name_some;
+use onecopy_cluster::{Control, Role, ServerEntry, replace_file};
+use onecopy_inspect::{count, name_some};
 use onecopy_wire::ServerId;
 use serde_json::json;
 
 use crate::global::Global;
+use crate::host::{Host, SERVER_PORT};
 use crate::output::remark;
 
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct AddOptions {
-    /// Where it will listen, as HOST:PORT
-    address: Address,
-    /// Its failure domain, if the other servers have one
+    /// Where it will listen, by default on port 7400, and its failure domain if the others have one
+    #[arg(value_name = "HOST[:PORT][=DOMAIN]")]
+    host: Host,
+    /// Another way to give its failure domain
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
     /// Drain this server in the same step, so that its shards go to the new one
@@ -42,7 +44,9 @@ pub struct DrainOptions {
     wait: bool,
 }
 
-pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global) -> Result<()> {
+pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -> Result<()> {
+    ensure!(host.domain.is_none() || domain.is_none(), "give the domain once: =DOMAIN or --domain");
+    let (address, domain) = (host.address(SERVER_PORT)?, domain.or(host.domain));
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
     let members = control.map()?.servers;
@@ -77,10 +81,10 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
         })?;
     }
     let text = format!(
-        "added server {id}; {} shards are moving\n\
+        "added server {id}, with {} to move\n\
          next: give its host the cluster file and its server-{id}.pem, and run \
          `onecopy server --id {id} --data DIR`",
-        moving.len()
+        count(moving.len(), "shard")
     );
     global.print(&json!({ "id": id, "moving": moving }), text)
 }
@@ -88,19 +92,22 @@ pub fn add(AddOptions { address, domain, replaces }: AddOptions, global: &Global
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
     let (control, (ids, names)) = (Control::new(&global.cluster_file()?), servers.named());
     let moving = control.change_servers(None, &ids)?;
-    let mut text = format!("draining {names}; {} shards are moving", moving.len());
+    let mut text = format!("draining {names}, with {} to move", count(moving.len(), "shard"));
     if wait {
         remark(&text);
         while !control.map().map(|map| ids.iter().all(|&id| map.has_retired(id)))? {
             thread::sleep(POLL);
         }
-        text = format!("drained {names}; the cluster no longer needs any process or disk there");
+        text = format!(
+            "drained {names}; the cluster no longer needs any process or disk there\n\
+             next: stop the process, erase its directory and revoke its credential"
+        );
     }
     global.print(&json!({ "moving": moving, "drained": wait }), text)
 }
 
 pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {
-    let (mut file, (ids, names)) = (global.cluster_file()?, servers.named());
+    let (mut file, (ids, names)) = (global.cluster_file_to_inspect()?, servers.named());
     file.learn_servers(&Control::new(&file).map()?.servers);
     ids.iter().try_for_each(|&id| file.server(id).map(drop))?;
     let last = onecopy_inspect::last_copies(&file, &ids)?;

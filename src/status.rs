@@ -3,9 +3,9 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use onecopy_cluster::{CoordinatorStatus, parse_time};
-use onecopy_inspect::{Resync, ServerReport, ServerState, Status, Verdict};
+use anyhow::{Result, anyhow, ensure};
+use onecopy_cluster::{ClusterFile, CoordinatorStatus, parse_time};
+use onecopy_inspect::{Resync, ServerReport, ServerState, Status, Verdict, count};
 use serde::Serialize;
 
 use crate::global::Global;
@@ -27,21 +27,26 @@ pub struct Options {
 
 pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
     let (file, started) = (global.cluster_file_to_inspect()?, Instant::now());
-    let mut status = onecopy_inspect::status(&file);
+    let mut status = look(&file)?;
     while !status.healthy && started.elapsed() < wait.unwrap_or_default() {
         thread::sleep(POLL);
-        status = onecopy_inspect::status(&file);
+        status = look(&file)?;
     }
     let sections = [verdict(&status), warnings(&status), servers(&status, all), others(&status)];
     let sections = Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty()));
     global.print(&status, sections.join("\n\n"))?;
-    let pids = status.servers.iter().map(|it| it.pid);
     ensure!(
-        pids.chain(status.coordinators.iter().map(|it| it.pid)).any(|pid| pid.is_some()),
-        "no process of this cluster answers; start it, or check --cluster and the credential"
+        status.is_heard(),
+        "no process of this cluster answers; start it, or check --cluster and the network"
     );
     ensure!(status.healthy || wait.is_none(), "the cluster is not healthy: {}", status.summary());
     Ok(())
+}
+
+/// Fails if the caller is turned away, which must not pass for an outage.
+pub fn look(file: &ClusterFile) -> Result<Status> {
+    let status = onecopy_inspect::status(file);
+    status.refusal().map_or(Ok(status), |cause| Err(anyhow!(cause)))
 }
 
 pub fn verdict(Status { verdict, shards, .. }: &Status) -> String {
@@ -65,10 +70,9 @@ fn warnings(status: &Status) -> String {
 }
 
 pub fn resync(&Resync { server, shards, regions, regions_done, blocks_copied }: &Resync) -> String {
-    let copied = size(blocks_copied);
+    let (shards, copied) = (count(shards, "shard"), size(blocks_copied));
     format!(
-        "resync of server {server}: {regions_done} of {regions} regions in {shards} shards, \
-         {copied} copied"
+        "resync of server {server}: {regions_done} of {regions} regions in {shards}, {copied} copied"
     )
 }
 

@@ -68,7 +68,9 @@ fn a_new_server_gets_its_share_and_everyone_finds_it_without_a_new_file() {
     cluster
         .onecopy(&format!("add-server {}", cluster.file().servers[0].address))
         .fails("already has");
-    cluster.onecopy("add-server host:1 --domain rack").fails("domain");
+    for line in ["add-server host:1 --domain rack", "add-server host=rack"] {
+        cluster.onecopy(line).fails("has no `domain`");
+    }
 }
 
 #[test]

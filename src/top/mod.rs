@@ -28,8 +28,8 @@ pub fn run(global: &Global) -> Result<()> {
         "top needs a terminal; a script can read `onecopy status --json` or /metrics"
     );
     let (file, stop) = (global.cluster_file_to_inspect()?, Stop::on_signal()?);
+    let view = View::new((Instant::now(), crate::status::look(&file)?));
     let statuses = watch(file);
-    let view = View::new(statuses.recv()?);
     let shown = show(ratatui::try_init()?, view, &statuses, &stop);
     ratatui::restore();
     shown
@@ -39,6 +39,7 @@ pub fn run(global: &Global) -> Result<()> {
 fn watch(file: ClusterFile) -> Receiver<(Instant, Status)> {
     let (sender, statuses) = mpsc::sync_channel(1);
     thread::spawn(move || {
+        thread::sleep(REFRESH);
         loop {
             // Those that answer do so at once, however long the others are waited for.
             let asked = Instant::now();

@@ -3,12 +3,14 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use onecopy_auth::Holder;
+use onecopy_client::{Client, Options};
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::{Caller, Hello, WIRE_VERSION};
 
-use crate::common::{Onecopy, TestCluster, eventually, pattern, scratch, server};
+use crate::common::{Onecopy, TestCluster, assert_holds, eventually, pattern, scratch, server};
 use crate::wire::Wire;
 use crate::{cluster_with_volumes, command_for, file_for, impatient_client, issue};
 
@@ -103,9 +105,32 @@ fn a_revoked_credential_loses_its_connections_and_stays_out_after_a_restart() {
     cluster.stop();
     cluster.start_all().unwrap();
     cluster.settle();
-    command_for(&cluster, &credential, "volume list").fails(&revoked);
+    for line in ["volume list", "status", "status --wait 1h"] {
+        assert_eq!(command_for(&cluster, &credential, line).fails(&revoked), "", "no verdict");
+    }
     Wire::greet(&file, ServerId(1), Caller::Admin).expect_refusal(&revoked);
     assert_eq!(cluster.onecopy("read db 0").bytes(), pattern(0, 0));
+}
+
+#[test]
+fn a_revoked_node_fails_without_waiting_for_its_timeout_and_resumes_with_a_new_credential() {
+    let cluster = cluster_with_volumes();
+    let (credential, serial) = issue(&cluster, "node app --volumes db");
+    let options = Options { timeout: Duration::from_secs(3600), ..Options::default() };
+    let client = Client::connect(&file_for(&cluster, &credential), options).unwrap();
+    let volume = client.volume("db").unwrap();
+    volume.write(0, &pattern(0, 0)).unwrap();
+
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    eventually("a read names the cause", || {
+        volume.read(0).is_err_and(|error| error.to_string().contains("is revoked"))
+    });
+    let error = volume.write(0, &pattern(0, 1)).unwrap_err();
+    assert!(error.to_string().contains("is revoked") && !error.is_outcome_unknown(), "{error}");
+
+    issue(&cluster, "node app --volumes db");
+    eventually("it reads again", || volume.read(0).is_ok());
+    assert_holds(&volume, 0..1, 0);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Failure};
 use crate::control::wrong_answer;
 use crate::messages::{Answer, Call};
 use crate::{Address, Control, CoordinatorEntry};
@@ -43,6 +43,9 @@ pub struct CoordinatorStatus {
     pub state: CoordinatorState,
     /// What it waits for, or why it did not answer.
     pub problem: Option<String>,
+    /// It answered, but will not talk to this caller.
+    #[serde(skip)]
+    pub refuses: bool,
 }
 
 impl Control {
@@ -61,14 +64,15 @@ impl Control {
     pub fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
-        let answer = self.racers.credential().map_err(|error| error.to_string()).and_then(|it| {
+        let credential = self.racers.credential().map_err(|it| Failure::Rejected(it.to_string()));
+        let answer = credential.and_then(|it| {
             Connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
-                .map_err(|error| error.to_string())
         });
+        let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
         let (pid, state, problem) = match answer {
             Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
             Ok(_) => unreachable(wrong_answer().to_string()),
-            Err(problem) => unreachable(problem),
+            Err(failure) => unreachable(failure.to_string()),
         };
         let leader = state == CoordinatorState::Leader;
         CoordinatorStatus {
@@ -78,6 +82,7 @@ impl Control {
             leader,
             state,
             problem,
+            refuses,
         }
     }
 }

@@ -27,4 +27,4 @@ pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
-pub use self::warnings::{Warning, name_some};
+pub use self::warnings::{Warning, count, name_some};

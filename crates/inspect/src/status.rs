@@ -11,8 +11,8 @@ use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
 use crate::census::Census;
-use crate::server_report::ServerReport;
-use crate::warnings::{Warning, warnings};
+use crate::server_report::{ServerReport, ServerState};
+use crate::warnings::{Warning, printable, warnings};
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
@@ -149,6 +149,23 @@ impl Status {
     /// Whether a majority of the coordinators follows a leader.
     pub fn has_leader(&self) -> bool {
         self.coordinators.iter().any(|coordinator| coordinator.leader)
+    }
+
+    /// Whether any process answered.
+    pub fn is_heard(&self) -> bool {
+        let pids = self.servers.iter().map(|it| it.pid);
+        pids.chain(self.coordinators.iter().map(|it| it.pid)).any(|pid| pid.is_some())
+    }
+
+    /// Why the caller was turned away, if no process let it in. Then the rest says nothing about
+    /// the cluster's health.
+    pub fn refusal(&self) -> Option<String> {
+        let coordinators = self.coordinators.iter().filter(|it| it.refuses);
+        let servers = self.servers.iter().filter(|it| it.state == ServerState::Mismatch);
+        let mut all = (coordinators.map(|it| (&it.address, &it.problem)))
+            .chain(servers.map(|it| (&it.address, &it.problem)));
+        let (address, problem) = all.next().filter(|_| !self.is_heard())?;
+        Some(format!("{address}: {}", printable(problem.as_ref()?)))
     }
 
     /// The cause of every warning, on one line.

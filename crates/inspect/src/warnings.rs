@@ -47,8 +47,8 @@ const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
     (
         ServerState::Down,
         "server-down",
-        "not running",
-        "start it with `onecopy server --id K --data DIR`, on its own directory unless that is lost",
+        "not running, or still starting",
+        "start it, on its own directory unless that is lost; if it runs, its log says what it waits for",
     ),
     (
         ServerState::Silent,
@@ -75,7 +75,7 @@ const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
         CoordinatorState::Unreachable,
         "coordinator-down",
         "cannot be reached",
-        "start it with `onecopy coordinator --id K --data DIR`, on its own directory unless that is lost",
+        "start it, on its own directory unless that is lost; if it runs, check the network",
     ),
     (
         CoordinatorState::Recovering,
@@ -142,7 +142,7 @@ fn moving(Status { shards, draining, .. }: &Status) -> Option<Warning> {
     let draining = name_some("server", draining).map(|names| format!(", and {names} must empty"));
     (shards.moving > 0 || draining.is_some()).then(|| Warning {
         code: "moving",
-        cause: format!("{} shards are moving{}", shards.moving, draining.unwrap_or_default()),
+        cause: format!("{} to move{}", count(shards.moving, "shard"), draining.unwrap_or_default()),
         remedy: "wait; a move needs its servers running, and room in another failure domain",
     })
 }
@@ -166,10 +166,20 @@ fn troubled<State: PartialEq>(
         let hit = processes.iter().filter(|(_, its_state, _)| its_state == state);
         let names = name_some(noun, hit.clone().map(|(id, ..)| id))?;
         let detail = hit.filter_map(|(.., problem)| *problem).next();
-        let detail = detail.map_or_else(String::new, |it| format!(" ({})", it.escape_debug()));
+        let detail = detail.map_or_else(String::new, |it| format!(" ({})", printable(it)));
         Some(Warning { code, cause: format!("{names}: {cause}{detail}"), remedy })
     };
     troubles.iter().filter_map(warn).collect()
+}
+
+/// Another process's words, with nothing in them that a terminal would obey.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+/// Such as "1 shard" or "2 shards".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 /// Such as "server 3" or "servers 1, 2 and 40 more". `None` if there are none.

@@ -2,6 +2,7 @@
 
 mod calls;
 mod doubts;
+mod refusals;
 mod world;
 
 use std::io;
@@ -140,6 +141,9 @@ impl Engine {
                 self.node.on_disconnected(&mut self.world.io(), server);
             }
             self.node.tick(&mut self.world.io());
+            if self.world.is_shut_out(clock::now()) {
+                self.node.fail_all(&mut self.world.io());
+            }
         }
         if self.standing() == Some(Standing::Superseded) {
             self.close();

@@ -1,6 +1,6 @@
 //! The node machine's outputs: connections to servers, callers' results and the copy log.
 
-use onecopy_auth::Credential;
+use onecopy_auth::{AuthError, Credential};
 use onecopy_cluster::ClusterFile;
 use onecopy_net::copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError, Poller, clock};
@@ -9,10 +9,11 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{NodeId, ServerId};
+use onecopy_wire::{NodeId, ServerId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::calls::{self, Calls};
+use super::refusals::Refusals;
 use crate::Counters;
 
 /// Who this node is, to servers and to the checker of copies.
@@ -37,6 +38,7 @@ pub(super) struct World {
     link_to: FxHashMap<ServerId, LinkId>,
     /// Servers whose outage is in the log already.
     reported: FxHashSet<ServerId>,
+    refusals: Refusals,
 }
 
 impl World {
@@ -51,6 +53,7 @@ impl World {
             file: file.clone(),
             link_to: FxHashMap::default(),
             reported: FxHashSet::default(),
+            refusals: Refusals::default(),
         }
     }
 
@@ -70,6 +73,9 @@ impl World {
         self.disconnect(server);
         self.counters.disconnections += 1;
         let is_news = self.reported.insert(server);
+        if matches!(error, NetError::Refused(_) | NetError::Auth(AuthError::Expired)) {
+            self.refusals.note(clock::now());
+        }
         if error.is_mismatch() {
             if self.calls.refusal.replace((server, error.to_string())).is_none() {
                 tracing::warn!("cannot use server {server}: {error}");
@@ -77,6 +83,12 @@ impl World {
         } else if is_news {
             tracing::info!("no connection to server {server}: {error}");
         }
+    }
+
+    /// Whether servers keep turning the node away, and none lets it in.
+    pub fn is_shut_out(&mut self, now: Time) -> bool {
+        let is_connected = || self.link_to.values().any(|&link| self.links.peer(link).is_some());
+        self.refusals.is_final(now, is_connected)
     }
 
     /// Sends everything, and then the end of each stream.

@@ -165,12 +165,17 @@ impl<F: Frames + ?Sized> Node<F> {
         self.sweep_frames(io);
     }
 
+    /// Fails what is outstanding, as if its time had run out.
+    pub fn fail_all(&mut self, io: &mut Io<'_, F>) {
+        self.fail_waiters(io, Time::NEVER);
+    }
+
     /// Hides every frame, tells the servers, and fails what is outstanding. Flush, then hang up.
     pub fn close(&mut self, io: &mut Io<'_, F>) {
         for shard in 0..self.shards.len() {
             self.leave_session(io, ShardId(shard as u32));
         }
-        self.fail_waiters(io, Time::NEVER);
+        self.fail_all(io);
         self.queues.clear();
     }
 
