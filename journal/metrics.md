@@ -28,3 +28,16 @@ The first histograms had no `+Inf` bucket. We had passed `f64::MAX` as the last 
 page parsed and the counts were right, so our own test passed; every `histogram_quantile` on the dashboard was empty.
 The test now wants a number from each panel's query, and from each series that a rule names. The dashboard itself has not
 been loaded into Grafana.
+
+## Who may scrape
+
+Counts are not secrets, but a payments company's request rate is its business, and every other port asks who calls.
+
+| option | verdict |
+|---|---|
+| Leave it open, on loopback | The first release. A remote Prometheus means opening it to all. |
+| Mutual TLS with the cluster's authority | Tried with Prometheus 2.42: `x509: malformed extension OID field`. Go reads no arc over 31 bits, and ours has 63, so every credential would have to be issued again. The HTTP thread would also have to follow revocations, and probes would need a second port. |
+| A token, in a file on each host | Not built: one more secret to hand to 48 machines. |
+| A token whose digest is in the cluster file | Chosen. Hosts have that file already, Prometheus needs one line, and a file without the key works as before. |
+
+The price is that the token crosses the network in the clear, and that replacing it takes a rolling restart.

@@ -54,6 +54,8 @@ pub enum Recipient {
         /// Its id
         id: u32,
     },
+    /// For Prometheus: a token, which counts while the cluster file lists it
+    Metrics,
 }
 
 #[derive(clap::Args)]
@@ -116,6 +118,7 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
         Recipient::Admin(user) => (Holder::Admin(user.name), user.valid_for),
         Recipient::Server { id } => (Holder::Server(ServerId(id)), None),
         Recipient::Coordinator { id } => (Holder::Coordinator(file.coordinator(id)?.id), None),
+        Recipient::Metrics => return issue_token(file, global),
     };
     let authority = file.authority()?;
     let is_same = |pass: &Pass| pass.holder.file_name() == holder.file_name();
@@ -130,6 +133,18 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
         );
     }
     global.print(&serde_json::json!({ "file": path, "serial": serial, "replaces": replaced }), text)
+}
+
+fn issue_token(file: &ClusterFile, global: &Global) -> Result<()> {
+    let (path, digest) = file.issue_metrics_token()?;
+    let listed = file.metrics_tokens.iter().chain([&digest]).map(ToString::to_string);
+    let text = format!(
+        "Wrote {}, for Prometheus. Put this at the top of each host's cluster file, and restart the \
+         processes one at a time:\nmetrics_tokens = {:?}",
+        path.display(),
+        Vec::from_iter(listed)
+    );
+    global.print(&serde_json::json!({ "file": path, "digest": digest }), text)
 }
 
 impl Row {

@@ -26,7 +26,7 @@ pub struct Options {
     /// The 1, 3 or 5 coordinators [default: three of the servers' hosts, far apart]
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
-    /// Serve metrics to other machines too, and not only on loopback. They need no credential
+    /// Serve metrics to other machines too, and not only on loopback
     #[arg(long)]
     expose_metrics: bool,
     #[command(flatten)]
@@ -51,8 +51,10 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         // Another cluster's file may be in the same directory.
         file.credentials.set_extension(file.id.to_string());
     }
-    file.save(path)?;
+    file.validate()?;
     file.create_credentials()?;
+    file.metrics_tokens.push(file.issue_metrics_token()?.1);
+    file.save(path)?;
     let start = |role, id| format!("onecopy {role} --id {id} --data DIR");
     let coordinators = file.coordinators.iter();
     let coordinators =
@@ -66,7 +68,7 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     let text = format!(
         "Wrote {shown}, and {keys}/ beside it. Give each host that file and, in {keys}/, only its \
          own\nserver-K.pem or coordinator-K.pem. Set ONECOPY_CLUSTER to the file there, and run:\n\n\
-         {table}"
+         {table}\n\nPrometheus needs {keys}/metrics.token."
     );
     global.print(&file, text)
 }

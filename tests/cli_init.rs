@@ -23,6 +23,8 @@ fn servers_on_one_host_get_their_own_ports_and_never_mirror_each_other() {
     assert_eq!(coordinators, ["a:7300", "b:7300", "[::1]:7300"]);
     assert_eq!(servers, ["a:7400", "a:7401", "b:7400", "b:7401", "[::1]:7400"]);
     assert_eq!(file.ram, 1 << 30);
+    let token = fs::read(file.credentials.join("metrics.token")).unwrap();
+    assert_eq!(file.metrics_tokens, [onecopy_auth::TokenDigest::of(&token)]);
     for shard in file.initial_map().unwrap().shards {
         assert_ne!(shard.home[0].0 / 2, shard.home[1].0 / 2);
     }

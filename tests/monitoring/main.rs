@@ -5,12 +5,14 @@ mod common;
 mod prometheus;
 mod top;
 
+use std::fs;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 
 use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::Placement;
-use onecopy_cluster::Address;
+use onecopy_cluster::{Address, ClusterFile};
 use onecopy_launch::Role;
 
 /// The status and the body of the answer to `request`.
@@ -41,6 +43,34 @@ fn total(cluster: &TestCluster, name: &str, label: &str) -> f64 {
     let series = pages.lines().filter(|it| it.starts_with(&format!("onecopy_{name}{{")));
     let series = series.filter(|line| line.contains(label));
     series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+/// Restarts the cluster with a token for `/metrics`, as `init` would give it. Returns its file.
+fn require_token(cluster: &mut TestCluster) -> PathBuf {
+    cluster.stop();
+    let issued = cluster.onecopy("credential issue metrics").ok();
+    let text = fs::read_to_string(cluster.file_path()).unwrap();
+    fs::write(cluster.file_path(), format!("{}\n{text}", issued.lines().last().unwrap())).unwrap();
+    cluster.start_all().unwrap();
+    cluster.settle();
+    cluster.file().credentials.join("metrics.token")
+}
+
+#[test]
+fn the_figures_need_the_token_and_the_probes_do_not() {
+    let mut cluster = TestCluster::start(2);
+    let token = fs::read_to_string(require_token(&mut cluster)).unwrap();
+    let digest = ClusterFile::load(cluster.file_path()).unwrap().metrics_tokens[0].to_string();
+    for address in targets(&cluster) {
+        let scrape = |header: &str| {
+            send(&address, format!("GET /metrics?x HTTP/1.0\r\n{header}\r\n\r\n").as_bytes())
+                .unwrap()
+        };
+        eventually("it is ready", || answers(&address, "/readyz", 200));
+        assert!(answers(&address, "/livez", 200) && answers(&address, "/metrics", 403));
+        assert_eq!(scrape(&format!("Authorization: Bearer {digest}")).0, 403);
+        assert!(scrape(&format!("authorization: bearer {token}")).1.contains("onecopy_ready"));
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use onecopy_launch::{Port, Role, spawn_tied};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
-use crate::{get, targets};
+use crate::{get, require_token, targets};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/monitoring/alerts.yml");
 
@@ -19,12 +19,14 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    fn start(cluster: &TestCluster) -> Self {
+    fn start(cluster: &mut TestCluster) -> Self {
+        let token = require_token(cluster);
         let config = json!({
             "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
             "rule_files": [RULES],
             "scrape_configs": [{
                 "job_name": "onecopy",
+                "authorization": { "credentials_file": token },
                 "static_configs": [{ "targets": targets(cluster) }],
             }],
         });
@@ -76,7 +78,7 @@ impl Drop for Prometheus {
 #[ignore = "needs prometheus"]
 fn every_panel_has_figures_and_alerts_follow_faults() {
     let mut cluster = TestCluster::start(2);
-    let prometheus = Prometheus::start(&cluster);
+    let prometheus = Prometheus::start(&mut cluster);
     cluster.onecopy("volume create db --size 1GiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();
 

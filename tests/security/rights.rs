@@ -7,13 +7,14 @@ use std::time::Duration;
 use onecopy_client::{Client, EngineOptions, EngineVolume, Placement, Source};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_wire::frame::{self, Caller};
+use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::session::{
     Action, Failure, Grant, Notice, Reason, Reply, Request, ToNode, ToServer, Write,
 };
 use onecopy_wire::{
-    BlockAddr, Bytes, Content, Incarnation, Member, NodeId, ServerId, ShardId, Term, Time, Version,
-    ZERO_BLOCK,
+    BLOCK_SIZE, BlockAddr, Bytes, Content, Incarnation, Member, NodeId, ServerId, ShardId, Term,
+    Time, Version, ZERO_BLOCK,
 };
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -113,7 +114,6 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
     }
     command_for(&cluster, &writer, "status").fails("does not allow inspecting servers");
     let file = file_for(&cluster, &writer);
-    Wire::greet(&file, ServerId(1), Caller::Admin).expect_refusal("does not allow inspecting");
     let as_server = Control::with_credential(&file, file.credential_of(server(0)).unwrap());
     assert!(as_server.delete_volume("db").unwrap_err().to_string().contains("does not allow"));
 
@@ -122,6 +122,39 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
     let caller = Caller::Server(Member { server: ServerId(0), incarnation: Incarnation(1) });
     wire.send(&frame::Hello { version: frame::WIRE_VERSION, cluster: file.id, caller });
     wire.expect_refusal("does not allow being server 0");
+}
+
+#[test]
+fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
+    let cluster = cluster_with_volumes();
+    cluster.onecopy("write db 3").stdin(&pattern(3, 0)).ok();
+    let (reader, _) = issue(&cluster, "node backup --volumes db --read-only");
+    let file = file_for(&cluster, &reader);
+    let id_of = |name| Control::new(&file).volumes().unwrap().named(name).unwrap().id;
+    let (shard, blocks) = (ShardId(0), 0..8);
+    let open = |_| Wire::open(&file, ServerId(1), Caller::Admin);
+    let mut wires = Vec::from_iter((0..onecopy_server::MAX_LISTERS).map(open));
+    for query in [
+        Query::Status,
+        Query::Digests(shard),
+        Query::Ram(Scope::Page(0)),
+        Query::Directory(Scope::Page(0)),
+        Query::Frames(NodeId(1), Scope::Page(0)),
+        Query::Versions(Vec::new()),
+        Query::PastEnd { shard, volume: id_of("db"), volumes_revision: 0 },
+        Query::Stored { shard, volume: id_of("other"), blocks, after: None },
+    ] {
+        wires[0].send(&query);
+        let answer = wires[0].receive();
+        let is_refused = matches!(&answer, Answer::Unavailable(why) if why.contains("not allow"));
+        assert!(is_refused, "{query:?} got {answer:?}");
+    }
+    Wire::greet(&file, ServerId(1), Caller::Admin).expect_refusal("limit of 64");
+    cluster.onecopy("audit").ok();
+
+    drop(wires);
+    let image = command_for(&cluster, &reader, "volume export db -").bytes();
+    assert_eq!(image.chunks(BLOCK_SIZE).nth(3).unwrap(), pattern(3, 0));
 }
 
 #[test]

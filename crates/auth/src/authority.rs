@@ -115,7 +115,7 @@ fn params(name: &str, host_names: impl IntoIterator<Item = String>) -> Certifica
 }
 
 /// Replaces a file in one step. At no moment can another user read it.
-fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
+pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
     let write = || -> io::Result<()> {
         let draft = path.with_added_extension(format!("{:08x}", rand::random::<u32>()));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;

@@ -13,6 +13,7 @@ mod error;
 mod pass;
 mod stream;
 mod tls;
+mod token;
 
 pub use authority::Authority;
 pub use channel::{Channel, MAX_RECORD};
@@ -20,3 +21,4 @@ pub use credential::{Credential, Encryption};
 pub use error::{AuthError, CredentialError};
 pub use pass::{Access, Holder, Pass};
 pub use stream::Stream;
+pub use token::TokenDigest;

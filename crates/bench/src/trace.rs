@@ -1,8 +1,8 @@
 //! Reads a trace: CSV with the header `node,op,block`.
 //!
 //! The way a file was saved (line ends, byte-order mark, spaces, letter case, blank lines, quotes,
-//! xz) makes no difference. Anything else is an error that names its line: no line is guessed at
-//! or skipped.
+//! separator, further columns, their order, xz) makes no difference. Anything else is an error
+//! that names its line: no line is guessed at or skipped.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -16,6 +16,7 @@ use onecopy_wire::BlockAddr;
 use crate::access::{Access, Op};
 
 const HEADER: [&str; 3] = ["node", "op", "block"];
+const SEPARATORS: [char; 3] = [',', ';', '\t'];
 /// No text starts with this byte, and every xz stream does.
 const XZ_FIRST_BYTE: u8 = 0xfd;
 const MAX_LINE_BYTES: u64 = 1024;
@@ -101,31 +102,43 @@ struct Row {
 
 fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
     let mut input = BufReader::new(DecodeReaderBytesBuilder::new().strip_bom(true).build(bytes));
-    let (mut rows, mut buffer, mut seen_header) = (Vec::new(), Vec::new(), false);
+    let (mut rows, mut buffer, mut columns) = (Vec::new(), Vec::new(), None);
     for number in 1.. {
         buffer.clear();
         if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut buffer)? == 0 {
             break;
         }
         let text = String::from_utf8_lossy(&buffer);
-        let line = Line { number, text: text.trim() };
+        let line = Line { number, text: text.trim_end_matches(['\r', '\n']) };
         if buffer.len() as u64 == MAX_LINE_BYTES {
             return Err(line.expected("a short line that ends in LF or CRLF", line.text));
-        } else if line.fields().all(str::is_empty) {
+        } else if line
+            .text
+            .chars()
+            .all(|c| c.is_whitespace() || c == '"' || SEPARATORS.contains(&c))
+        {
             continue;
         } else if rows.len() == MAX_ACCESSES {
             return Err(
                 line.expected("the end, as a trace has at most 200 million accesses", line.text)
             );
-        } else if seen_header {
-            rows.push(line.row()?);
-        } else if line.fields().map(str::to_ascii_lowercase).eq(HEADER) {
-            seen_header = true;
+        } else if let Some(columns) = &columns {
+            rows.push(line.row(columns)?);
         } else {
-            return Err(line.expected("the header node,op,block", line.text));
+            let found = SEPARATORS.into_iter().find_map(|separator| line.columns(separator));
+            columns =
+                Some(found.ok_or_else(|| line.expected("the header node,op,block", line.text))?);
         }
     }
     Ok(rows)
+}
+
+/// What the header says of the lines that follow.
+struct Columns {
+    separator: char,
+    count: usize,
+    /// The place of each of [`HEADER`].
+    places: [usize; 3],
 }
 
 struct Line<'a> {
@@ -134,19 +147,37 @@ struct Line<'a> {
 }
 
 impl Line<'_> {
-    /// No valid field holds a comma, a quote or a line break, so splitting is all that CSV needs.
-    fn fields(&self) -> impl Iterator<Item = &str> {
-        self.text.split(',').map(str::trim).map(|field| {
+    /// No field that counts holds a separator, and a line with one field too many is refused, so
+    /// splitting is all that CSV needs.
+    fn fields(&self, separator: char) -> impl Iterator<Item = &str> {
+        self.text.split(separator).map(str::trim).map(|field| {
             field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(field).trim()
         })
     }
 
-    fn row(&self) -> Result<Row, TraceError> {
-        let mut fields = self.fields();
-        let [Some(node), Some(op), Some(block), None] = std::array::from_fn(|_| fields.next())
-        else {
-            return Err(self.expected("the three fields node,op,block", self.text));
+    /// `None` unless it is a header that names each column once.
+    fn columns(&self, separator: char) -> Option<Columns> {
+        let names = Vec::from_iter(self.fields(separator).map(str::to_ascii_lowercase));
+        let place = |name| {
+            let first = names.iter().position(|it| it == name);
+            first.filter(|_| first == names.iter().rposition(|it| it == name))
         };
+        let [node, op, block] = HEADER.map(place);
+        Some(Columns { separator, count: names.len(), places: [node?, op?, block?] })
+    }
+
+    fn row(&self, columns: &Columns) -> Result<Row, TraceError> {
+        let (mut wanted, mut count) = ([""; 3], 0);
+        for field in self.fields(columns.separator) {
+            if let Some(index) = columns.places.iter().position(|&place| place == count) {
+                wanted[index] = field;
+            }
+            count += 1;
+        }
+        if count != columns.count {
+            return Err(self.expected("as many fields as the header has", self.text));
+        }
+        let [node, op, block] = wanted;
         let node = node.parse().map_err(|_| self.expected("a node number such as 0", node))?;
         let op = match op {
             "R" | "r" => Op::Read,
@@ -189,6 +220,10 @@ mod tests {
             PLAIN.replace('\n', "\r\n").into(),
             PLAIN.replace(',', " ,\t").into(),
             PLAIN.replace('\n', "\n\n  \n,,\n").into(),
+            PLAIN.replace(',', ";").into(),
+            PLAIN.replace(',', "\t").into(),
+            PLAIN.replace('\n', ",\n").into(),
+            "note\tblock\top\tnode\n\t900\tR\t7\na, b\t5\tW\t2\n\t5\tS\t7\n".into(),
             PLAIN.to_uppercase().into(),
             PLAIN.to_lowercase().into(),
             PLAIN.trim_end().into(),
@@ -212,8 +247,10 @@ mod tests {
             let error = Trace::read(text.as_bytes()).unwrap_err().to_string();
             assert!(error.starts_with("line 4: expected"), "{error}");
         }
-        let error = Trace::read(&b"0,R,1\n"[..]).unwrap_err().to_string();
-        assert!(error.starts_with("line 1: expected the header"), "{error}");
+        for text in ["0,R,1\n", "node,op,block,block\n0,R,1,2\n"] {
+            let error = Trace::read(text.as_bytes()).unwrap_err().to_string();
+            assert!(error.starts_with("line 1: expected the header"), "{error}");
+        }
     }
 
     #[test]

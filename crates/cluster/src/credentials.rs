@@ -3,7 +3,7 @@
 use std::env;
 use std::path::{Path, PathBuf};
 
-use onecopy_auth::{Authority, Credential, CredentialError, Holder};
+use onecopy_auth::{Authority, Credential, CredentialError, Holder, TokenDigest};
 
 use crate::{ClusterFile, Role};
 
@@ -28,6 +28,13 @@ impl ClusterFile {
         let authority = Authority::create(&self.credentials, self.id)?;
         let mut holders = self.roles().map(Holder::from).chain([Holder::first_admin()]);
         holders.try_for_each(|holder| authority.issue(holder, None).map(drop))
+    }
+
+    /// Makes a token for `/metrics` among the credentials, in place of the last. Returns its file,
+    /// and what to list in [`Self::metrics_tokens`].
+    pub fn issue_metrics_token(&self) -> Result<(PathBuf, TokenDigest), CredentialError> {
+        let path = self.credentials.join("metrics.token");
+        TokenDigest::issue(&path).map(|digest| (path, digest))
     }
 
     /// The authority, on the machine that has its key.

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_auth::Encryption;
+use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_protocol::map_rules;
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};
@@ -35,6 +35,9 @@ pub struct ClusterFile {
     /// See [`Encryption`].
     #[serde(default)]
     pub encryption: Encryption,
+    /// The tokens that `/metrics` asks for. With none, it asks for nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub metrics_tokens: Vec<TokenDigest>,
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
@@ -114,6 +117,7 @@ impl ClusterFile {
             credentials: default_credentials(),
             credential: None,
             encryption: Encryption::default(),
+            metrics_tokens: Vec::new(),
             ram: default_ram(),
             flash_latency: Duration::ZERO,
             flash_cache: 0,

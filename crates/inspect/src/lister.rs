@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{AuthError, CredentialError};
 use onecopy_cluster::{ClusterFile, Control, ControlError};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, Query};
@@ -22,10 +21,6 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum ListError {
-    #[error(transparent)]
-    Credential(#[from] CredentialError),
-    #[error(transparent)]
-    Forbidden(#[from] AuthError),
     #[error("the primary of shard {0} does not answer ({1}); see `onecopy status`")]
     Silent(ShardId, String),
     #[error(transparent)]
@@ -44,7 +39,6 @@ pub struct Lister {
 impl Lister {
     /// `patience` is how long a shard may be without a primary that answers.
     pub fn new(file: &ClusterFile, patience: Duration) -> Result<Self, ListError> {
-        file.client_credential()?.holder().check_inspector()?;
         let control = Control::new(file).with_timeout(patience);
         let map = control.map()?;
         Ok(Self { file: file.clone(), control, patience, map, links: BTreeMap::new() })

@@ -11,6 +11,13 @@ const MAX_REQUEST: usize = 8 << 10;
 const PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+pub struct Request {
+    /// Without its query.
+    pub path: String,
+    /// The bearer token of its `Authorization` header.
+    pub token: Option<String>,
+}
+
 pub struct Response {
     pub status: &'static str,
     pub kind: &'static str,
@@ -23,10 +30,10 @@ impl Response {
     }
 }
 
-/// Answers each path with `respond`, on threads that last as long as the process.
+/// Answers each request with `respond`, on threads that last as long as the process.
 pub fn serve(
     listener: TcpListener,
-    respond: impl Fn(&str) -> Response + Send + Sync + 'static,
+    respond: impl Fn(&Request) -> Response + Send + Sync + 'static,
 ) -> io::Result<()> {
     let respond = Arc::new(respond);
     let thread = || thread::Builder::new().name("metrics".into());
@@ -46,9 +53,9 @@ pub fn serve(
     thread().spawn(accept).map(drop)
 }
 
-fn answer(mut stream: TcpStream, respond: &dyn Fn(&str) -> Response) -> io::Result<()> {
-    let Response { status, kind, body } = match read_path(&mut stream)? {
-        Some(path) => respond(&path),
+fn answer(mut stream: TcpStream, respond: &dyn Fn(&Request) -> Response) -> io::Result<()> {
+    let Response { status, kind, body } = match read_request(&mut stream)? {
+        Some(request) => respond(&request),
         None => Response::text("400 Bad Request", "send a plain HTTP GET of at most 8 KiB"),
     };
     let head =
@@ -57,8 +64,8 @@ fn answer(mut stream: TcpStream, respond: &dyn Fn(&str) -> Response) -> io::Resu
     stream.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
 }
 
-/// The path without its query, if the request is a GET.
-fn read_path(stream: &mut TcpStream) -> io::Result<Option<String>> {
+/// `None` unless it is a GET.
+fn read_request(stream: &mut TcpStream) -> io::Result<Option<Request>> {
     let (started, mut bytes, mut length) = (Instant::now(), [0; MAX_REQUEST], 0);
     loop {
         // Once no time is left, this fails.
@@ -70,9 +77,17 @@ fn read_path(stream: &mut TcpStream) -> io::Result<Option<String>> {
         match request.parse(&bytes[..length]) {
             Ok(httparse::Status::Partial) if count > 0 && length < MAX_REQUEST => {}
             Ok(httparse::Status::Complete(_)) if request.method == Some("GET") => {
-                return Ok(request.path.and_then(|it| it.split('?').next()).map(String::from));
+                let path = request.path.and_then(|it| it.split('?').next());
+                let token = bearer_token(request.headers);
+                return Ok(path.map(|path| Request { path: path.into(), token }));
             }
             _ => return Ok(None),
         }
     }
+}
+
+fn bearer_token(headers: &[httparse::Header<'_>]) -> Option<String> {
+    let header = headers.iter().find(|it| it.name.eq_ignore_ascii_case("authorization"))?;
+    let (scheme, token) = str::from_utf8(header.value).ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().into())
 }

@@ -2,7 +2,8 @@
 //!
 //! It has its own threads and port, and learns all that it shows by asking its process as a tool
 //! would. So it shares no lock with the data path, and it sees a stuck process as callers do. It
-//! shows counts and states only: no name of a volume or a node, and no block.
+//! shows counts and states only: no name of a volume or a node, and no block. The figures go only
+//! to a caller with one of the cluster file's tokens, if it lists any.
 
 mod coordinator;
 mod http;
@@ -13,10 +14,11 @@ use std::io;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use onecopy_auth::TokenDigest;
 use onecopy_cluster::{Address, ClusterFile, Role};
 use parking_lot::Mutex;
 
-use crate::http::Response;
+use crate::http::{Request, Response};
 use crate::metrics::Metrics;
 
 /// However often it is asked, it asks its process no more often than this.
@@ -40,10 +42,14 @@ type Reading = (Health, Metrics);
 pub fn start(file: &ClusterFile, role: Role) {
     let started = match role {
         Role::Server(id) => file.server(id).ok().and_then(|entry| {
-            Some(serve(entry.metrics.as_ref()?, server::reader(file.clone(), entry.clone())))
+            Some(serve(file, entry.metrics.as_ref()?, server::reader(file.clone(), entry.clone())))
         }),
         Role::Coordinator(id) => file.coordinator(id).ok().and_then(|entry| {
-            Some(serve(entry.metrics.as_ref()?, coordinator::reader(file.clone(), entry.clone())))
+            Some(serve(
+                file,
+                entry.metrics.as_ref()?,
+                coordinator::reader(file.clone(), entry.clone()),
+            ))
         }),
     };
     if let Some(Err(cause)) = started {
@@ -51,10 +57,19 @@ pub fn start(file: &ClusterFile, role: Role) {
     }
 }
 
-fn serve(address: &Address, read: impl FnMut() -> Reading + Send + 'static) -> io::Result<()> {
+fn serve(
+    file: &ClusterFile,
+    address: &Address,
+    read: impl FnMut() -> Reading + Send + 'static,
+) -> io::Result<()> {
     let listener = TcpListener::bind(address.listen_on())?;
     let state = Mutex::new((read, None::<(Instant, Reading)>));
-    http::serve(listener, move |path| {
+    let tokens = file.metrics_tokens.clone();
+    http::serve(listener, move |Request { path, token }| {
+        let is_known = |token: &String| tokens.contains(&TokenDigest::of(token.as_bytes()));
+        if path == "/metrics" && !tokens.is_empty() && !token.as_ref().is_some_and(is_known) {
+            return Response::text("403 Forbidden", "send metrics.token as a bearer token");
+        }
         let (read, latest) = &mut *state.lock();
         latest.take_if(|(taken, _)| taken.elapsed() > FRESH);
         let (_, (health, metrics)) = latest.get_or_insert_with(|| {

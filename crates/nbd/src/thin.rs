@@ -28,8 +28,8 @@ impl Thin {
         Self { file: file.clone(), lister: None }
     }
 
-    /// `None` if every block must be looked at: the range is short, the gateway's credential is not
-    /// an administrator's, or a primary does not answer just now.
+    /// `None` if every block must be looked at: the range is short, or a primary does not answer
+    /// just now.
     pub fn visits(&mut self, volume: VolumeId, bytes: &Range<u64>) -> Option<Visits> {
         if bytes.end - bytes.start < LONG {
             return None;

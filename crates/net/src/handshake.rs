@@ -51,6 +51,8 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
         (Caller::Server(it), _) => {
             Err(holder.may_not(format!("being server {}", it.server)).into())
         }
+        // The server lets it only list its own volumes.
+        (Caller::Admin, Holder::Node(..)) => Ok(Caller::Admin),
         // A server asks itself for its metrics.
         (Caller::Admin, _) if *holder == own.holder() => Ok(Caller::Admin),
         (Caller::Admin, _) => Ok(holder.check_inspector().map(|()| Caller::Admin)?),

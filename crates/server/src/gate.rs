@@ -1,10 +1,11 @@
 //! Accepts connections, and limits each kind so that none can crowd out a partner or the store.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 
-use onecopy_net::Links;
+use onecopy_net::{LinkId, Links};
 
 use crate::network::Remote;
 
@@ -12,6 +13,8 @@ use crate::network::Remote;
 pub const MAX_NODES: usize = 4096;
 /// The most tools that a server is connected to.
 pub const MAX_TOOLS: usize = 128;
+/// The most tools with a node's credential. They are counted apart, to keep no administrator out.
+pub const MAX_LISTERS: usize = 64;
 /// The most connections that have yet to say hello. Each further one ends the oldest.
 pub const MAX_STRANGERS: usize = 512;
 /// The open files kept for the store, partners and coordinators.
@@ -31,6 +34,7 @@ pub struct Full {
 pub struct Gate {
     listener: TcpListener,
     max_nodes: usize,
+    origins: BTreeMap<LinkId, SocketAddr>,
     /// Connections may be waiting to be accepted.
     pub knocked: bool,
     /// The last accept failed, and left its connection waiting.
@@ -40,22 +44,20 @@ pub struct Gate {
 impl Gate {
     /// A gate for a process that may have `open_files` open.
     pub fn new(listener: TcpListener, open_files: u64) -> Self {
-        let spare = (open_files as usize).saturating_sub(OWN_FILES + MAX_TOOLS + MAX_STRANGERS);
+        let reserved = OWN_FILES + MAX_TOOLS + MAX_LISTERS + MAX_STRANGERS;
+        let spare = (open_files as usize).saturating_sub(reserved);
         let max_nodes = spare.clamp(1, MAX_NODES);
         if max_nodes < MAX_NODES {
             tracing::info!("the limit on open files leaves room for {max_nodes} database nodes");
         }
-        Self { listener, max_nodes, knocked: false, jammed: false }
+        Self { listener, max_nodes, origins: BTreeMap::new(), knocked: false, jammed: false }
     }
 
     /// Accepts some of the waiting connections. After an error, the rest wait for a retry.
     pub fn accept(&mut self, links: &mut Links<Remote>) -> std::io::Result<()> {
         for _ in 0..ACCEPTS_PER_ROUND {
             match self.listener.accept() {
-                Ok((socket, _)) => {
-                    make_room_for_stranger(links);
-                    links.accept(socket, Remote::Stranger);
-                }
+                Ok((socket, origin)) => self.let_in(socket, origin, links),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     self.knocked = false;
@@ -71,26 +73,34 @@ impl Gate {
         self.knocked |= self.jammed;
     }
 
-    pub fn room_for_node(&self, links: &Links<Remote>) -> Result<(), Full> {
-        room(links, Remote::Node, Full { limit: self.max_nodes, kind: "database nodes" })
+    /// Fails if there is no place for one more of this kind.
+    pub fn room_for(&self, remote: Remote, links: &Links<Remote>) -> Result<(), Full> {
+        let (limit, kind) = match remote {
+            Remote::Node => (self.max_nodes, "database nodes"),
+            Remote::Tool => (MAX_TOOLS, "connections from tools"),
+            Remote::Lister => (MAX_LISTERS, "connections that list a node's volumes"),
+            Remote::Stranger => (MAX_STRANGERS, "connections that have not said hello"),
+            Remote::Partner(_) => return Ok(()),
+        };
+        if links.tagged(remote).count() < limit { Ok(()) } else { Err(Full { limit, kind }) }
     }
 
-    pub fn room_for_tool(&self, links: &Links<Remote>) -> Result<(), Full> {
-        room(links, Remote::Tool, Full { limit: MAX_TOOLS, kind: "connections from tools" })
+    /// Where a link came from, if it is one of the latest. Its socket may be gone by now.
+    pub fn origin(&self, link: LinkId) -> Option<SocketAddr> {
+        self.origins.get(&link).copied()
     }
-}
 
-fn room(links: &Links<Remote>, remote: Remote, full: Full) -> Result<(), Full> {
-    if links.tagged(remote).count() < full.limit { Ok(()) } else { Err(full) }
-}
-
-/// A real caller says hello at once, so the oldest stranger is the least likely to be one.
-fn make_room_for_stranger(links: &mut Links<Remote>) {
-    let full = Full { limit: MAX_STRANGERS, kind: "connections that have not said hello" };
-    if let Err(full) = room(links, Remote::Stranger, full)
-        && let Some(oldest) = links.tagged(Remote::Stranger).min()
-    {
-        links.refuse(oldest, &full.to_string());
+    fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
+        // A real caller says hello at once, so the oldest stranger is the least likely to be one.
+        if let Err(full) = self.room_for(Remote::Stranger, links)
+            && let Some(oldest) = links.tagged(Remote::Stranger).min()
+        {
+            links.refuse(oldest, &full.to_string());
+        }
+        self.origins.insert(links.accept(socket, Remote::Stranger), origin);
+        if self.origins.len() > MAX_STRANGERS {
+            self.origins.pop_first();
+        }
     }
 }
 

@@ -23,13 +23,15 @@ pub enum Remote {
     Node,
     Partner(ServerId),
     Tool,
+    /// A tool with a database node's credential.
+    Lister,
 }
 
 impl fmt::Display for Remote {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Stranger => f.write_str("an unknown caller"),
-            Self::Node => f.write_str("a database node"),
+            Self::Node | Self::Lister => f.write_str("a database node"),
             Self::Partner(server) => write!(f, "server {server}"),
             Self::Tool => f.write_str("a tool"),
         }

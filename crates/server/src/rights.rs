@@ -3,10 +3,14 @@
 //! A checksum catches accidents, but anyone can make other bytes fit one. So a node's bytes are
 //! taken only for a volume that it could write anyway, and otherwise the block is reloaded.
 
-use onecopy_auth::Access;
+use onecopy_auth::{Access, Holder};
+use onecopy_net::{LinkId, Links};
 use onecopy_protocol::server::Server;
+use onecopy_wire::inspect::Query;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
 use onecopy_wire::{Version, VolumeId};
+
+use crate::network::Remote;
 
 /// What becomes of a message.
 pub enum Ruling {
@@ -14,6 +18,20 @@ pub enum Ruling {
     Pass,
     Ignore,
     Answer(ToNode<'static>),
+}
+
+/// What the other end of a link is held to, if it has a database node's credential.
+pub fn limits(links: &Links<Remote>, link: LinkId) -> Option<&Access> {
+    match &links.peer(link)?.holder {
+        Holder::Node(_, access) => Some(access),
+        _ => None,
+    }
+}
+
+/// It may ask which blocks of its own volumes hold data, as it could learn that by reading them.
+pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
+    let Query::Stored { volume, .. } = query else { return false };
+    server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
 pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> Ruling {

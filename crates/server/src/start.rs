@@ -29,8 +29,9 @@ use crate::{ServerError, arena};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
-/// Such a server says what it waits for once in this many checks.
+/// Such a server says what it waits for after a second, and then once in this many checks.
 const CHECKS_PER_WARNING: u64 = 100;
+const FIRST_WARNING: u64 = 10;
 /// How many reads the disk behind a flash cache serves at once.
 const DISK_QUEUE: usize = 32;
 /// With this many updates unread, the map link waits.
@@ -127,7 +128,7 @@ fn wait_for_map(
         match link.first_map(STOP_CHECK) {
             Ok(map) if !store.is_ahead_of(&map) => return Ok(Some(map)),
             Ok(_) | Err(ControlError::SetBack) => return Err(ServerError::MapLost),
-            Err(error) if checks.is_multiple_of(CHECKS_PER_WARNING) => {
+            Err(error) if checks % CHECKS_PER_WARNING == FIRST_WARNING => {
                 tracing::warn!("still waiting for the map: {error}");
             }
             Err(_) => {}

@@ -9,6 +9,7 @@ use onecopy_wire::{Member, NodeId, ServerId};
 
 use super::EventLoop;
 use crate::network::{Network, Remote};
+use crate::rights;
 
 impl EventLoop {
     pub(super) fn accept(&mut self) {
@@ -26,7 +27,7 @@ impl EventLoop {
     }
 
     fn admit_node(&mut self, link: LinkId, node: NodeId, dial: u64, label: &str) {
-        if let Err(full) = self.gate.room_for_node(&self.machine.net.links) {
+        if let Err(full) = self.gate.room_for(Remote::Node, &self.machine.net.links) {
             return self.refuse(link, &full);
         }
         // The greeting goes first, as the machine may have something to say at once.
@@ -46,8 +47,11 @@ impl EventLoop {
     }
 
     fn admit_tool(&mut self, link: LinkId) {
-        match self.gate.room_for_tool(&self.machine.net.links) {
-            Ok(()) => self.machine.net.links.welcome(link, self.me, Remote::Tool),
+        let links = &mut self.machine.net.links;
+        let remote =
+            if rights::limits(links, link).is_some() { Remote::Lister } else { Remote::Tool };
+        match self.gate.room_for(remote, links) {
+            Ok(()) => links.welcome(link, self.me, remote),
             Err(full) => self.refuse(link, &full),
         }
     }
@@ -68,7 +72,8 @@ impl EventLoop {
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
         if error.is_mismatch() || matches!(error, NetError::Stalled(_)) {
-            self.complain(format_args!("the connection with {remote} ended: {error}"));
+            let at = self.gate.origin(link).map(|it| format!(" at {it}")).unwrap_or_default();
+            self.complain(format_args!("the connection with {remote}{at} ended: {error}"));
         }
         self.forget(link, remote, error);
     }
@@ -76,7 +81,7 @@ impl EventLoop {
     /// Tells all who knew of a link that it is closed.
     pub(super) fn forget(&mut self, link: LinkId, remote: Remote, cause: &dyn Display) {
         match remote {
-            Remote::Stranger => {}
+            Remote::Stranger | Remote::Lister => {}
             Remote::Node => {
                 self.relays.node_left(link, &mut self.machine.net.links);
                 self.machine.apply(|server, io| server.on_node_down(io, ConnId(link.0)));

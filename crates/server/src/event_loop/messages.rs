@@ -1,6 +1,5 @@
 //! What nodes, partners and tools say on an open link.
 
-use onecopy_auth::{Holder, Pass};
 use onecopy_net::{Inbox, LinkEvent, LinkId, clock};
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
@@ -34,7 +33,7 @@ impl EventLoop {
         let handled = match remote {
             Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),
             Remote::Partner(partner) => decode(body).map(|it| self.on_peer_message(partner, it)),
-            Remote::Tool => decode(body).map(|query| self.on_query(link, &query)),
+            Remote::Tool | Remote::Lister => decode(body).map(|query| self.on_query(link, &query)),
             Remote::Stranger => unreachable!("a hello is answered before the next frame is read"),
         };
         if let Err(malformed) = handled {
@@ -45,7 +44,7 @@ impl EventLoop {
 
     fn on_node_message(&mut self, link: LinkId, mut message: ToServer<'_>) {
         let links = &mut self.machine.net.links;
-        if let Some(Pass { holder: Holder::Node(_, access), .. }) = links.peer(link) {
+        if let Some(access) = rights::limits(links, link) {
             match rights::screen(access, &self.machine.server, &mut message) {
                 Ruling::Pass => {}
                 Ruling::Ignore => return,
@@ -79,6 +78,12 @@ impl EventLoop {
 
     fn on_query(&mut self, tool: LinkId, query: &Query) {
         let links = &mut self.machine.net.links;
+        if let Some(access) = rights::limits(links, tool)
+            && !rights::may_ask(access, &self.machine.server, query)
+        {
+            let refusal = "a database node's credential does not allow inspecting servers";
+            return links.send(tool, &Answer::Unavailable(refusal.into()));
+        }
         self.relays.withdraw(tool, links);
         let too_many =
             |most| Answer::Unavailable(format!("a query may name {most} blocks at most"));
