@@ -37,7 +37,9 @@ struct Aligned(Block);
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    println!("bare p50 us, two at once | one at a time p50 p99 us, cores | 256 at a time /s, cores");
+    println!(
+        "bare p50 us, two at once | one at a time p50 p99 us, cores | 256 at a time /s, cores"
+    );
     for binary in (0..options.rounds).flat_map(|_| &options.binaries) {
         let dir = tempfile::tempdir_in(&options.dir)?;
         let [alone, paired] = [1, 2].map(|writers| bare_writes(dir.path(), writers));

@@ -36,6 +36,19 @@ pub fn give_way(now: Time) -> Time {
     back
 }
 
+/// Asks `probe` until it answers, for at most `limit` and only while that pays.
+pub fn until<T>(limit: Duration, mut probe: impl FnMut() -> Option<T>) -> Option<T> {
+    let mut now = clock::now();
+    let end = now + limit;
+    while now < end && pays(now) {
+        if let answer @ Some(_) = probe() {
+            return answer;
+        }
+        now = give_way(now);
+    }
+    None
+}
+
 #[derive(Clone, Copy)]
 struct Rest {
     /// Its place in [`RESTS`].

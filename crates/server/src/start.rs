@@ -88,8 +88,16 @@ pub fn start(
 
 fn tier_options(file: &ClusterFile) -> TierOptions {
     TierOptions {
-        flash: StoreOptions { read_latency: file.flash_latency, ..StoreOptions::default() },
-        disk: StoreOptions { read_latency: file.disk_latency, queue_depth: DISK_QUEUE },
+        flash: StoreOptions {
+            read_latency: file.flash_latency,
+            poll: file.poll,
+            ..StoreOptions::default()
+        },
+        disk: StoreOptions {
+            read_latency: file.disk_latency,
+            queue_depth: DISK_QUEUE,
+            poll: Duration::ZERO,
+        },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     }
 }

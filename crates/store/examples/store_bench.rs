@@ -18,6 +18,8 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SHARDS: usize = 16;
 const BLOCKS: u64 = 16_384;
+/// As a server's default.
+const POLL: Duration = Duration::from_micros(500);
 
 #[repr(align(4096))]
 struct Aligned(Block);
@@ -30,7 +32,8 @@ struct Bench {
 
 impl Bench {
     fn open(dir: &Path, read_latency: Duration) -> Result<Self> {
-        let store = Store::open(dir, StoreOptions { read_latency, ..StoreOptions::default() })?;
+        let options = StoreOptions { read_latency, poll: POLL, ..StoreOptions::default() };
+        let store = Store::open(dir, options)?;
         Ok(Self { store, started: Instant::now(), version: Version::ZERO })
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use onecopy_wire::BlockAddr;
 
@@ -19,7 +20,7 @@ pub fn damage_block(dir: &Path, addr: BlockAddr) -> Result<bool, StoreError> {
 }
 
 fn damage(path: &Path, addr: BlockAddr) -> Result<bool, Unusable> {
-    let device = FileDevice::open(path)?;
+    let device = FileDevice::open(path, Duration::ZERO)?;
     let is_stopped = device.lock().is_ok();
     let mut found = Recovered::read(&device)?;
     // Another commit must follow the block's, or the damage would pass for a torn write.

@@ -4,8 +4,10 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
+use onecopy_net::spin;
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::device::Device;
@@ -56,25 +58,28 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(device: Arc<dyn Device>) -> io::Result<Self> {
+    /// The writer polls for `poll` after each job, as a sleeper would start the next one late.
+    pub fn start(device: Arc<dyn Device>, poll: Duration) -> io::Result<Self> {
         let (finish, finished) = unbounded();
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let mut workers =
             Self { device, queues: None, threads: Vec::new(), finish, finished, signal };
         if !workers.device.is_memory() {
-            let reads = workers.spawn("store-read", READERS)?;
-            workers.queues = Some(Queues { reads, writes: workers.spawn("store-write", 1)? });
+            let reads = workers.spawn("store-read", READERS, Duration::ZERO)?;
+            workers.queues = Some(Queues { reads, writes: workers.spawn("store-write", 1, poll)? });
         }
         Ok(workers)
     }
 
-    fn spawn(&mut self, name: &str, count: usize) -> io::Result<Sender<Job>> {
+    fn spawn(&mut self, name: &str, count: usize, poll: Duration) -> io::Result<Sender<Job>> {
         let (queue, jobs) = unbounded::<Job>();
         for _ in 0..count {
             let (jobs, finish) = (jobs.clone(), self.finish.clone());
             let (device, signal) = (self.device.clone(), self.signal.clone());
             self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
-                for job in jobs {
+                let next =
+                    || spin::until(poll, || jobs.try_recv().ok()).or_else(|| jobs.recv().ok());
+                while let Some(job) = next() {
                     finish.send(job.run(&*device)).expect("the store outlives its threads");
                     rustix::io::write(&signal, &1u64.to_ne_bytes())
                         .expect("the count is far from full");

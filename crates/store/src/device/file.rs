@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
@@ -37,14 +38,15 @@ impl FileDevice {
         fs::rename(&draft, path)
     }
 
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Writes and syncs poll for `poll` before they sleep.
+    pub fn open(path: &Path, poll: Duration) -> io::Result<Self> {
         let kind = file_system(path)?;
         let direct = kind != "tmpfs";
         let flags = if direct { libc::O_DIRECT } else { 0 };
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        Ok(Self { file, kind, aio: direct.then(Aio::new).transpose()?.map(Mutex::new) })
+        Ok(Self { file, kind, aio: direct.then(|| Aio::new(poll)).transpose()?.map(Mutex::new) })
     }
 
     fn allocate(&self, how: FallocateFlags, slots: Range<Slot>) -> io::Result<()> {
@@ -111,7 +113,10 @@ impl Device for FileDevice {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        match &self.aio {
+            Some(aio) => aio.lock().sync(&self.file),
+            None => self.file.sync_data(),
+        }
     }
 }
 

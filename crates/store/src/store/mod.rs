@@ -33,11 +33,13 @@ pub struct StoreOptions {
     pub read_latency: Duration,
     /// How many reads are served at once.
     pub queue_depth: usize,
+    /// How long the writer polls, for the device or its next commit, before it sleeps.
+    pub poll: Duration,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { read_latency: Duration::ZERO, queue_depth: 128 }
+        Self { read_latency: Duration::ZERO, queue_depth: 128, poll: Duration::ZERO }
     }
 }
 
@@ -74,7 +76,7 @@ impl Store {
             if !path.try_exists()? {
                 FileDevice::create(&path, &empty_heads())?;
             }
-            let device = FileDevice::open(&path)?;
+            let device = FileDevice::open(&path, options.poll)?;
             device.lock()?;
             Self::on(Arc::new(device), path.clone(), options)
         };
@@ -102,7 +104,7 @@ impl Store {
             sweep: Sweep::default(),
             space,
             reads: Reads::new(options.read_latency, options.queue_depth),
-            workers: Workers::start(device)?,
+            workers: Workers::start(device, options.poll)?,
             blank: ShardState::default(),
             staged: Ticket(0),
             durable: Ticket(0),

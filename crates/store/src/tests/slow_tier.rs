@@ -14,8 +14,10 @@ const INSTANT: Duration = Duration::from_nanos(1);
 #[test]
 fn reads_finish_exactly_at_the_floor_and_a_queue_depth_at_a_time() {
     let [_, dir] = directories();
-    let mut driver =
-        Driver::in_dir(dir.path(), StoreOptions { read_latency: FLOOR, queue_depth: 4 });
+    let mut driver = Driver::in_dir(
+        dir.path(),
+        StoreOptions { read_latency: FLOOR, queue_depth: 4, ..Default::default() },
+    );
     driver.write(0..6);
     driver.idle();
     (0..10).for_each(|number| driver.read(block(number)));
@@ -34,7 +36,8 @@ fn reads_finish_exactly_at_the_floor_and_a_queue_depth_at_a_time() {
 #[test]
 fn a_queued_read_keeps_its_version_through_any_number_of_overwrites() {
     let [_, dir] = directories();
-    let options = StoreOptions { read_latency: Duration::from_secs(1), queue_depth: 1 };
+    let options =
+        StoreOptions { read_latency: Duration::from_secs(1), queue_depth: 1, ..Default::default() };
     let mut driver = Driver::in_dir(dir.path(), options);
     driver.write([0]);
     (0..2).for_each(|_| driver.read(block(0)));
