@@ -57,13 +57,16 @@ pub struct Options {
     /// Skip the audit that follows the run, while the nodes still hold their caches
     #[arg(long)]
     pub no_audit: bool,
+    /// Also report the RAM hits of all shards but those that this server leads at the start
+    #[arg(long, value_name = "ID")]
+    pub apart_from: Option<u32>,
     /// Start no nodes here, but wait on this port for --nodes of them to --join
     #[arg(long, value_name = "IP:PORT", conflicts_with = "trace")]
     pub listen: Option<SocketAddr>,
     /// Be one node of the run that listens there, which sets everything else
     #[arg(long, value_name = "HOST:PORT")]
     #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed"])]
-    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "listen"])]
+    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen"])]
     pub join: Option<String>,
 }
 

@@ -37,6 +37,8 @@ pub(crate) struct Setup {
     /// A core for this node alone, on the machine of the run.
     pub core: Option<usize>,
     pub script: Script,
+    /// For each shard, whether its RAM hits are also tallied as others'. Empty if none are.
+    pub other_shards: Vec<bool>,
 }
 
 /// One node's part of the load.

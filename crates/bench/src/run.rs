@@ -9,6 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Status, Verdict};
 use onecopy_launch::cores;
+use onecopy_wire::ServerId;
+use onecopy_wire::map::ClusterMap;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::crew::Crew;
@@ -47,6 +49,10 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     if options.no_victim_cache {
         volume.control.set_victim_cache(&volume.name, false)?;
     }
+    let other_shards = match options.apart_from {
+        Some(server) => shards_not_led_by(ServerId(server), &volume.control.map()?)?,
+        None => Vec::new(),
+    };
     let shared = SharedFile::new(plan.nodes, plan.pages).context("cannot make the ledger")?;
     let mut crew = match options.listen {
         None => {
@@ -63,6 +69,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         cache_blocks: plan.cache_blocks,
         core: cores.as_ref().map(|cores| cores[node as usize]),
         script: plan.script(node),
+        other_shards: other_shards.clone(),
     })?;
     let mut run = Run { plan: &plan, crew, interrupted, faults: Faults::default() };
 
@@ -93,6 +100,13 @@ fn capacity(status: &Status) -> Result<Capacity> {
     }
     let ram_blocks = status.servers.iter().map(|server| server.ram_capacity).sum();
     Ok(Capacity { servers: status.servers.len() as u32, ram_blocks })
+}
+
+fn shards_not_led_by(server: ServerId, map: &ClusterMap) -> Result<Vec<bool>> {
+    let leaders = map.shards.iter().map(|entry| entry.primary.map(|it| it.server));
+    let others = Vec::from_iter(leaders.map(|leader| leader != Some(server)));
+    ensure!(others.contains(&false), "server {server} leads no shard; see `onecopy status`");
+    Ok(others)
 }
 
 fn check(interrupted: &AtomicBool) -> Result<()> {

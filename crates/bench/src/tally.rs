@@ -28,6 +28,8 @@ pub(crate) struct Tally {
     pub flash: Waits,
     pub hot_block: Waits,
     pub write: Waits,
+    /// Some of the RAM hits again.
+    pub other_shards: Waits,
     /// From when a request was due until it was made.
     pub lateness: Waits,
     pub index_misses: u64,
@@ -63,6 +65,7 @@ impl Tally {
         self.flash.add(&other.flash);
         self.hot_block.add(&other.hot_block);
         self.write.add(&other.write);
+        self.other_shards.add(&other.other_shards);
         self.lateness.add(&other.lateness);
         self.index_misses += other.index_misses;
         self.scan_misses += other.scan_misses;

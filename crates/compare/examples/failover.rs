@@ -54,15 +54,19 @@ fn main() -> Result<()> {
     // On a thread of its own, so that `bench` finds the cores that the servers leave.
     let started = thread::scope(|scope| scope.spawn(|| start(&options, &dir)).join());
     let mut cluster = started.expect("no panic")?;
-    println!("fault reads/s | RAM hit p50 p99 us | longest read, write ms | settled s");
+    println!(
+        "fault reads/s | RAM hit p50 p99 us | other shards' | longest read, write ms | settled s"
+    );
     for &fault in &options.faults {
         let (report, settled) = measure(&options, &mut cluster, fault)?;
         let field = |path| report.pointer(path).and_then(Value::as_f64).context(path);
         println!(
-            "{fault:?} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {settled:.1?}",
+            "{fault:?} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {settled:.1?}",
             field("/reads_per_s")?,
             field("/latency_us/ram_hit/p50")?,
             field("/latency_us/ram_hit/p99")?,
+            field("/latency_us/other_shards/p50")?,
+            field("/latency_us/other_shards/p99")?,
             field("/latency_us/all_misses/max")? / 1e3,
             field("/latency_us/write/max")? / 1e3,
         );
@@ -97,7 +101,10 @@ fn measure(
     fault: Fault,
 ) -> Result<(Value, Option<Duration>)> {
     let mut bench = Command::new(&options.onecopy)
-        .args("bench --json --workload larkspur --no-audit --duration 5s --rate".split(' '))
+        .args(
+            "bench --json --workload larkspur --apart-from 0 --no-audit --duration 5s --rate"
+                .split(' '),
+        )
         .args([&options.rate, "--warmup", &format!("{}ms", 5000 + MARGIN.as_millis())])
         .env("ONECOPY_CLUSTER", cluster.file_path())
         .stdout(Stdio::piped())

@@ -44,6 +44,7 @@ pub(super) struct Driver<'a> {
     last_read: Option<(u32, Source)>,
     schedule_seed: u64,
     arrival: &'a AtomicU64,
+    other_shards: &'a [bool],
     buffer: Box<Block>,
 }
 
@@ -62,6 +63,7 @@ impl<'a> Driver<'a> {
         judge: Judge<'a>,
         shape: Shape,
         arrival: &'a AtomicU64,
+        other_shards: &'a [bool],
     ) -> Result<Self> {
         Ok(Self {
             queue: volume.client().queue(MAX_DEPTH as usize)?,
@@ -71,6 +73,7 @@ impl<'a> Driver<'a> {
             pages_in_flight: FxHashSet::default(),
             last_read: None,
             arrival,
+            other_shards,
             schedule_seed: shape.seed ^ mix(shape.node.into()),
             buffer: Box::new(ZERO_BLOCK),
         })
@@ -249,7 +252,14 @@ impl Run<'_, '_> {
         page: Page,
         source: Source,
     ) {
-        self.tally.record_read(access, source, clock::now() - due);
+        let (wait, others) = (clock::now() - due, self.driver.other_shards);
+        self.tally.record_read(access, source, wait);
+        if source == Source::Ram
+            && !others.is_empty()
+            && others[self.driver.judge.addr(access.page).shard(others.len()).0 as usize]
+        {
+            self.tally.other_shards.record(wait);
+        }
         self.driver.judge.read(access.page, floor, page);
     }
 }

@@ -104,7 +104,7 @@ impl Node<'_> {
         };
         let judge = Judge::new(volume.id(), blocks, shared, shape.node);
         let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
-        let mut driver = Driver::new(volume, judge, shape, arrival)?;
+        let mut driver = Driver::new(volume, judge, shape, arrival, &setup.other_shards)?;
         send(out, &Reply::Done(Box::default()))?;
 
         for order in orders {

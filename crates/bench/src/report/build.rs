@@ -18,7 +18,7 @@ impl Report {
         let seconds = tally.elapsed.as_secs_f64();
         let per_second = |count: u64| count as f64 / seconds;
         let latency_us = latencies(tally);
-        let Latencies { local_hit, ram_hit, peer, flash, all_misses, write, hot_block } =
+        let Latencies { local_hit, ram_hit, peer, flash, all_misses, write, hot_block, .. } =
             latency_us;
         let of_reads = |count| share(count, local_hit.count + all_misses.count);
         let of_misses = |count| share(count, all_misses.count + tally.hot_misses);
@@ -76,6 +76,7 @@ fn latencies(tally: &Tally) -> Latencies {
         all_misses: Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash]).summary(),
         write: tally.write.summary(),
         hot_block: Some(tally.hot_block.summary()).filter(|waits| waits.count > 0),
+        other_shards: Some(tally.other_shards.summary()).filter(|waits| waits.count > 0),
     }
 }
 

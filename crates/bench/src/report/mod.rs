@@ -87,6 +87,9 @@ pub struct Latencies {
     /// Reads of the hot block, if the workload has one. They are in no other class.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hot_block: Option<Latency>,
+    /// With `--apart-from`, the RAM hits of the shards that other servers led at the start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub other_shards: Option<Latency>,
 }
 
 /// The waits of one class, in microseconds. All zero if there were none.

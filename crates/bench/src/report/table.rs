@@ -29,6 +29,7 @@ impl Report {
             ("write", waits.write, None),
         ];
         rows.extend(waits.hot_block.map(|waits| ("hot block", waits, None)));
+        rows.extend(waits.other_shards.map(|waits| ("other shards", waits, None)));
         rows.extend(self.lateness_us.map(|waits| ("sent late by", waits, None)));
         write!(f, "{:<12} {:>12} {:>8}", "wait in us", "count", "of reads")?;
         ["mean", "p50", "p99", "p99.9", "max"].iter().try_for_each(|it| write!(f, " {it:>9}"))?;
