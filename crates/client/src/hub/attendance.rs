@@ -16,6 +16,10 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 /// How often the background thread looks in while the node is in use, and how long a queue's
 /// owner or a task may stay away before it takes over.
 const NAP: Duration = Duration::from_millis(1);
+/// Each look takes a core from a caller that works. So the nap grows to a share of the time for
+/// which callers have kept the sockets, up to this.
+const LONGEST_NAP: Duration = Duration::from_millis(10);
+const NAP_SHARE: u32 = 16;
 const SOCKETS_KEY: EventData = EventData::new_u64(0);
 
 /// Makes the epoll set `watcher` ready for as long as `sockets` is.
@@ -29,6 +33,8 @@ struct Roll {
     /// Parked threads and pending futures, whose replies someone else must read.
     dependants: usize,
     background_listens: bool,
+    /// When the background thread last looked in and had the sockets, or dozed.
+    last_needed: Time,
 }
 
 pub(super) struct Attendance {
@@ -46,7 +52,12 @@ impl Attendance {
     pub fn new(background: Waker, sockets: Waker) -> io::Result<Self> {
         watch_sockets(&background, &sockets)?;
         Ok(Self {
-            roll: Mutex::new(Roll { attendants: 0, dependants: 0, background_listens: true }),
+            roll: Mutex::new(Roll {
+                attendants: 0,
+                dependants: 0,
+                background_listens: true,
+                last_needed: Time::ZERO,
+            }),
             background,
             sockets,
             last_activity: 0.into(),
@@ -100,11 +111,15 @@ impl Attendance {
         if quiet >= NAP {
             self.hand_back(&mut roll);
         }
+        if roll.background_listens || quiet >= TICK {
+            roll.last_needed = now;
+        }
         if quiet >= TICK {
             return deadline;
         }
         self.dozing.store(false, SeqCst);
-        if roll.background_listens { deadline.min(now + NAP) } else { now + NAP }
+        let nap = ((now - roll.last_needed) / NAP_SHARE).clamp(NAP, LONGEST_NAP);
+        if roll.background_listens { deadline.min(now + nap) } else { now + nap }
     }
 
     fn hand_back(&self, roll: &mut Roll) {
