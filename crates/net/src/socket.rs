@@ -65,6 +65,10 @@ fn open(address: SocketAddr) -> io::Result<OwnedFd> {
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
+    if address.ip().is_loopback() {
+        // Nothing can be congested, so take the cheapest control. Every process may choose this one.
+        sockopt::set_tcp_congestion(&socket, "reno")?;
+    }
     // On dials too: one may be given the port of a stopped server, which must still get it back.
     sockopt::set_socket_reuseaddr(&socket, true)?;
     Ok(socket)
