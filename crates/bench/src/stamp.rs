@@ -48,13 +48,7 @@ impl Stamp {
     /// Checks every byte of what a read of `addr` returned, and says which write it is.
     pub fn verify(block: &Block, addr: BlockAddr) -> Result<Self, Damage> {
         let stamp = Self::of(block);
-        // No early exit, so that the loop is vectorised.
-        let (mut value, mut difference) = (stamp.seed(), 0);
-        for word in &block.as_chunks().0[HEADER_WORDS..] {
-            difference |= u64::from_le_bytes(*word) ^ value;
-            value = value.wrapping_add(STEP);
-        }
-        match difference {
+        match difference(&block.as_chunks().0[HEADER_WORDS..], stamp.seed()) {
             0 if stamp.addr == addr => Ok(stamp),
             0 => Err(Damage::Misplaced(stamp.addr)),
             _ if *block == ZERO_BLOCK => Err(Damage::Blank),
@@ -71,6 +65,17 @@ impl Stamp {
     fn seed(self) -> u64 {
         mix(mix(self.addr.0) ^ self.write)
     }
+}
+
+/// Zero if `series` starts at `value`. It has no early exit, so that it is vectorised.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn difference(series: &[[u8; 8]], mut value: u64) -> u64 {
+    let mut difference = 0;
+    for word in series {
+        difference |= u64::from_le_bytes(*word) ^ value;
+        value = value.wrapping_add(STEP);
+    }
+    difference
 }
 
 #[cfg(test)]
