@@ -13,6 +13,8 @@ use crate::{BLOCKS, Scratch};
 
 const RUN: Duration = Duration::from_secs(1);
 const DEPTH: usize = 32;
+/// Longer than a stripe, so that no two reads in a row are sure to share a server.
+const STRIDE: u64 = 37;
 
 /// Hands out blocks in a circle that is much longer than the cache, until the time is up.
 struct Blocks {
@@ -24,15 +26,20 @@ impl Iterator for &Blocks {
     type Item = u64;
 
     fn next(&mut self) -> Option<u64> {
-        (Instant::now() < self.end).then(|| self.next.fetch_add(1, Relaxed) % BLOCKS)
+        (Instant::now() < self.end).then(|| self.next.fetch_add(STRIDE, Relaxed) % BLOCKS)
     }
 }
 
 type Load = fn(&Volume, &Blocks) -> Result<Vec<Duration>>;
 
 pub fn measure(scratch: &Scratch) -> Result<()> {
-    let loads: [(&str, Load); 4] =
-        [("blocking", blocking), ("async", awaited), ("4 threads", threaded), ("queue", queued)];
+    let loads: [(&str, Load); 5] = [
+        ("blocking", blocking),
+        ("async", awaited),
+        ("4 threads", threaded::<4>),
+        ("16 threads", threaded::<16>),
+        ("queue", queued),
+    ];
     println!("| calls | driver | poll µs | p50 µs | p99 µs | reads/s | CPU µs a read | from RAM |");
     for (name, load) in loads {
         for poll in [50, 0] {
@@ -84,9 +91,9 @@ fn blocking(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
     blocks.map(time).collect()
 }
 
-fn threaded(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
+fn threaded<const THREADS: usize>(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
     thread::scope(|scope| {
-        let workers = [(); 4].map(|()| scope.spawn(|| blocking(volume, blocks)));
+        let workers = [(); THREADS].map(|()| scope.spawn(|| blocking(volume, blocks)));
         let waits = workers.map(|worker| worker.join().expect("no panic"));
         Ok(waits.into_iter().collect::<Result<Vec<_>>>()?.concat())
     })
