@@ -19,7 +19,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
 }
 
-async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
+pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
     match call {
         Call::Status => {
             let (state, problem) = node.state();

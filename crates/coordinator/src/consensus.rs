@@ -6,12 +6,13 @@ use std::time::Duration;
 use onecopy_cluster::ClusterFile;
 use openraft::{Config, EmptyNode, SnapshotPolicy, alias};
 
+use crate::host::Runtime;
 use crate::ledger::{Applied, Stamped};
 use crate::machine::Machine;
 
 openraft::declare_raft_types!(
     /// Addresses stay out of Raft's sight, so that the cluster file can change them.
-    pub Types: D = Stamped, R = Applied, NodeId = u32, Node = EmptyNode
+    pub Types: D = Stamped, R = Applied, NodeId = u32, Node = EmptyNode, AsyncRuntime = Runtime
 );
 
 pub type Raft = openraft::Raft<Types, Machine>;

@@ -50,6 +50,7 @@ pub struct Framed {
 
 impl Framed {
     /// For a connection that we made to coordinator `id`. Shake hands next.
+    #[cfg_attr(test, expect(dead_code, reason = "the simulation has no sockets"))]
     pub fn dialled(stream: TcpStream, credential: &Credential, id: u32) -> io::Result<Self> {
         let channel = Channel::dial(credential, stream.peer_addr()?.ip(), Holder::Coordinator(id));
         Self::new(stream, channel)

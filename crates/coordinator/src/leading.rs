@@ -19,7 +19,7 @@ const QUEUE: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
-pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<(), Error> {
+pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
     let mut metrics = raft.metrics();
     loop {
         let reign = {

@@ -12,6 +12,8 @@ mod calls;
 mod consensus;
 mod error;
 mod framed;
+#[cfg(not(test))]
+mod host;
 mod leading;
 mod ledger;
 mod links;
@@ -22,6 +24,8 @@ mod node;
 mod peers;
 mod recovery;
 mod rights;
+#[cfg(test)]
+mod sim;
 mod store;
 mod succession;
 
@@ -35,6 +39,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::error::Error;
 use self::node::Node;
+#[cfg(test)]
+use self::sim::host;
 use self::store::Store;
 
 /// Runs coordinator `id` on the directory `data`, until SIGINT or SIGTERM.
@@ -65,25 +71,19 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         let socket = listener.try_clone()?;
         let mut accepting =
             door.spawn(listener::accept(node.clone(), socket, for_peers, for_callers, open_files));
-        let mut successor = node.machine.successor.subscribe();
         let ended = runtime.block_on(async {
             tokio::select! {
-                _ = successor.wait_for(Option::is_some) => None,
-                result = node.run() => Some(result),
-                never = succession::look_out(&node) => match never {},
-                result = &mut accepting => Some(result.expect("accepting does not panic")),
-                _ = interrupt.recv() => Some(Ok(())),
-                _ = terminate.recv() => Some(Ok(())),
+                result = node.live() => result.map(Some),
+                result = &mut accepting => result.expect("accepting does not panic").map(|()| None),
+                _ = interrupt.recv() => Ok(None),
+                _ = terminate.recv() => Ok(None),
             }
         });
         accepting.abort();
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
         [callers, runtime].into_iter().for_each(Runtime::shutdown_background);
-        if let Some(result) = ended {
-            break result;
-        }
-        let image = successor.borrow().clone().expect("it is never taken back");
+        let Ok(Some(image)) = ended else { break ended.map(drop) };
         tracing::info!("the coordinators are now {:?}", image.snapshot.voters);
         if let Err(cause) = door.block_on(store.adopt(image)) {
             break Err(node::fatal(cause));

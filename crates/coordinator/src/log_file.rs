@@ -30,7 +30,7 @@ pub const NAME: &str = "map.log";
 const MAGIC: &[u8; 8] = b"onecopyC";
 const FORMAT: u32 = 1;
 /// When this many writes wait for a hung disk, Raft stalls, and another coordinator leads.
-const QUEUE: usize = 256;
+pub const QUEUE: usize = 256;
 
 /// All that a coordinator stores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,11 +89,14 @@ pub enum Found {
 }
 
 pub fn read(path: &Path) -> Result<Found, Error> {
-    let bytes = match fs::read(path) {
-        Ok(bytes) => bytes,
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Found::Nothing),
-        Err(cause) => return Err(Error::Disk { path: path.into(), cause }),
-    };
+    match fs::read(path) {
+        Ok(bytes) => parse(&bytes, path),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Found::Nothing),
+        Err(cause) => Err(Error::Disk { path: path.into(), cause }),
+    }
+}
+
+pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
     let Some((format, mut rest)) = header else { return Ok(Found::Damaged) };
     match u32::from_le_bytes(*format) {

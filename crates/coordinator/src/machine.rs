@@ -4,6 +4,7 @@ use std::io;
 
 use futures_util::{Stream, TryStreamExt};
 use onecopy_auth::Credential;
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::map_rules::Outcome;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -67,11 +68,13 @@ impl RaftStateMachine<Types> for Machine {
             };
             if let Some(Stamped { command: Command::Reseat(_), .. }) = command {
                 let (mut next, leader) = (self.ledger.borrow().clone(), entry.log_id.leader_id);
-                next.apply(entry.log_id, command);
+                next.apply(entry.log_id, command.clone());
                 let vote = Vote::new(leader.term, leader.node_id);
                 self.successor.send_replace(Some(Image::of(vote, next)));
                 // No later entry of this generation may take effect, or confirm a read.
-                return std::future::pending().await;
+                if Guard::LastEntryEndsSet.holds() {
+                    return std::future::pending().await;
+                }
             }
             let mut applied = None;
             self.ledger.send_if_modified(|ledger| {

@@ -1,7 +1,7 @@
 //! One coordinator: what its tasks share, and its life from recovery to a fatal error.
 
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
@@ -16,10 +16,11 @@ use tokio::time::timeout;
 use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
+use crate::log_file::Image;
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer};
 use crate::store::Store;
-use crate::{Error, recovery};
+use crate::{Error, host, recovery, succession};
 
 const NO_MAJORITY: &str = "it has no majority behind it";
 
@@ -52,7 +53,7 @@ impl Node {
             panel,
             alone,
             id,
-            run: rand::random(),
+            run: host::random(),
             machine: Machine { ledger, store, credential: credential.clone(), successor },
             credential,
             obstacle: Mutex::new("it has only just started".into()),
@@ -62,8 +63,20 @@ impl Node {
         }
     }
 
-    /// Returns only if the coordinator cannot go on.
-    pub async fn run(&self) -> Result<(), Error> {
+    /// Returns what the next generation starts from. Drop Raft's tasks before storing it.
+    pub async fn live(&self) -> Result<Image, Error> {
+        let mut successor = self.machine.successor.subscribe();
+        tokio::select! {
+            biased;
+            image = successor.wait_for(Option::is_some) => {
+                Ok(image.ok().and_then(|it| it.clone()).expect("`self` has the sender"))
+            }
+            Err(error) = self.take_part() => Err(error),
+            never = succession::look_out(self) => match never {},
+        }
+    }
+
+    async fn take_part(&self) -> Result<Infallible, Error> {
         let store = self.machine.store.clone();
         let image = if Guard::CoordinatorRecovers.holds() {
             recovery::recover(self).await
@@ -82,6 +95,7 @@ impl Node {
         // With a pre-vote, this disturbs no leader. Without one to wait for, it saves a timeout.
         raft.trigger().elect(true).await.map_err(fatal)?;
         tokio::select! {
+            biased;
             result = leading::announce_reigns(self, raft) => result,
             never = self.proposals.commit_in_batches(self) => match never {},
         }
@@ -108,7 +122,7 @@ impl Node {
 
     /// Commits and applies an entry. After an error it may still commit.
     pub async fn commit(&self, command: Command) -> Result<Applied, String> {
-        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let unix_seconds = host::unix_seconds();
         let write = self.raft()?.client_write(Stamped { command, author: self.run, unix_seconds });
         match timeout(PATIENCE, write).await {
             Ok(Ok(written)) => Ok(written.data),

@@ -1,8 +1,9 @@
 //! Requests between coordinators, both the asking and the answering.
 
 use onecopy_auth::Credential;
-use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
-use onecopy_cluster::{CoordinatorEntry, Panel};
+use onecopy_cluster::CoordinatorEntry;
+use onecopy_cluster::messages::MAX_REPLY;
+use onecopy_protocol::guard::Guard;
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -13,16 +14,16 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::consensus::{LogId, PATIENCE, Types, Vote};
 use crate::framed::{Ended, Framed};
+use crate::host::Line;
 use crate::ledger::Ledger;
+use crate::log_file::Image;
 use crate::machine::as_snapshot;
 use crate::node::Node;
-use crate::recovery;
+use crate::recovery::{self, Standing};
 
 /// The comments name the answers.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     /// The receiver's [`Vote`].
     Snapshot(Vote, Box<Ledger>),
-    /// [`recovery::Standing`].
+    /// [`Standing`].
     Standing,
     /// The receiver's image as it is.
     Image,
@@ -45,54 +46,64 @@ pub enum Request {
 
 /// An [`AppendResult`] that can travel.
 #[derive(Serialize, Deserialize)]
-enum Appended {
+pub enum Appended {
     UpTo(Option<LogId>),
     Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
 }
 
-/// Answers another coordinator. Until recovery has ended, Raft's requests are all rejected.
+/// Only what is inside travels, as the asker knows which it is.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Response {
+    Appended(Appended),
+    Voted(VoteResponse<Types>),
+    Installed(Vote),
+    Standing(Standing),
+    Image(Box<Image>),
+}
+
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
-    let raft = || node.raft().map_err(Ended::Rejected);
     loop {
-        let (generation, request): (u64, _) = framed.receive(MAX_REPLY).await?;
-        if generation != node.panel.generation && !matches!(request, Request::Standing) {
-            return Err(rejected("it belongs to another set of coordinators"));
-        }
-        match request {
-            Request::Append(request) => {
-                let appended = match raft()?.append_entries(request).await.map_err(rejected)? {
-                    Ok(last) => Appended::UpTo(last),
-                    Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
-                    Err(AppendError::Conflict { log_id, hint }) => {
-                        Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
-                    }
-                };
-                framed.reply(appended).await
-            }
-            Request::Vote(request) => {
-                framed.reply(raft()?.vote(request).await.map_err(rejected)?).await
-            }
-            Request::PreVote(request) => {
-                framed.reply(raft()?.pre_vote(request).await.map_err(rejected)?).await
-            }
-            Request::Snapshot(vote, ledger) => {
-                let installed = raft()?.install_full_snapshot(vote, as_snapshot(*ledger)).await;
-                framed.reply(installed.map_err(rejected)?.vote).await
-            }
-            Request::Standing => framed.reply(recovery::Standing::of(node)).await,
-            Request::Image => {
-                let image = node.machine.store.image().clone();
-                framed.reply(image).await
-            }
-            Request::ConfirmedImage => {
-                framed.reply(recovery::confirmed_image(node).await.map_err(rejected)?).await
-            }
-        }?;
+        let (generation, request) = framed.receive(MAX_REPLY).await?;
+        framed.reply(answer(node, generation, request).await?).await?;
     }
 }
 
-fn rejected(reason: impl ToString) -> Ended {
+/// Until recovery has ended, Raft's requests are all rejected.
+pub async fn answer(node: &Node, generation: u64, request: Request) -> Result<Response, Ended> {
+    let is_foreign = generation != node.panel.generation && Guard::RequestsNameSet.holds();
+    if is_foreign && !matches!(request, Request::Standing) {
+        return Err(rejected("it belongs to another set of coordinators"));
+    }
+    let raft = || node.raft().map_err(Ended::Rejected);
+    Ok(match request {
+        Request::Append(request) => {
+            Response::Appended(match raft()?.append_entries(request).await.map_err(rejected)? {
+                Ok(last) => Appended::UpTo(last),
+                Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+                Err(AppendError::Conflict { log_id, hint }) => {
+                    Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                }
+            })
+        }
+        Request::Vote(request) => Response::Voted(raft()?.vote(request).await.map_err(rejected)?),
+        Request::PreVote(request) => {
+            Response::Voted(raft()?.pre_vote(request).await.map_err(rejected)?)
+        }
+        Request::Snapshot(vote, ledger) => {
+            let installed = raft()?.install_full_snapshot(vote, as_snapshot(*ledger)).await;
+            Response::Installed(installed.map_err(rejected)?.vote)
+        }
+        Request::Standing => Response::Standing(Standing::of(node)),
+        Request::Image => Response::Image(node.machine.store.image().clone().into()),
+        Request::ConfirmedImage => {
+            Response::Image(recovery::confirmed_image(node).await.map_err(rejected)?.into())
+        }
+    })
+}
+
+pub fn rejected(reason: impl ToString) -> Ended {
     Ended::Rejected(reason.to_string())
 }
 
@@ -101,38 +112,26 @@ pub struct Peer {
     credential: Credential,
     pub entry: CoordinatorEntry,
     generation: u64,
-    framed: Option<Framed>,
+    line: Option<Line>,
 }
 
 impl Peer {
     pub fn new(credential: &Credential, entry: &CoordinatorEntry, generation: u64) -> Self {
-        Self { credential: credential.clone(), entry: entry.clone(), generation, framed: None }
+        Self { credential: credential.clone(), entry: entry.clone(), generation, line: None }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
         let exchange = async {
             // It is put back only after a whole exchange, so no answer can pass for the next one's.
-            let mut framed = match self.framed.take() {
-                Some(framed) => framed,
-                None => self.dial().await?,
+            let mut line = match self.line.take() {
+                Some(line) => line,
+                None => Line::dial(&self.credential, &self.entry).await?,
             };
-            let answer = exchange(&mut framed, (self.generation, request)).await?;
-            self.framed = Some(framed);
+            let answer = line.ask(self.generation, request).await?;
+            self.line = Some(line);
             Ok(answer)
         };
         timeout(PATIENCE, exchange).await?
-    }
-
-    async fn dial(&self) -> Result<Framed, Ended> {
-        let address = self.entry.address.clone();
-        let address = spawn_blocking(move || address.resolve()).await.map_err(rejected)??;
-        let (cluster, coordinator) = (self.credential.cluster(), self.entry.id);
-        let stream = TcpStream::connect(address).await?;
-        let mut framed = Framed::dialled(stream, &self.credential, coordinator)?;
-        framed.shake_hands().await?;
-        let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
-        exchange::<Panel>(&mut framed, hello).await?;
-        Ok(framed)
     }
 
     async fn rpc<T: DeserializeOwned>(
@@ -140,17 +139,6 @@ impl Peer {
         request: Request,
     ) -> Result<T, Unreachable<Types>> {
         self.ask(request).await.map_err(|error| Unreachable::new(&error))
-    }
-}
-
-async fn exchange<T: DeserializeOwned>(
-    framed: &mut Framed,
-    request: impl Serialize,
-) -> Result<T, Ended> {
-    framed.send(request).await?;
-    match framed.receive(MAX_REPLY).await? {
-        Reply::Message(answer) => Ok(answer),
-        Reply::Rejected(reason) => Err(Ended::Rejected(reason)),
     }
 }
 

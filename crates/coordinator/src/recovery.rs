@@ -10,11 +10,11 @@
 //!   voting to have a leader. That takes an answer from every coordinator.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::consensus::{LogId, Vote};
 use crate::framed::Ended;

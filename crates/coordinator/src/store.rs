@@ -31,10 +31,18 @@ impl Store {
     pub fn open(dir: DataDir, voters: &BTreeSet<u32>) -> Result<Self, Error> {
         let path = dir.path().join(log_file::NAME);
         let found = log_file::read(&path)?;
-        let was_damaged = matches!(found, Found::Damaged);
-        if was_damaged {
+        if matches!(found, Found::Damaged) {
             tracing::warn!("{path:?} is damaged, and will be replaced from another coordinator");
         }
+        Self::new(found, voters, log_file::start_writer(dir)?)
+    }
+
+    pub fn new(
+        found: Found,
+        voters: &BTreeSet<u32>,
+        writer: mpsc::Sender<(Change, Done)>,
+    ) -> Result<Self, Error> {
+        let was_damaged = matches!(found, Found::Damaged);
         let image = match found {
             Found::Image(image) => *image,
             Found::Nothing | Found::Damaged => Image::blank(voters.clone()),
@@ -47,7 +55,6 @@ impl Store {
                 listed: voters.clone(),
             });
         }
-        let writer = log_file::start_writer(dir)?;
         Ok(Self { image: Arc::new(Mutex::new(image)), writer, was_damaged })
     }
 

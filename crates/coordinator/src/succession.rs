@@ -5,12 +5,12 @@
 //! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use onecopy_cluster::messages::Answer;
 use onecopy_cluster::{CoordinatorEntry, CoordinatorState, Panel};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;

@@ -66,6 +66,10 @@ pub enum Guard {
     BehindDiskRefuses,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
     CoordinatorRecovers,
+    /// 19: a set of coordinators applies nothing after the entry that names the next.
+    LastEntryEndsSet,
+    /// 19: a coordinator answers only its own set's requests.
+    RequestsNameSet,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or crawls leaves service.

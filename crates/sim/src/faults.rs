@@ -30,6 +30,8 @@ pub enum Fault {
     Drain(usize),
     /// An operator adds a server that was drained, or is being.
     Add(usize),
+    /// An operator drains the first server and adds the second, in one step.
+    Replace(usize, usize),
     /// Starts the process, once it can reach the coordinators.
     Start(Host),
     /// Pauses the process. Its clock runs on.
@@ -146,14 +148,9 @@ impl Sim {
             Fault::Close(node) => self.close(node),
             Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
             Fault::Leave(_) => {}
-            Fault::Drain(at) => {
-                self.order(Action::Servers { add: None, drain: vec![ServerId(at as u32)] })?;
-            }
-            Fault::Add(at) => {
-                let new =
-                    NewServer { id: ServerId(at as u32), address: at.to_string(), domain: None };
-                self.order(Action::Servers { add: Some(new), drain: Vec::new() })?;
-            }
+            Fault::Drain(at) => self.change_servers(None, Some(at))?,
+            Fault::Add(at) => self.change_servers(Some(at), None)?,
+            Fault::Replace(old, new) => self.change_servers(Some(new), Some(old))?,
             Fault::Start(host) => self.start(host)?,
             Fault::Freeze(host) => world.machine_mut(host).frozen = world.machine(host).running,
             Fault::Thaw(host) => world.thaw(host),
@@ -249,6 +246,12 @@ impl Sim {
         let ruined: Vec<_> = lost.filter(|shard| resting.contains(shard)).collect();
         self.ruined.extend(ruined);
         self.servers[server].replace_disk(image);
+    }
+
+    fn change_servers(&mut self, add: Option<usize>, drain: Option<usize>) -> Verdict {
+        let id = |at: usize| ServerId(at as u32);
+        let add = add.map(|at| NewServer { id: id(at), address: at.to_string(), domain: None });
+        self.order(Action::Servers { add, drain: Vec::from_iter(drain.map(id)) })
     }
 
     fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {

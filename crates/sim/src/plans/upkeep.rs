@@ -1,4 +1,4 @@
-//! An operator drains, adds and restarts servers, and callers see only short waits.
+//! An operator drains, adds, replaces and restarts servers, and callers see only short waits.
 
 use std::time::Duration;
 
@@ -25,6 +25,24 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         sim.inject(&[Fault::Leave(server)])?;
         sim.inject_after(dice.any_scale(ms(1)..=ms(4000)), Fault::Start(Host::Server(server)));
         sim.await_health()?;
+    }
+    replace(sim, dice)
+}
+
+/// Empties one server, and has it take the place of another, which may be dead.
+fn replace(sim: &mut Sim, dice: &mut Dice) -> Verdict {
+    let count = sim.servers.len();
+    sim.inject(&Vec::from_iter((0..count).map(Fault::Add)))?;
+    let new = dice.below(count);
+    let old = (new + 1 + dice.below(count - 1)) % count;
+    sim.inject(&[Fault::Drain(new)])?;
+    sim.await_health()?;
+    sim.inject(&[Fault::Replace(old, new)])?;
+    let span = dice.any_scale(ms(1)..=ms(3000));
+    sim.keep_mirrors_for(span)?;
+    if dice.chance(0.5) {
+        sim.inject(&[Fault::PowerCut(Host::Server(old))])?;
+        sim.run_for(ms(4000))?;
     }
     Ok(())
 }

@@ -1,0 +1,53 @@
+//! What a coordinator takes from its machine, besides its disk. The simulation has its own.
+
+use std::time::SystemTime;
+
+use onecopy_auth::Credential;
+use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
+use onecopy_cluster::{CoordinatorEntry, Panel};
+pub use openraft::TokioRuntime as Runtime;
+pub use rand::random;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
+
+use crate::framed::{Ended, Framed};
+use crate::peers::{Request, rejected};
+
+pub fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// A connection to another coordinator.
+pub struct Line(Framed);
+
+impl Line {
+    pub async fn dial(credential: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
+        let address = to.address.clone();
+        let address = spawn_blocking(move || address.resolve()).await.map_err(rejected)??;
+        let (cluster, coordinator) = (credential.cluster(), to.id);
+        let stream = TcpStream::connect(address).await?;
+        let mut line = Self(Framed::dialled(stream, credential, coordinator)?);
+        line.0.shake_hands().await?;
+        let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
+        line.exchange::<Panel>(hello).await?;
+        Ok(line)
+    }
+
+    pub async fn ask<T: DeserializeOwned>(
+        &mut self,
+        generation: u64,
+        request: Request,
+    ) -> Result<T, Ended> {
+        self.exchange((generation, request)).await
+    }
+
+    async fn exchange<T: DeserializeOwned>(&mut self, request: impl Serialize) -> Result<T, Ended> {
+        self.0.send(request).await?;
+        match self.0.receive(MAX_REPLY).await? {
+            Reply::Message(answer) => Ok(answer),
+            Reply::Rejected(reason) => Err(Ended::Rejected(reason)),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! One coordinator's machine: its disk, its cluster file, and the process that runs there.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use onecopy_cluster::ClusterFile;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::host::{self, Runtime};
+use super::scheduler::{self, Owner};
+use super::world::with;
+use crate::log_file::{self, Change, Done, Found};
+use crate::node::Node;
+use crate::store::Store;
+use crate::{Error, consensus};
+
+pub struct Machine {
+    /// What its next process starts with.
+    pub file: ClusterFile,
+    pub disk: Option<Vec<u8>>,
+    /// Earlier states of the disk.
+    pub backups: Vec<Vec<u8>>,
+    /// Its disk was set back, and it has not voted since.
+    pub has_forgotten: bool,
+    /// The operator has no more use for it. A fault may still start it.
+    pub is_retired: bool,
+    pub is_running: bool,
+    pub frozen: bool,
+    pub node: Option<Arc<Node>>,
+    /// The generation that it was in after its last step, and whether it voted.
+    pub phase: Option<(u64, bool)>,
+}
+
+impl Machine {
+    pub fn new(file: ClusterFile) -> Self {
+        Self {
+            file,
+            disk: None,
+            backups: Vec::new(),
+            has_forgotten: false,
+            is_retired: false,
+            is_running: false,
+            frozen: false,
+            node: None,
+            phase: None,
+        }
+    }
+
+    fn back_up(&mut self) {
+        self.backups.extend(self.disk.clone());
+    }
+
+    fn read_disk(&self) -> Found {
+        let parse = |bytes: &Vec<u8>| log_file::parse(bytes, Path::new(log_file::NAME)).unwrap();
+        self.disk.as_ref().map_or(Found::Nothing, parse)
+    }
+
+    /// The generation that it would start in.
+    pub fn stored_generation(&self) -> u64 {
+        match self.read_disk() {
+            Found::Image(image) => image.snapshot.panel.generation,
+            Found::Nothing | Found::Damaged => 0,
+        }
+    }
+}
+
+pub fn start(id: u32) {
+    if !with(|world| std::mem::replace(&mut world.machine(id).is_running, true)) {
+        scheduler::spawn(Owner::Process(id), async move {
+            let Err(error) = process(id).await;
+            with(|world| world.broken(format!("coordinator {id} stopped by itself: {error}")));
+        });
+    }
+}
+
+pub fn crash(id: u32) {
+    scheduler::end(|owner| owner.machine() == Some(id));
+    with(|world| {
+        let machine = world.machine(id);
+        (machine.is_running, machine.frozen, machine.node) = (false, false, None);
+    });
+}
+
+/// Does what [`crate::run`] does with real threads.
+async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
+    let (file, found, credential) = with(|world| {
+        let machine = &world.machines[&id];
+        (machine.file.clone(), machine.read_disk(), world.credential.clone())
+    });
+    let (writer, changes) = mpsc::channel(log_file::QUEUE);
+    scheduler::spawn(Owner::Process(id), write(id, changes));
+    let store = Store::new(found, &consensus::voters(&file), writer)?;
+    loop {
+        let node = Arc::new(Node::new(file.clone(), id, credential.clone(), store.clone()));
+        with(|world| world.machine(id).node = Some(Arc::clone(&node)));
+        let life = Runtime::scope(host::random(), async move { node.live().await });
+        let image = scheduler::spawn(Owner::Generation(id), life).await.unwrap()?;
+        scheduler::end(|owner| owner == Owner::Generation(id));
+        with(|world| world.machine(id).node = None);
+        store.adopt(image).await?;
+    }
+}
+
+/// A crash may come before a change, in the middle of a record, or before its sync has returned.
+async fn write(id: u32, mut changes: mpsc::Receiver<(Change, Done)>) {
+    let pause = || sleep(with(|world| world.delay()));
+    let append = |bytes: &[u8]| with(|it| it.machine(id).disk.as_mut().unwrap().extend(bytes));
+    while let Some((change, done)) = changes.recv().await {
+        match change {
+            Change::Add(bytes) => {
+                let (head, tail) = bytes.split_at(host::random() as usize % bytes.len());
+                append(head);
+                pause().await;
+                append(tail);
+            }
+            Change::Replace(bytes) => {
+                pause().await;
+                with(|world| world.machine(id).disk = Some(bytes));
+            }
+        }
+        if host::random().is_multiple_of(4) {
+            with(|world| world.machine(id).back_up());
+        }
+        pause().await;
+        done(Ok(()));
+    }
+}

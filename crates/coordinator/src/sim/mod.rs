@@ -1,0 +1,161 @@
+//! Changes of the set of coordinators under faults, in simulated time. One seed decides a whole run.
+//!
+//! Raft, recovery, succession, the ledger and the log's format are the production code. The
+//! network, the disks and the order of tasks are models. `docs/simulator.md` says what is checked.
+
+mod faults;
+pub mod host;
+mod machine;
+mod operators;
+mod scheduler;
+mod world;
+
+use std::cell::Cell;
+use std::hash::Hasher;
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{env, thread};
+
+use onecopy_auth::Credential;
+use onecopy_cluster::{ClusterFile, Role};
+use onecopy_protocol::guard::Guard;
+use rand::seq::IndexedRandom;
+use rayon::prelude::*;
+use tokio::runtime::Builder;
+use tokio::time::{sleep, timeout};
+
+use self::machine::Machine;
+use self::scheduler::Owner;
+use self::world::{WORLD, World, with};
+
+/// After the last fault, a volume must be made and the set changed once more in this time.
+const HEALING: Duration = Duration::from_secs(30);
+
+/// Nothing checks it here, but a coordinator must have one.
+static CLUSTER: LazyLock<(ClusterFile, Credential)> = LazyLock::new(|| {
+    let address = |name: &str| format!("{name}:1").parse().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let file =
+        ClusterFile::new([address("c")], ["a", "b"].map(address)).at(dir.path().join("file"));
+    file.create_credentials().unwrap();
+    let credential = file.credential_of(Role::Coordinator(0)).unwrap();
+    (file, credential)
+});
+
+#[derive(Debug, PartialEq)]
+struct Totals {
+    /// Simulated seconds, faults, changes of the set, and volumes.
+    counts: [u64; 4],
+    fingerprint: u64,
+}
+
+async fn scenario() {
+    let first = with(|world| {
+        let ids = (0..*[3, 3, 5].choose(&mut world.rng).unwrap()).collect();
+        let file = world.file_of(&ids);
+        world.machines.extend(ids.iter().map(|&id| (id, Machine::new(file.clone()))));
+        world.sets.push(ids.clone());
+        ids
+    });
+    first.into_iter().for_each(machine::start);
+    operators::create_volume().await;
+    repeat(Duration::from_secs(2), operators::create_volume);
+    repeat(Duration::from_secs(2), operators::create_volume);
+    repeat(Duration::from_secs(2), operators::list_volumes);
+    let is_calm = Rc::new(Cell::new(false));
+    let has_ended = Rc::clone(&is_calm);
+    let changes = scheduler::spawn(Owner::Harness, async move {
+        loop {
+            let is_last = has_ended.get();
+            if operators::change_coordinators().await && is_last {
+                break;
+            }
+            sleep(with(|world| world.any_span(Duration::from_secs(4)))).await;
+        }
+        operators::create_volume().await;
+        operators::list_volumes().await;
+    });
+    faults::storm().await;
+    is_calm.set(true);
+    with(|world| world.pace.1 = 0.0);
+    let has_healed = timeout(HEALING, changes).await.is_ok();
+    with(|world| {
+        let state = |id| (id, world.machines[id].node.as_ref().map(|node| node.state()));
+        let stuck = format!("no progress: {:?}", Vec::from_iter(world.members().iter().map(state)));
+        world.verdict.get_or_insert(has_healed.then_some(()).ok_or(stuck));
+    });
+}
+
+fn repeat<T>(longest_pause: Duration, work: impl AsyncFn() -> T + 'static) {
+    scheduler::spawn(Owner::Harness, async move {
+        loop {
+            work().await;
+            sleep(with(|world| world.any_span(longest_pause))).await;
+        }
+    });
+}
+
+/// On a thread of its own, which holds the world and whatever a panic leaves of it.
+fn run(seed: u64, without: Option<Guard>) -> Result<Totals, String> {
+    let simulate = move || {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(async {
+            let (file, credential) = CLUSTER.clone();
+            WORLD.set(Some(World::new(seed, file, credential, env::var_os("TRACE").is_some())));
+            scheduler::spawn(Owner::Harness, scenario());
+            scheduler::run().await;
+            let world = WORLD.take().unwrap();
+            let (seconds, changes) = (world.started.elapsed().as_secs(), world.sets.len() - 1);
+            let counts = [seconds, world.faults, changes as u64, world.acknowledged.len() as u64];
+            world
+                .verdict
+                .unwrap()
+                .map(|()| Totals { counts, fingerprint: world.fingerprint.finish() })
+        })
+    };
+    let thread = thread::spawn(move || match without {
+        Some(guard) => guard.without(simulate),
+        None => simulate(),
+    });
+    thread.join().unwrap_or_else(|_| Err("a panic".into()))
+}
+
+/// `SEEDS=5000..9000` runs others, and `TRACE=1` shows what happens in them.
+#[test]
+fn the_set_changes_under_faults_with_one_history_and_no_loss() {
+    let seeds = env::var("SEEDS").unwrap_or("0..100".into());
+    let (first, end) = seeds.split_once("..").expect("write SEEDS as FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let runs: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run(seed, None))).collect();
+    let failed = runs.iter().filter_map(|(seed, run)| Some((seed, run.as_ref().err()?)));
+    let failed = Vec::from_iter(failed.map(|(seed, why)| format!("seed {seed}: {why}")));
+    assert!(failed.is_empty(), "{} failed:\n{}", failed.len(), failed.join("\n"));
+    let sum = |at: usize| runs.iter().flat_map(|it| &it.1).map(|it| it.counts[at]).sum::<u64>();
+    println!("{} s, {} faults, {} changes of the set, {} volumes", sum(0), sum(1), sum(2), sum(3));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let first = run(seed, None);
+        assert_eq!(run(seed, None), first);
+        assert_ne!(run(seed + 8, None), first);
+    });
+}
+
+#[test]
+fn without_any_one_guard_the_history_splits_or_loses_a_change() {
+    use Guard::{CoordinatorRecovers, LastEntryEndsSet, RequestsNameSet};
+    for guard in [CoordinatorRecovers, LastEntryEndsSet, RequestsNameSet] {
+        let is_unsafe = |why: &String| why.starts_with("two histories") || why.starts_with("lost");
+        let breaks =
+            |seed: u32| Some((seed, run(seed.into(), Some(guard)).err().filter(is_unsafe)?));
+        let (seed, why) = (0..2000_u32)
+            .into_par_iter()
+            .by_exponential_blocks()
+            .find_map_first(breaks)
+            .unwrap_or_else(|| panic!("{guard:?} is idle"));
+        println!("without {guard:?}, seed {seed}: {why}");
+    }
+}
