@@ -8,6 +8,8 @@ use std::{fs, thread};
 
 use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, TRIM, WRITE, WRITE_ZEROES};
 use common::{TestCluster, server};
+use onecopy_store::damage_block;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
@@ -140,6 +142,22 @@ fn bad_requests_get_an_error_and_change_nothing() {
 
     cluster.onecopy("volume delete disk --yes").ok();
     common::eventually("writes fail", || client.call(WRITE, 0, 2, b"no") == EIO);
+}
+
+#[test]
+fn a_block_that_is_damaged_on_both_disks_can_be_cleared() {
+    let (cluster, gateway) = start();
+    cluster.onecopy("volume victim-cache disk off").ok();
+    let volume = cluster.client(0).volume("disk").unwrap();
+    volume.write(0, &common::pattern(0, 0)).unwrap();
+    for id in 0..2 {
+        let addr = BlockAddr::new(volume.id(), 0);
+        assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    }
+    let mut client = gateway.connect();
+    assert_eq!(client.call(READ, 0, 1, &[]), EIO);
+    assert_eq!(client.call(WRITE_ZEROES, 0, BLOCK_SIZE, &[]), 0);
+    assert_eq!(client.read(0, BLOCK_SIZE), [0; BLOCK_SIZE]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use onecopy_client::{
-    ClusterFile, Completion, Error, Page, Queue, Request, Response, Volume, WriteOptions,
+    ClusterFile, Completion, Error, Failure, Page, Queue, Request, Response, Volume, WriteOptions,
 };
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
@@ -148,6 +148,9 @@ impl Jobs {
                 self.continue_patch(piece.block, result, replies);
             }
             Ok(Response::Read(page)) if *page != ZERO_BLOCK => {
+                submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
+            }
+            Err(Error::Failed { cause: Failure::Corrupt, .. }) if !is_read => {
                 submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
             }
             _ => self.finish(tag, result.as_ref().err(), replies),
