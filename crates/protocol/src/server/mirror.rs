@@ -124,11 +124,11 @@ impl Mirror {
                 self.tell_of_sync(cx, SyncReply::Listed(page));
             }
             ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
-                if !content.is_intact() && Some(content) != Loaded::Damaged.to_copy() =>
+                if !content.is_intact() && Some(content) != Loaded::Damaged.to_copy()
+                    || !cx.disk.has_room() =>
             {
                 self.tell(cx, ToPrimary::Diverged);
             }
-            ToMirror::SyncCopy(_) if !cx.disk.has_room() => self.tell(cx, ToPrimary::Diverged),
             ToMirror::SyncCopy(record) => {
                 self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
             }

@@ -62,7 +62,7 @@ impl Partner {
     }
 
     pub fn can_take_resync(&self) -> bool {
-        !self.disk_full && self.disk_speed == DiskSpeed::Normal && !self.is_leaving()
+        self.disk_speed == DiskSpeed::Normal && !self.is_leaving()
     }
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {

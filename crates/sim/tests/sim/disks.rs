@@ -55,6 +55,20 @@ fn a_mirror_that_has_no_space_for_a_write_on_its_way_leaves() -> Verdict {
 }
 
 #[test]
+fn a_full_disk_that_is_out_of_sync_holds_up_no_write_and_joins_only_once_it_has_space() -> Verdict {
+    for_each_timing(10, |config| {
+        let mut sim = busy(config, Load::default())?;
+        sim.inject(&[Crash(S1), DiskFull(1, true)])?;
+        sim.run_for(ms(500))?;
+        sim.inject(&[Start(S1)])?;
+        sim.run_to(|sim| sim.duty(1) == Duty::CatchingUp)?;
+        sim.run_for(ms(3000))?;
+        assert_eq!(sim.in_sync(), [S0]);
+        sim.finish()
+    })
+}
+
+#[test]
 fn a_mirror_whose_sync_fails_acknowledges_nothing_and_leaves_service() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     sim.inject(&[StallSyncs(1)])?;

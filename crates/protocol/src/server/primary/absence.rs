@@ -17,7 +17,8 @@ pub(super) type Absences = BTreeMap<ServerId, Time>;
 
 impl Primary {
     pub(super) fn report_absence(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
-        let follows = |id| self.followers.iter().any(|it| it.member.server == id);
+        let follows =
+            |id| self.followers.iter().any(|it| it.member.server == id && it.takes_writes());
         let missing = || entry.peers_of(cx.host.me.server).filter(|&id| !follows(id));
         self.absences.retain(|&id, _| missing().any(|it| it == id));
         let patience = cx.host.settings.remirror_after;

@@ -45,7 +45,10 @@ impl Primary {
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
-        let is_mirrored = self.followers.iter().all(|it| it.durable >= version || is_excused(it));
+        let is_mirrored = self
+            .followers
+            .iter()
+            .all(|it| it.durable >= version || !it.takes_writes() || is_excused(it));
         (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
             && self.is_leased(cx.now)
@@ -59,6 +62,7 @@ impl Primary {
             cx.host.ram.remove(cx.net, slot);
         }
         cx.publish(write.ticket, addr);
+        self.may_relieve |= write.block.is_none();
         cx.host.counters.writes += 1;
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
         cx.host.review_due |= !self.hand_over.allows_writes() || self.may_report_floor(cx);

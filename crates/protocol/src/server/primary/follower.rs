@@ -24,7 +24,7 @@ pub(super) enum Standing {
     InSync,
 }
 
-/// Every write waits for it, whatever its standing.
+/// Every write waits for it, whatever its standing, unless it is only being relieved.
 pub(super) struct Follower {
     pub member: Member,
     pub standing: Standing,
@@ -52,8 +52,13 @@ impl Follower {
         matches!(self.standing, Standing::InSync)
     }
 
+    pub fn takes_writes(&self) -> bool {
+        !matches!(&self.standing, Standing::Copying(resync) if resync.is_relief)
+    }
+
+    /// Whether it has no space for the writes that it takes.
     pub fn is_full(&self, cx: &Cx<'_>) -> bool {
-        cx.host.partners[&self.member.server].disk_full
+        self.takes_writes() && cx.host.partners[&self.member.server].disk_full
     }
 
     fn has_failed(&self, cx: &Cx<'_>) -> bool {
@@ -81,7 +86,7 @@ impl Primary {
 
     /// The entry has a new revision in the same term, which ends every resync.
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
-        self.floor_reported = None;
+        (self.floor_reported, self.may_relieve) = (None, true);
         self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
         self.followers.retain_mut(|follower| {
@@ -128,6 +133,7 @@ impl Primary {
                 && self.may_cache(cx.now)
                 && cx.now >= self.next_resync
                 && cx.host.partners[&peer].can_take_resync()
+                && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
                 && cx.host.leaving_since.is_none()
                 && let Some(member) = cx.host.live_partner(peer)
             {
@@ -158,7 +164,7 @@ impl Primary {
     }
 
     pub(super) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {
-        for follower in &self.followers {
+        for follower in self.followers.iter().filter(|it| it.takes_writes()) {
             self.append_to(cx, follower, after, record.clone());
         }
     }
@@ -183,6 +189,11 @@ impl Primary {
 
     /// Drops a follower that the map does not know of, which takes no proposal.
     fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.may_relieve = true;
+        self.dismiss_follower(cx, server);
+    }
+
+    pub(super) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
         self.followers.retain(|follower| follower.member.server != server);
         self.next_resync = cx.now + RESYNC_BACK_OFF;
         self.lease_itself(cx);

@@ -76,6 +76,8 @@ pub(super) struct Primary {
     followers: Vec<Follower>,
     absences: Absences,
     next_resync: Time,
+    /// The partner may lack a discard that would free space on its disk.
+    may_relieve: bool,
     sessions: FxHashMap<NodeId, Session>,
     holdings: Holdings,
     transits: Transits,
@@ -109,6 +111,7 @@ impl Primary {
             followers: Vec::from_iter(entry.mirror.map(mirror)),
             absences: Absences::default(),
             next_resync: Time::ZERO,
+            may_relieve: true,
             sessions: FxHashMap::default(),
             holdings: Holdings::default(),
             transits: Transits::default(),

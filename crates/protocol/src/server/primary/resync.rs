@@ -2,6 +2,8 @@
 //!
 //! From the first message every write reaches the newcomer on the same stream, so only blocks that
 //! nobody has written since need comparing: first by region digests, then by listings.
+//!
+//! A full disk gets only a *relief*: the discards that it missed, and no writes. It stays incomplete.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -34,6 +36,7 @@ struct Region {
 #[derive(Default)]
 pub(super) struct Resync {
     attempt: u64,
+    pub is_relief: bool,
     /// The position at the start.
     began_at: Version,
     /// The regions that differ and are not done, the current one last.
@@ -71,9 +74,14 @@ impl Primary {
         let (attempt, to) = (cx.host.next_token().0, newcomer.server);
         // What an idle link could carry says nothing of a busy one.
         cx.host.partner_mut(self.partner).pace = Pace::default();
-        let in_flight = self.log.pending().count() as u32;
+        let is_relief = cx.host.partners[&to].disk_full;
+        self.may_relieve &= !is_relief;
+        // These are neither on the stream nor yet in the digests.
+        let pending = || self.log.pending().filter(|_| !is_relief);
+        let in_flight = pending().count() as u32;
         let resync = Resync {
             attempt,
+            is_relief,
             began_at: position,
             is_waiting: true,
             in_flight,
@@ -82,8 +90,7 @@ impl Primary {
         };
         self.followers.push(Follower::new(newcomer, position, Standing::Copying(resync)));
         self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
-        // These are neither on the stream nor yet in the digests.
-        for write in self.log.pending() {
+        for write in pending() {
             self.send_copy(cx, to, write.caller.addr, write.version, write.content());
         }
     }
@@ -120,7 +127,9 @@ impl Primary {
         while let Some(resync) = self.resync(attempt).filter(|it| !it.is_waiting) {
             let to = resync.progress.server;
             if resync.differing.is_empty() && resync.regions.is_empty() {
-                if resync.in_flight == 0 {
+                if resync.in_flight == 0 && resync.is_relief {
+                    self.dismiss_follower(cx, to);
+                } else if resync.in_flight == 0 {
                     resync.is_waiting = true;
                     self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }
@@ -186,11 +195,15 @@ impl Primary {
         // A full page says nothing of the blocks past its last.
         let ends = [mine.get(PAGE - 1).map(|it| it.addr), theirs.get(PAGE - 1).map(|it| it.0)];
         let end = ends.into_iter().flatten().min();
+        let has_bytes = |addr| {
+            mine.binary_search_by_key(&addr, |it| it.addr).is_ok_and(|at| !mine[at].discarded)
+        };
         for (addr, (mine, theirs)) in pair_up(&mine, &theirs) {
             let differs = mine > theirs || mine < theirs && Guard::ResyncUndoesExtras.holds();
             if differs
                 && end.is_none_or(|end| addr <= end)
                 && mine <= resync.began_at
+                && !(resync.is_relief && has_bytes(addr))
                 && !is_deleted(&cx.host.volumes, addr)
             {
                 resync.differing.push_back(addr);
