@@ -58,7 +58,7 @@ fn a_wrong_hello_is_refused_by_its_cause() {
 fn a_wrong_frame_ends_its_connection_by_its_cause() {
     let cluster = TestCluster::start(2);
     let file = cluster.file();
-    let short_block = (2u8, BlockAddr(0), 0u64, vec![0u8; 8191]);
+    let short_block = (2u8, BlockAddr(0), 0u64, vec![u8::MAX; 8191]);
     let cases = [
         ((MAX_FRAME as u32 + 1).to_le_bytes().to_vec(), "is over the limit"),
         (framed(&()), "malformed frame"),
