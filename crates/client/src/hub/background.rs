@@ -34,6 +34,7 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
         if arrived || summoned || clock::now() >= hub.deadline() {
             let mut engine = hub.lock();
             if engine.is_closed() {
+                hub.unlock(engine);
                 return Ok(());
             }
             engine.turn();

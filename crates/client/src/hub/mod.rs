@@ -5,6 +5,7 @@
 
 mod attendance;
 pub(crate) mod background;
+mod errands;
 mod wait;
 
 use std::io;
@@ -14,17 +15,20 @@ use std::time::Duration;
 
 use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
+use errands::Errands;
 use onecopy_net::{Poller, Waker, clock, spin};
-use onecopy_wire::Time;
+use onecopy_protocol::node::Operation;
+use onecopy_wire::{Block, BlockAddr, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 pub(crate) use wait::Waiter;
 
-use crate::engine::Engine;
+use crate::engine::{Engine, Recipient};
 use crate::{Driver, Options};
 
 pub(crate) struct Hub {
     engine: Mutex<Engine>,
+    errands: Errands,
     /// How many threads need the engine. Those that only poll give way to them.
     contenders: AtomicUsize,
     /// [`Engine::deadline`], as of its last unlock.
@@ -56,6 +60,7 @@ impl Hub {
         watch_sockets(sentry.waker(), &sockets)?;
         Ok(Self {
             engine: Mutex::new(engine),
+            errands: Errands::default(),
             contenders: 0.into(),
             deadline: 0.into(),
             trusted_until: 0.into(),
@@ -77,11 +82,27 @@ impl Hub {
         result
     }
 
+    /// Starts an operation that has a permit, by the next [`Self::send`] at the latest.
+    pub fn submit(&self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
+        match (self.driver, operation) {
+            (Driver::Caller, Operation::Read) => {
+                self.errands.leave((addr, Operation::Read, recipient));
+            }
+            (Driver::Caller, Operation::Scan) => {
+                self.errands.leave((addr, Operation::Scan, recipient));
+            }
+            (_, operation) => self.with_engine(|engine| engine.submit(addr, operation, recipient)),
+        }
+    }
+
     /// Gets what was submitted on its way.
     pub fn send(&self) {
         match self.driver {
             Driver::Caller => {
-                self.with_engine(Engine::flush);
+                self.errands.ask_to_send();
+                if let Some(engine) = self.engine.try_lock() {
+                    self.unlock(engine);
+                }
                 self.attendance.note_activity();
             }
             Driver::Background => self.attendance.summon(),
@@ -139,8 +160,19 @@ impl Hub {
         engine
     }
 
-    /// Tells whether it woke anyone.
-    fn unlock(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
+    /// Runs others' errands, unlocks, and tells whether it woke anyone. No lock ends any other way.
+    fn unlock(&self, engine: MutexGuard<'_, Engine>) -> bool {
+        let mut woke = self.unlock_once(engine);
+        while self.errands.are_due()
+            && let Some(engine) = self.engine.try_lock()
+        {
+            woke |= self.unlock_once(engine);
+        }
+        woke
+    }
+
+    fn unlock_once(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
+        self.errands.run(&mut engine);
         let released = engine.take_released();
         self.deadline.store(engine.deadline().0, Relaxed);
         self.trusted_until.store(engine.trusted_until().unwrap_or(Time::NEVER).0, Release);

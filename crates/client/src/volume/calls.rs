@@ -36,7 +36,7 @@ impl Volume {
                     self.take_permit().await;
                     let mailbox = Some(mailbox.clone());
                     let recipient = Recipient { mailbox, tag, has_permit: true };
-                    hub.with_engine(|engine| engine.submit(addr, operation, recipient));
+                    hub.submit(addr, operation, recipient);
                     started += 1;
                 }
             }

@@ -87,7 +87,7 @@ impl Volume {
             let Ok(permit) = hub.permits.try_acquire() else { break };
             permit.forget();
             let recipient = Recipient { mailbox: None, tag: 0, has_permit: true };
-            hub.with_engine(|engine| engine.submit(addr, Operation::Read, recipient));
+            hub.submit(addr, Operation::Read, recipient);
             taken += 1;
         }
         hub.send();
