@@ -56,6 +56,8 @@ pub enum Guard {
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
     CopyYieldsToWrite,
+    /// 16: a newcomer that has passed over a write for want of room is not complete.
+    CompleteHasNoGap,
     /// 16: resync also undoes writes that only the newcomer holds.
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.

@@ -14,6 +14,7 @@ use super::device::{Load, Purpose, stored_content};
 use super::fence::Legacy;
 use super::host::Cx;
 use crate::disk::{Loaded, Ticket};
+use crate::guard::Guard;
 use crate::known_map::is_deleted;
 
 /// What the primary is told once a record is durable.
@@ -139,6 +140,10 @@ impl Mirror {
                 cx.host.counters.repairs += 1;
             }
             ToMirror::Mend(..) => {}
+            // The primary copied no block that a write on the stream would replace.
+            ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
+                self.tell(cx, ToPrimary::Diverged);
+            }
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete));
