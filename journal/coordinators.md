@@ -148,3 +148,11 @@ the coordinators fail just after a `volume create`, which is far likelier.
 ## Not done
 
 A follower does not forward. A process that reaches only followers waits, as it would with no majority.
+
+## A leader that is stopped
+
+Restarting servers one by one kept every wait under 8 ms, but an operator reboots hosts. With SIGTERM to the leading
+coordinator and the server beside it, the server's hand-over met an election: callers waited up to 507 ms, and it took 1.1
+to 1.8 s to stop. Ordering the systemd units would have helped only those who use them, so the leader now asks Raft to
+transfer the lead before it exits. In four such stops the longest wait was 21 ms. These are from six servers in network
+namespaces, over TLS, under `bench --workload larkspur --rate 10k`.

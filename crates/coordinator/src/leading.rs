@@ -1,4 +1,5 @@
-//! A leader's standing work: telling the links that it leads, and committing their proposals.
+//! A leader's standing work: telling the links that it leads, committing their proposals, and
+//! passing the lead on.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_wire::map::Proposal;
 use openraft::rt::WatchReceiver;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::consensus::Raft;
@@ -17,6 +18,8 @@ use crate::node::{Node, fatal};
 /// How many frames of proposals may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(20);
+/// How long a stopping leader waits for its heir. After that, the others hold an election.
+const RESIGNATION: Duration = Duration::from_millis(500);
 
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
 pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
@@ -41,6 +44,25 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
         }
         metrics.changed().await.map_err(fatal)?;
     }
+}
+
+/// Passes the lead, if it has it, to the follower that answered last. The servers on its host may be
+/// stopping too, and their hand-overs would wait for an election.
+pub async fn resign(node: &Node) {
+    let Ok(raft) = node.raft() else { return };
+    let mut metrics = raft.metrics();
+    let answers = metrics.borrow_watched().heartbeat.clone().into_iter().flatten();
+    let followers = answers.filter(|(id, _)| *id != node.id);
+    let Some((heir, _)) = followers.max_by_key(|(_, answered)| *answered) else { return };
+    let hand_over = async {
+        raft.trigger().transfer_leader(heir).await.ok()?;
+        while metrics.borrow_and_update().current_leader != Some(heir) {
+            metrics.changed().await.ok()?;
+        }
+        tracing::info!("coordinator {heir} has taken the lead over");
+        Some(())
+    };
+    let _ = timeout(RESIGNATION, hand_over).await;
 }
 
 type Submission = (Vec<Proposal>, oneshot::Sender<()>);

@@ -71,18 +71,27 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         let socket = listener.try_clone()?;
         let mut accepting =
             door.spawn(listener::accept(node.clone(), socket, for_peers, for_callers, open_files));
+        let mut is_stopping = false;
+        let stop = async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            is_stopping = true;
+            leading::resign(&node).await;
+        };
         let ended = runtime.block_on(async {
             tokio::select! {
                 result = node.live() => result.map(Some),
                 result = &mut accepting => result.expect("accepting does not panic").map(|()| None),
-                _ = interrupt.recv() => Ok(None),
-                _ = terminate.recv() => Ok(None),
+                () = stop => Ok(None),
             }
         });
         accepting.abort();
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
         [callers, runtime].into_iter().for_each(Runtime::shutdown_background);
+        let ended = ended.map(|successor| successor.filter(|_| !is_stopping));
         let Ok(Some(image)) = ended else { break ended.map(drop) };
         tracing::info!("the coordinators are now {:?}", image.snapshot.voters);
         if let Err(cause) = door.block_on(store.adopt(image)) {

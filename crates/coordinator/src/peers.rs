@@ -8,8 +8,8 @@ use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
@@ -42,6 +42,8 @@ pub enum Request {
     Image,
     /// An image from a leader, after a majority has confirmed it.
     ConfirmedImage,
+    /// [`TransferLeaderResponse`].
+    TakeOver(TransferLeaderRequest<Types>),
 }
 
 /// An [`AppendResult`] that can travel.
@@ -61,6 +63,7 @@ pub enum Response {
     Installed(Vote),
     Standing(Standing),
     Image(Box<Image>),
+    TakesOver(TransferLeaderResponse<Types>),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -94,6 +97,9 @@ pub async fn answer(node: &Node, generation: u64, request: Request) -> Result<Re
         Request::Snapshot(vote, ledger) => {
             let installed = raft()?.install_full_snapshot(vote, as_snapshot(*ledger)).await;
             Response::Installed(installed.map_err(rejected)?.vote)
+        }
+        Request::TakeOver(request) => {
+            Response::TakesOver(raft()?.handle_transfer_leader(request).await.map_err(rejected)?)
         }
         Request::Standing => Response::Standing(Standing::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
@@ -186,6 +192,14 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.rpc(Request::PreVote(request)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.rpc(Request::TakeOver(request)).await?)
     }
 
     async fn full_snapshot(

@@ -7,7 +7,7 @@ use onecopy_cluster::{ControlError, CoordinatorState, Interest, Refusal};
 use onecopy_wire::ShardId;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Watcher, takeover};
+use crate::harness::{Cluster, Watcher, eventually, takeover};
 
 #[test]
 fn volumes_are_created_changed_and_deleted() {
@@ -88,4 +88,17 @@ fn a_single_coordinator_stops_on_a_signal_and_keeps_its_map() {
         cluster.start(0);
         assert_eq!(cluster.volume_names(), ["kept"]);
     }
+}
+
+#[test]
+fn a_leader_that_is_stopped_leaves_another_behind() {
+    let mut cluster = Cluster::running(3, 2);
+    // On a loaded machine its heir may be too slow, but an election never ends this early.
+    eventually("a leader at the moment of its exit", || {
+        let leader = cluster.settle()[0];
+        assert!(cluster.stop(leader, Signal::TERM).success());
+        let is_led = cluster.control.coordinators().iter().any(|it| it.leader);
+        cluster.start(leader);
+        is_led.then_some(())
+    });
 }
