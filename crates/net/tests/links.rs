@@ -186,15 +186,16 @@ fn frames_arrive_whole_and_in_order_however_the_stream_is_cut() {
 }
 
 #[test]
-fn lazy_messages_keep_their_place_and_leave_by_themselves() {
+fn held_messages_keep_their_place_and_leave_with_the_least_patient() {
     let mut both = Loop::new();
     let [dialled, _] = both.open_pair();
-    both.links.send_lazily(dialled, &Some(vec![1u8]));
+    both.links.send_within(dialled, &Some(vec![1u8]), Duration::from_secs(3600));
     both.links.send(dialled, &Some(vec![2u8]));
     both.links.flush(Time::ZERO);
-    both.links.send_lazily(dialled, &Some(vec![3u8]));
-    both.run_until(|this| this.seen.len() == 3);
-    assert_eq!(both.frames(), [[1], [2], [3]]);
+    both.links.send_within(dialled, &Some(vec![3u8]), Duration::from_secs(3600));
+    both.links.send_within(dialled, &Some(vec![4u8]), Duration::from_millis(2));
+    both.run_until(|this| this.seen.len() == 4);
+    assert_eq!(both.frames(), [[1], [2], [3], [4]]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The node machine's outputs: connections to servers, callers' results and the copy log.
 
+use std::time::Duration;
+
 use onecopy_auth::{AuthError, Credential};
 use onecopy_cluster::ClusterFile;
 use onecopy_net::copy_log::CopyLog;
@@ -135,15 +137,9 @@ impl NodeNet<Page> for World {
         }
     }
 
-    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
+    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration) {
         if let Some(link) = self.route(server, message) {
-            self.links.send(link, message);
-        }
-    }
-
-    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>) {
-        if let Some(link) = self.route(server, message) {
-            self.links.send_lazily(link, message);
+            self.links.send_within(link, message, patience);
         }
     }
 

@@ -11,7 +11,8 @@ mod receive;
 mod resolver;
 mod send;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
@@ -74,8 +75,9 @@ pub struct Links<T> {
     failed: VecDeque<LinkId>,
     /// The links to send on at the next flush.
     unsent: Vec<LinkId>,
-    /// When lazy sends are due, and when handshakes run out. Both are in order of time.
-    held: VecDeque<(Time, LinkId)>,
+    /// When the messages that wait for company are due.
+    held: BinaryHeap<Reverse<(Time, LinkId)>>,
+    /// When handshakes run out, in order of time.
     handshakes: VecDeque<(Time, LinkId)>,
 }
 
@@ -114,7 +116,7 @@ impl<T: Copy> Links<T> {
             next_turns: Vec::new(),
             failed: VecDeque::new(),
             unsent: Vec::new(),
-            held: VecDeque::new(),
+            held: BinaryHeap::new(),
             handshakes: VecDeque::new(),
         }
     }
@@ -142,8 +144,8 @@ impl<T: Copy> Links<T> {
         if !(self.next_turns.is_empty() && self.failed.is_empty() && self.unsent.is_empty()) {
             return Time::ZERO;
         }
-        let first = |queue: &VecDeque<(Time, LinkId)>| queue.front().map_or(Time::NEVER, |d| d.0);
-        first(&self.held).min(first(&self.handshakes))
+        let firsts = [self.held.peek().map(|first| &first.0), self.handshakes.front()];
+        firsts.into_iter().flatten().fold(Time::NEVER, |soonest, &(due, _)| soonest.min(due))
     }
 
     /// Sends what the socket takes at once, and closes the link. It reports nothing more.

@@ -1,5 +1,6 @@
 //! Gathers each link's messages, and sends them together.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use onecopy_wire::Time;
@@ -8,20 +9,34 @@ use serde::Serialize;
 use super::{LinkId, Links};
 use crate::{NetError, clock};
 
-/// The longest that a lazy message waits for company.
-const LAZY_DELAY: Duration = Duration::from_millis(2);
-/// Lazy messages wait no more once they come to this much.
-const LAZY_BYTES: usize = 64 << 10;
+/// Messages wait for company no more once they come to this much.
+const HELD_BYTES: usize = 64 << 10;
 
 impl<T: Copy> Links<T> {
     /// Queues a message for the next [`Self::flush`]. On a link that is gone, it is dropped.
     pub fn send(&mut self, id: LinkId, message: &impl Serialize) {
-        self.queue(id, message, false);
+        self.send_within(id, message, Duration::ZERO);
     }
 
-    /// As [`Self::send`] and in order with it, but the message may wait 2 ms for another.
-    pub fn send_lazily(&mut self, id: LinkId, message: &impl Serialize) {
-        self.queue(id, message, true);
+    /// As [`Self::send`] and in order with it, but the message may wait for others to go with it.
+    pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
+        let Some(link) = self.table.live(id) else { return };
+        link.outbox.push(message, link.channel.is_some(), &mut self.spares);
+        if link.is_stalled() {
+            let waiting = link.outbox.len();
+            self.fail(id, NetError::Stalled(waiting));
+        } else if link.blocked && !link.is_paused() {
+            // The poller reports when the socket has room.
+        } else if !patience.is_zero() && link.outbox.len() < HELD_BYTES {
+            let due = clock::now() + patience;
+            if due < link.send_by {
+                link.send_by = due;
+                self.held.push(Reverse((due, id)));
+            }
+        } else if link.send_by != Time::ZERO {
+            link.send_by = Time::ZERO;
+            self.unsent.push(id);
+        }
     }
 
     /// How many bytes wait because the link's socket is full. Zero while it keeps up.
@@ -30,16 +45,16 @@ impl<T: Copy> Links<T> {
     }
 
     /// Makes one send on each link that has messages due, and fails overdue handshakes. It may be
-    /// called at any time; with [`Time::NEVER`], every lazy message is due.
+    /// called at any time; with [`Time::NEVER`], every held message is due.
     pub fn flush(&mut self, now: Time) {
-        while let Some(&(due, id)) = self.held.front() {
+        while let Some(&Reverse((due, id))) = self.held.peek() {
             if self.table.live(id).is_some_and(|link| link.send_by == due) {
                 if now < due {
                     break;
                 }
                 self.transmit(id);
             }
-            self.held.pop_front();
+            self.held.pop();
         }
         for index in 0..self.unsent.len() {
             let id = self.unsent[index];
@@ -49,25 +64,6 @@ impl<T: Copy> Links<T> {
         }
         self.unsent.clear();
         self.expire_handshakes();
-    }
-
-    fn queue(&mut self, id: LinkId, message: &impl Serialize, lazily: bool) {
-        let Some(link) = self.table.live(id) else { return };
-        link.outbox.push(message, link.channel.is_some(), &mut self.spares);
-        if link.is_stalled() {
-            let waiting = link.outbox.len();
-            self.fail(id, NetError::Stalled(waiting));
-        } else if link.blocked && !link.is_paused() {
-            // The poller reports when the socket has room.
-        } else if lazily && link.outbox.len() < LAZY_BYTES {
-            if link.send_by == Time::NEVER {
-                link.send_by = clock::now() + LAZY_DELAY;
-                self.held.push_back((link.send_by, id));
-            }
-        } else if link.send_by != Time::ZERO {
-            link.send_by = Time::ZERO;
-            self.unsent.push(id);
-        }
     }
 
     /// Hands the kernel as much of a link's outbox as it takes.

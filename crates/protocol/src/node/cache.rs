@@ -69,7 +69,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let bytes = bytes.filter(|_| wanted && !shed).map(Bytes);
         let notice = Notice { addr, token, reason, hits, bytes };
-        io.net.send_lazily(session.server, &ToServer::Notice(notice));
+        io.net.send_within(session.server, &ToServer::Notice(notice), self.traffic.patience());
     }
 
     /// What the frames hold.

@@ -2,6 +2,9 @@
 //!
 //! A socket takes megabytes before it refuses any, and reads would queue behind them all. But a RAM
 //! hit is answered at once, so when not one is quick for a while, a queue is standing on the way.
+//!
+//! There are two ways to send less. Requests can share packets, which costs some waiting and comes
+//! first. Evictions can go without their bytes, which costs the server's flash.
 
 use std::time::Duration;
 
@@ -15,6 +18,9 @@ const SLOW_HITS: u32 = 32;
 const SLOW_FOR: Duration = Duration::from_millis(50);
 /// Sending less ends the signs of it, so they are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(2);
+/// The longest that a request waits for company, and the shortest wait that is worth a timer.
+const MOST_PATIENCE: Duration = Duration::from_millis(4);
+const LEAST_PATIENCE: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -22,6 +28,9 @@ pub(super) struct Congestion {
     /// When the present row of slow hits began, and its length.
     slow: Option<(Time, u32)>,
     until: Time,
+    /// A running mean of how much longer hits take than the quickest.
+    queueing: Duration,
+    last_hit: Time,
 }
 
 impl Congestion {
@@ -29,6 +38,8 @@ impl Congestion {
         let wait = now - sent;
         let quickest = self.quickest.map_or(wait, |quickest| quickest.min(wait));
         self.quickest = Some(quickest);
+        self.queueing = (self.queueing * 15 + (wait - quickest).min(2 * MOST_PATIENCE)) / 16;
+        self.last_hit = now;
         if wait < 2 * quickest + SLACK {
             self.slow = None;
             return;
@@ -38,6 +49,17 @@ impl Congestion {
         if *count >= SLOW_HITS && now - *since >= SLOW_FOR {
             self.until = now + MEMORY;
         }
+    }
+
+    /// How long a request should wait for others to share its packet.
+    ///
+    /// That wait counts as queueing too, so only a part is taken, or it would keep itself alive. And it
+    /// is a few idle round trips at most: on a quick network, slow hits mean a busy processor.
+    pub fn patience(&self, now: Time) -> Duration {
+        let most = (4 * self.quickest.unwrap_or_default()).min(MOST_PATIENCE);
+        let patience = (self.queueing * 3 / 4).min(most);
+        let is_due = patience >= LEAST_PATIENCE && now - self.last_hit < SLOW_FOR;
+        if is_due { patience } else { Duration::ZERO }
     }
 
     pub fn is_on(&self, now: Time) -> bool {
@@ -73,6 +95,26 @@ mod tests {
         let paused = after(Duration::ZERO, |_| SLOW);
         let bursty = after(SLOW, |hit| if hit % 20 == 0 { QUICK } else { SLOW });
         assert!([paused, bursty].iter().all(|(congestion, now)| !congestion.is_on(*now)));
+    }
+
+    #[test]
+    fn requests_wait_for_company_only_while_a_queue_stands_on_a_long_way() {
+        const FAR: Duration = Duration::from_millis(1);
+        let (mut congestion, mut now) = (Congestion::default(), Time::ZERO);
+        let mut patience_with = |queueing| {
+            for _ in 0..1000 {
+                let sent = now;
+                now = now + congestion.patience(now) + FAR + queueing;
+                congestion.note_hit(sent, now);
+            }
+            [now, now + SLOW_FOR].map(|at| congestion.patience(at))
+        };
+        assert_eq!(patience_with(Duration::ZERO), [Duration::ZERO; 2]);
+        assert_eq!(patience_with(SLOW), [MOST_PATIENCE, Duration::ZERO]);
+        assert_eq!(patience_with(Duration::ZERO), [Duration::ZERO; 2]);
+
+        let (near, now) = after(Duration::from_millis(1), |_| SLOW);
+        assert_eq!(near.patience(now), Duration::ZERO);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! What the node machine takes from its callers, and needs from the process around it.
 
+use std::time::Duration;
+
 use onecopy_wire::session::{Failure, Placement, Source, ToServer};
 use onecopy_wire::{ServerId, Time, Version};
 
@@ -60,10 +62,11 @@ pub trait NodeNet<P> {
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
     fn disconnect(&mut self, server: ServerId);
     /// Sends to a connected server, in order.
-    fn send(&mut self, server: ServerId, message: &ToServer<'_>);
-    /// As `send`, and in order with it, but nobody waits for this: it may be held for up to a few
-    /// milliseconds to ride with the next message.
-    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>);
+    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
+        self.send_within(server, message, Duration::ZERO);
+    }
+    /// As `send`, and in order with it, but it may be held this long to ride with a later message.
+    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration);
     /// Whether so much is waiting to be sent that evicted bytes should be shed.
     fn is_backed_up(&self, server: ServerId) -> bool;
     /// Ends an operation. Called once for each, possibly while it is being submitted.

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use onecopy_wire::session::ToServer;
+use onecopy_wire::session::{Request, ToServer};
 use onecopy_wire::{ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
-use super::{Frames, Io, Node};
+use super::{Frames, Io, Node, NodeIo};
 use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
 
-/// A lease is renewed once less than this is left.
-const RENEW_BELOW: Duration = Duration::from_millis(700);
+/// A lease is renewed once less than this is left. Any later, and the server would no longer count
+/// the node as heard lately.
+const RENEW_BELOW: Duration = Duration::from_millis(625);
+/// With less than this left, the renewal goes along with a request, and so needs no packet.
+const RENEW_ALONG_BELOW: Duration = Duration::from_millis(950);
 /// The least time between renewals, which also test a connection that has requests waiting.
 const RENEW_GAP: Duration = Duration::from_millis(150);
 /// A session is left once its lease has been out for this long.
@@ -44,6 +47,10 @@ pub(super) struct Link {
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
     pub congestion: Congestion,
+    /// Its sessions need no look before this, unless the server speaks.
+    calm_until: Time,
+    /// When the first lease that has frames ends, as of the last look since a renewal.
+    first_lapse: Option<Time>,
     renewed: Time,
     complained: Time,
 }
@@ -54,11 +61,33 @@ impl Link {
     }
 
     pub fn heard(&mut self) {
-        self.silent_since = None;
+        (self.silent_since, self.calm_until) = (None, Time::ZERO);
     }
 
     pub fn asked(&mut self, now: Time) {
         self.silent_since.get_or_insert(now);
+    }
+
+    pub fn send_request<P>(&mut self, io: &mut NodeIo<'_, P>, to: ServerId, request: Request<'_>) {
+        // A caller who asks one thing at a time would wait in vain.
+        let has_company = self.requests > 0;
+        let patience = if has_company { self.congestion.patience(io.now) } else { Duration::ZERO };
+        io.net.send_within(to, &ToServer::Request(request), patience);
+        if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
+            self.renew(io, to, patience);
+        }
+    }
+
+    /// Whether a tick can pass it by, as it does most links of a large cluster.
+    fn is_calm(&self, now: Time) -> bool {
+        let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
+        self.state == State::Up && is_idle && now < self.calm_until
+    }
+
+    fn renew<P>(&mut self, io: &mut NodeIo<'_, P>, server: ServerId, patience: Duration) {
+        (self.renewed, self.is_in_doubt, self.first_lapse) = (io.now, false, None);
+        self.asked(io.now);
+        io.net.send_within(server, &ToServer::Renew { asked: io.now }, patience);
     }
 }
 
@@ -109,13 +138,14 @@ impl<F: Frames + ?Sized> Node<F> {
         if let Some((&server, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {
             self.dial(io, server);
         }
-        let wanted = self.links.iter().filter(|(_, link)| link.is_wanted());
+        let wanted =
+            self.links.iter().filter(|(_, link)| link.is_wanted() && !link.is_calm(io.now));
         for server in wanted.map(|(&server, _)| server).collect::<Vec<_>>() {
             let link = &self.links[&server];
             let silence = link.silent_since.map_or(Duration::ZERO, |at| self.stalls.waited(at));
             match link.state {
                 State::Up if silence > REDIAL => self.hang_up(io, server),
-                State::Up => self.renew(io, server),
+                State::Up => self.tend_leases(io, server),
                 State::Dialling(at) if self.stalls.waited(at) > REDIAL => self.hang_up(io, server),
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
@@ -144,19 +174,22 @@ impl<F: Frames + ?Sized> Node<F> {
         self.on_disconnected(io, server);
     }
 
-    fn renew(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn tend_leases(&mut self, io: &mut Io<'_, F>, server: ServerId) {
         let link = &self.links[&server];
         if io.now - link.renewed < RENEW_GAP {
             return;
         }
         let waited = link.silent_since.map(|since| io.now - since);
-        let mut due =
+        let is_suspect =
             link.is_in_doubt || link.requests > 0 && waited.is_none_or(|waited| waited > RENEW_GAP);
-        let mut lapsed = Vec::new();
+        let (mut lapsed, mut first_lapse, mut first_end) = (Vec::new(), Time::NEVER, Time::NEVER);
         for &id in &link.shards {
             let shard = &self.shards[id.0 as usize];
             if let Some(session) = shard.session.filter(|session| session.server == server) {
-                due |= shard.held > 0 && session.until - io.now < RENEW_BELOW;
+                if shard.held > 0 {
+                    first_lapse = first_lapse.min(session.until);
+                }
+                first_end = first_end.min(session.until + LAPSE_PATIENCE);
                 if self.stalls.waited(session.until) > LAPSE_PATIENCE {
                     lapsed.push(id);
                 }
@@ -165,11 +198,11 @@ impl<F: Frames + ?Sized> Node<F> {
         for shard in lapsed {
             self.leave_session(io, shard);
         }
-        if due {
-            let link = self.link(server);
-            (link.renewed, link.is_in_doubt) = (io.now, false);
-            link.asked(io.now);
-            io.net.send(server, &ToServer::Renew { asked: io.now });
+        let (link, left) = (self.link(server), first_lapse - io.now);
+        link.first_lapse = Some(first_lapse);
+        link.calm_until = first_end.min(io.now + left.saturating_sub(RENEW_BELOW));
+        if is_suspect || left < RENEW_BELOW {
+            link.renew(io, server, Duration::ZERO);
         }
     }
 

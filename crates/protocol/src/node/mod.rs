@@ -16,6 +16,7 @@ mod reclaim;
 mod replies;
 mod requests;
 mod shard;
+mod traffic;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ use self::links::Link;
 use self::queue::Queue;
 use self::reclaim::Sweep;
 use self::shard::Shard;
+use self::traffic::Traffic;
 use crate::copies::CopyEvent;
 use crate::known_map::{merge_entry, merge_volumes};
 use crate::server::Population;
@@ -66,6 +68,7 @@ pub struct Node<F: Frames + ?Sized> {
     sweep: Sweep,
     attaching: Option<Attaching>,
     stalls: Stalls,
+    traffic: Traffic,
     /// Numbers requests, writes and dials.
     last_number: u64,
 }
@@ -89,6 +92,7 @@ impl<F: Frames + ?Sized> Node<F> {
             sweep: Sweep::default(),
             attaching: None,
             stalls: Stalls::default(),
+            traffic: Traffic::default(),
             last_number: 0,
         }
     }
@@ -157,6 +161,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Lets time pass. Call it every [`crate::timing::TICK`].
     pub fn tick(&mut self, io: &mut Io<'_, F>) {
         self.stalls.tick(io.now);
+        self.traffic.tick(self.links.len());
         self.tend_links(io);
         self.tend_attachment(io);
         self.fail_waiters(io, io.now);

@@ -1,7 +1,7 @@
 //! Turns callers' operations into requests, and sends them again until they are answered.
 
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::session::{Action, Failure, Placement, Request, Source, ToServer, Write};
+use onecopy_wire::session::{Action, Failure, Placement, Request, Source, Write};
 use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Time, checksum};
 
 use super::queue::{InFlight, Queue, SentWrite, Waiter};
@@ -117,7 +117,8 @@ impl<F: Frames + ?Sized> Node<F> {
         let term = self.shard(self.shard_of(addr)).entry.term;
         let (volumes_revision, generation) = (self.volumes.revision, self.generation());
         let request = Request { id, addr, term, volumes_revision, generation, action };
-        io.net.send(server, &ToServer::Request(request));
+        self.traffic.note_request();
+        self.link(server).send_request(io, server, request);
         id
     }
 

@@ -23,6 +23,7 @@ use crate::world::World;
 
 type AnyFrames = dyn Frames<Page = Page>;
 
+/// Here a held message holds up those behind it, so it cannot wait as long as it may.
 const LAZIEST_SEND: Duration = ms(3);
 
 #[derive(Clone, Copy)]
@@ -179,12 +180,11 @@ impl NodeNet<Page> for NodeWires<'_> {
         }
     }
 
-    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
-        self.send_after(Duration::ZERO, server, message);
-    }
-
-    fn send_lazily(&mut self, server: ServerId, message: &ToServer<'_>) {
-        let hold = self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND);
+    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration) {
+        let hold = match patience {
+            Duration::ZERO => patience,
+            _ => self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND),
+        };
         self.send_after(hold, server, message);
     }
 
