@@ -48,6 +48,11 @@ the calls timed out.
 We took the last, since a primary could already repeat its unacknowledged writes for a new link. The file now also grows by
 all that the reserve lacks, and a disk that fills says so with its next commit, so a mirror seldom gets that far.
 
+Its first version had a hole, which no scenario showed. We ran 5,000 of the simulator's seeds on disks with room for three
+writes, and 9 broke P1: a resync skips a block that a write on the stream will replace, so a newcomer that passed that write
+over joined without the block. It now gives the attempt up instead. Three seeds still never finish a resync on such disks,
+which are out of room all the time.
+
 A second trap showed in the same test. A full disk got no resync, so one that was out of sync never heard of the discards
 that would have freed it, and its shards stayed unprotected for good. A whole resync would not do, since writes wait for
 a newcomer and would fail. It now gets a *relief*: the same comparison, but only the discards, and no writes meanwhile.

@@ -109,6 +109,7 @@ impl Sim {
             if let Host::Server(server) = host {
                 self.apply(Fault::ResumeDisk(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
+                self.servers[server].disk.reserve = None;
             }
             let ends = [
                 Fault::Thaw(host),
