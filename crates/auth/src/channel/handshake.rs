@@ -12,8 +12,10 @@ use rustls::{ClientConfig, CommonState, Error, InvalidMessage, ServerConfig};
 use super::records::{Records, Schedule};
 use crate::tls;
 
-/// The most bytes of records that may make up one message of the handshake.
-const MAX_MESSAGE: usize = 64 << 10;
+/// What the other end may send before it has proved itself. The longest credential takes 17 KiB,
+/// and a handshake about seven records.
+const MAX_BYTES: usize = 24 << 10;
+const MAX_RECORDS: usize = 32;
 
 enum Side {
     Dialled(UnbufferedClientConnection),
@@ -24,6 +26,8 @@ pub struct Handshake {
     side: Side,
     /// The records that rustls has not finished with.
     received: Vec<u8>,
+    bytes: usize,
+    records: usize,
 }
 
 impl Handshake {
@@ -31,14 +35,18 @@ impl Handshake {
     pub fn dial(config: Arc<ClientConfig>, wire: &mut Vec<u8>) -> Self {
         let name = ServerName::try_from(tls::NAME).expect("it is a host name");
         let tls = UnbufferedClientConnection::new(config, name).expect("the settings are valid");
-        let mut handshake = Self { side: Side::Dialled(tls), received: Vec::new() };
+        let mut handshake = Self::new(Side::Dialled(tls));
         handshake.take(&[], wire).expect("nothing has been received");
         handshake
     }
 
     pub fn accept(config: Arc<ServerConfig>) -> Self {
         let tls = UnbufferedServerConnection::new(config).expect("the settings are valid");
-        Self { side: Side::Accepted(tls), received: Vec::new() }
+        Self::new(Side::Accepted(tls))
+    }
+
+    fn new(side: Side) -> Self {
+        Self { side, received: Vec::new(), bytes: 0, records: 0 }
     }
 
     pub fn state(&self) -> &CommonState {
@@ -50,9 +58,12 @@ impl Handshake {
 
     /// Takes a whole record, and appends the answer to `wire`. If it fails, that may be an alert.
     pub fn take(&mut self, record: &[u8], wire: &mut Vec<u8>) -> Result<(), Error> {
-        if self.received.len() + record.len() > MAX_MESSAGE {
+        self.bytes += record.len();
+        self.records += 1;
+        if self.bytes > MAX_BYTES || self.records > MAX_RECORDS {
             return Err(InvalidMessage::HandshakePayloadTooLarge.into());
         }
+        self.received.reserve_exact(record.len());
         self.received.extend_from_slice(record);
         loop {
             match self.step(wire) {

@@ -10,15 +10,21 @@ use rustls::{AlertDescription as Alert, ClientConnection, Connection, Error, Ser
 use super::records::KEY_USES;
 use super::split::{HEADER, MAX_CONTENT};
 use super::*;
-use crate::{Authority, Encryption};
+use crate::{Access, Authority, Encryption};
 
 const SERVER: Holder = Holder::Server(ServerId(0));
 const HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-fn credential(encryption: Encryption) -> Credential {
+fn credentials<const N: usize>(holders: [Holder; N], encryption: Encryption) -> [Credential; N] {
     let (dir, cluster) = (tempfile::tempdir().unwrap(), ClusterId(7));
     let authority = Authority::create(&dir.path().join("keys"), cluster).unwrap();
-    Credential::load(&authority.issue(SERVER, None).unwrap().0, cluster, encryption).unwrap()
+    let files = holders.map(|holder| authority.issue(holder, None).unwrap().0);
+    files.map(|file| Credential::load(&file, cluster, encryption).unwrap())
+}
+
+fn credential(encryption: Encryption) -> Credential {
+    let [credential] = credentials([SERVER], encryption);
+    credential
 }
 
 fn sealed(channel: &mut Channel, clear: &[u8]) -> Vec<u8> {
@@ -33,8 +39,12 @@ fn opened(channel: &mut Channel, wire: &[u8]) -> Result<Vec<u8>, AuthError> {
 }
 
 fn pair(credential: &Credential) -> (Channel, Channel) {
-    let mut dialler = Channel::dial(credential, HOST, SERVER);
-    let mut server = Channel::accept(credential, HOST);
+    pair_of(credential, credential)
+}
+
+fn pair_of(dialling: &Credential, accepting: &Credential) -> (Channel, Channel) {
+    let mut dialler = Channel::dial(dialling, HOST, SERVER);
+    let mut server = Channel::accept(accepting, HOST);
     for _ in 0..2 {
         opened(&mut server, &sealed(&mut dialler, &[])).unwrap();
         opened(&mut dialler, &sealed(&mut server, &[])).unwrap();
@@ -214,10 +224,22 @@ fn closing_tls_does_not_make_an_encrypted_connection_clear() {
 }
 
 #[test]
-fn a_handshake_in_crumbs_takes_bounded_memory() {
-    let mut server = Channel::accept(&credential(Encryption::Always), HOST);
-    // The longest hello that rustls takes, a byte to a record.
-    let hello = [1, 0, 0xff, 0xff].into_iter().chain([0; 0xfffe]);
-    let taken = hello.take_while(|&byte| opened(&mut server, &[22, 3, 1, 0, 1, byte]).is_ok());
-    assert!(taken.count() <= (64 << 10) / 6);
+fn a_handshake_is_limited_in_records_and_in_bytes() {
+    let credential = credential(Encryption::Always);
+    let endless_hello = [&[1, 0, 0xff, 0xff], &[0; 0xfffe][..]].concat();
+    for (size, allowed) in [(1u16, 32), (8000, 3)] {
+        let mut server = Channel::accept(&credential, HOST);
+        let taken = endless_hello.chunks(size.into()).take_while(|part| {
+            opened(&mut server, &[&[22, 3, 1], &size.to_be_bytes()[..], part].concat()).is_ok()
+        });
+        assert_eq!(taken.count(), allowed);
+    }
+}
+
+#[test]
+fn the_longest_credential_fits_a_handshake() {
+    let volumes = (0..Access::MAX_VOLUMES).map(|number| format!("{number:064}")).collect();
+    let node = Holder::Node("n".repeat(64), Access { volumes, read_only: false });
+    let [dialling, accepting] = credentials([node.clone(), SERVER], Encryption::Always);
+    assert_eq!(pair_of(&dialling, &accepting).1.peer().unwrap().holder, node);
 }
