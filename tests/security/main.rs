@@ -4,6 +4,7 @@
 mod common;
 mod credentials;
 mod nonsense;
+mod pests;
 mod privacy;
 mod rights;
 mod rotation;

@@ -1,6 +1,5 @@
 //! A node that floods a server, and reads nothing.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -9,17 +8,11 @@ use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
 use onecopy_wire::{BlockAddr, frame};
 
 use crate::assert_serves;
-use crate::common::{TestCluster, pattern};
+use crate::common::{TestCluster, pattern, peak_memory_kib};
 use crate::wire::{Wire, framed, node};
 
 /// Answered in full, these would take 16 GB.
 const MOST_REQUESTS: u64 = 2_000_000;
-
-fn peak_memory_kib(pid: u32) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse().unwrap()
-}
 
 #[test]
 fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {

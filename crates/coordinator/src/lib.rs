@@ -58,7 +58,8 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
 
     let thread =
         |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
-    let door = thread("door")?;
+    // A crowd in its handshakes at the door must not keep the gate from accepting the next caller.
+    let (gate, door) = (thread("gate")?, thread("door")?);
     let listen = |kind| door.block_on(async { signal(kind) });
     let mut interrupt = listen(SignalKind::interrupt())?;
     let mut terminate = listen(SignalKind::terminate())?;
@@ -67,10 +68,10 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         let node = Arc::new(Node::new(file.clone(), id, credential.clone(), store.clone()));
         let (runtime, callers) =
             (Builder::new_current_thread().enable_all().build()?, thread("callers")?);
-        let (for_peers, for_callers) = (runtime.handle().clone(), callers.handle().clone());
+        let [handshakes, peers, others] = [&door, &runtime, &callers].map(|it| it.handle().clone());
         let socket = listener.try_clone()?;
-        let mut accepting =
-            door.spawn(listener::accept(node.clone(), socket, for_peers, for_callers, open_files));
+        let accept = listener::accept(node.clone(), socket, handshakes, peers, others, open_files);
+        let mut accepting = gate.spawn(accept);
         let mut is_stopping = false;
         let stop = async {
             tokio::select! {
@@ -98,6 +99,6 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
             break Err(node::fatal(cause));
         }
     };
-    door.shutdown_background();
+    [gate, door].into_iter().for_each(Runtime::shutdown_background);
     result
 }

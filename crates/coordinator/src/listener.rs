@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_cluster::messages::{Hello, Purpose, VERSION};
+use onecopy_net::Strangers;
 use onecopy_wire::frame::{self, FrameError};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::framed::{Ended, Framed};
@@ -17,6 +19,8 @@ use crate::{Error, calls, links, peers, rights};
 const MAX_CALLERS: u64 = 8192;
 /// Connections that callers cannot take, so that a crowd never locks the other coordinators out.
 const SPARE: usize = 128;
+/// The most connections that have yet to say hello. Each further one displaces another.
+const MAX_STRANGERS: usize = 2048;
 /// Descriptors for the log, the runtimes and our own dials.
 const OWN_FILES: u64 = 64;
 const MAX_HELLO: usize = 4096;
@@ -25,6 +29,7 @@ const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 pub async fn accept(
     node: Arc<Node>,
     listener: std::net::TcpListener,
+    handshakes: Handle,
     peers: Handle,
     callers: Handle,
     open_files: u64,
@@ -34,10 +39,17 @@ pub async fn accept(
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
     let seats = Arc::new(Semaphore::new(limit));
     let door = Door { node, peers, callers, seats, limit };
+    let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
+        let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
+        if let Some(greeting) = strangers.displace(most, |greeting| !greeting.is_finished()) {
+            greeting.abort();
+        }
         let socket = Arc::clone(&sockets).acquire_owned().await.expect("it is never closed");
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(door.clone().admit(stream, socket))),
+            Ok((stream, from)) => {
+                strangers.push(from.ip(), handshakes.spawn(door.clone().admit(stream, socket)))
+            }
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
                 sleep(Duration::from_millis(100)).await;

@@ -31,7 +31,9 @@ mod links;
 mod poller;
 pub mod socket;
 pub mod spin;
+mod strangers;
 
 pub use error::NetError;
 pub use links::{HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
 pub use poller::{Poller, Ready, Waker};
+pub use strangers::Strangers;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 
-use onecopy_net::{LinkId, Links};
+use onecopy_net::{LinkId, Links, Strangers};
 
 use crate::network::Remote;
 
@@ -15,7 +15,7 @@ pub const MAX_NODES: usize = 4096;
 pub const MAX_TOOLS: usize = 128;
 /// The most tools with a node's credential. They are counted apart, to keep no administrator out.
 pub const MAX_LISTERS: usize = 64;
-/// The most connections that have yet to say hello. Each further one ends the oldest.
+/// The most connections that have yet to say hello. Each further one displaces another.
 pub const MAX_STRANGERS: usize = 512;
 /// The open files kept for the store, partners and coordinators.
 const OWN_FILES: usize = 128;
@@ -34,6 +34,7 @@ pub struct Full {
 pub struct Gate {
     listener: TcpListener,
     max_nodes: usize,
+    strangers: Strangers<LinkId>,
     origins: BTreeMap<LinkId, SocketAddr>,
     /// Connections may be waiting to be accepted.
     pub knocked: bool,
@@ -50,7 +51,8 @@ impl Gate {
         if max_nodes < MAX_NODES {
             tracing::info!("the limit on open files leaves room for {max_nodes} database nodes");
         }
-        Self { listener, max_nodes, origins: BTreeMap::new(), knocked: false, jammed: false }
+        let (strangers, origins) = Default::default();
+        Self { listener, max_nodes, strangers, origins, knocked: false, jammed: false }
     }
 
     /// Accepts some of the waiting connections. After an error, the rest wait for a retry.
@@ -79,8 +81,7 @@ impl Gate {
             Remote::Node => (self.max_nodes, "database nodes"),
             Remote::Tool => (MAX_TOOLS, "connections from tools"),
             Remote::Lister => (MAX_LISTERS, "connections that list a node's volumes"),
-            Remote::Stranger => (MAX_STRANGERS, "connections that have not said hello"),
-            Remote::Partner(_) => return Ok(()),
+            Remote::Stranger | Remote::Partner(_) => return Ok(()),
         };
         if links.tagged(remote).count() < limit { Ok(()) } else { Err(Full { limit, kind }) }
     }
@@ -91,13 +92,13 @@ impl Gate {
     }
 
     fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
-        // A real caller says hello at once, so the oldest stranger is the least likely to be one.
-        if let Err(full) = self.room_for(Remote::Stranger, links)
-            && let Some(oldest) = links.tagged(Remote::Stranger).min()
-        {
-            links.refuse(oldest, &full.to_string());
+        let is_waiting = |&link: &LinkId| links.tag(link) == Some(Remote::Stranger);
+        if let Some(displaced) = self.strangers.displace(MAX_STRANGERS, is_waiting) {
+            links.close(displaced);
         }
-        self.origins.insert(links.accept(socket, Remote::Stranger), origin);
+        let link = links.accept(socket, Remote::Stranger);
+        self.strangers.push(origin.ip(), link);
+        self.origins.insert(link, origin);
         if self.origins.len() > MAX_STRANGERS {
             self.origins.pop_first();
         }

@@ -62,8 +62,8 @@ pub struct Links<T> {
     credential: Credential,
     /// When the open links' credentials are next checked.
     next_check: Time,
-    /// How many more turns of this round may go to handshakes.
-    handshake_turns: usize,
+    /// The links that wait for a turn in their handshake, in the order in which they came.
+    handshake_turns: VecDeque<LinkId>,
     opened: u64,
     waker: Waker,
     resolver: Resolver,
@@ -107,7 +107,7 @@ impl<T: Copy> Links<T> {
             table: Table(Slab::new()),
             credential,
             next_check: Time::ZERO,
-            handshake_turns: 0,
+            handshake_turns: VecDeque::new(),
             opened: 0,
             waker: poller.waker(),
             resolver: Resolver::new(),
@@ -129,6 +129,11 @@ impl<T: Copy> Links<T> {
         self.table.0.iter().filter(move |(_, link)| link.tag == tag).map(|(_, link)| link.id)
     }
 
+    /// A link's tag, until it is gone.
+    pub fn tag(&self, id: LinkId) -> Option<T> {
+        self.table.get(id).map(|link| link.tag)
+    }
+
     /// The address of a link's other end.
     pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
         self.table.get(id)?.socket.as_ref()?.peer_addr().ok()
@@ -141,7 +146,8 @@ impl<T: Copy> Links<T> {
 
     /// When the next round must start even if no socket is ready.
     pub fn deadline(&self) -> Time {
-        if !(self.next_turns.is_empty() && self.failed.is_empty() && self.unsent.is_empty()) {
+        let no_turns = self.next_turns.is_empty() && self.handshake_turns.is_empty();
+        if !(no_turns && self.failed.is_empty() && self.unsent.is_empty()) {
             return Time::ZERO;
         }
         let firsts = [self.held.peek().map(|first| &first.0), self.handshakes.front()];

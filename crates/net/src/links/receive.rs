@@ -1,5 +1,6 @@
 //! Gives each link its turn, and turns what it received into events.
 
+use std::iter;
 use std::ops::Range;
 
 use super::link::Phase;
@@ -19,7 +20,6 @@ enum Step {
 impl<T: Copy> Links<T> {
     /// Starts a round with what the poller found. Keys that are no link's are ignored.
     pub fn begin_round(&mut self, ready: &[Ready]) {
-        self.handshake_turns = HANDSHAKE_TURNS;
         self.connect_resolved();
         for ready in ready {
             let id = LinkId(ready.key);
@@ -28,10 +28,15 @@ impl<T: Copy> Links<T> {
             }
             if let Some(link) = self.table.live(id).filter(|link| ready.readable && !link.queued) {
                 link.queued = true;
-                self.turns.push_back(id);
+                let queue =
+                    if link.is_open() { &mut self.turns } else { &mut self.handshake_turns };
+                queue.push_back(id);
             }
         }
         self.turns.extend(self.next_turns.drain(..));
+        let waiting = iter::from_fn(|| self.handshake_turns.pop_front());
+        let live = waiting.filter(|&id| self.table.live(id).is_some());
+        self.turns.extend(live.take(HANDSHAKE_TURNS));
     }
 
     /// The round's next event, with its link and that link's tag. Call it until it gives `None`,
@@ -75,13 +80,6 @@ impl<T: Copy> Links<T> {
 
     fn begin_turn(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<(), NetError> {
         let Some(link) = self.table.live(id) else { return Ok(()) };
-        if !link.is_open() {
-            let Some(left) = self.handshake_turns.checked_sub(1) else {
-                self.next_turns.push(id);
-                return Ok(());
-            };
-            self.handshake_turns = left;
-        }
         link.queued = false;
         let limit = link.frame_limit();
         if let Some(socket) = &link.socket {
