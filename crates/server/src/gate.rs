@@ -94,7 +94,8 @@ impl Gate {
     fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
         let is_waiting = |&link: &LinkId| links.tag(link) == Some(Remote::Stranger);
         if let Some(displaced) = self.strangers.displace(MAX_STRANGERS, is_waiting) {
-            links.close(displaced);
+            let full = Full { limit: MAX_STRANGERS, kind: "connections that have not said hello" };
+            links.refuse(displaced, &full.to_string());
         }
         let link = links.accept(socket, Remote::Stranger);
         self.strangers.push(origin.ip(), link);
