@@ -11,5 +11,6 @@ mod known_map;
 pub mod map_rules;
 pub mod node;
 pub mod policy;
+mod prefetch;
 pub mod server;
 pub mod timing;

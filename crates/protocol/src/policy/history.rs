@@ -7,6 +7,7 @@ use onecopy_wire::BlockAddr;
 use onecopy_wire::block::mix;
 
 use super::kind::Kind;
+use crate::prefetch::prefetch;
 
 const WAYS: usize = 16;
 const FINGERPRINTS: u64 = 2047;
@@ -75,8 +76,8 @@ impl History {
         self.lines.len()
     }
 
-    pub fn preload(&self, addr: BlockAddr) {
-        std::hint::black_box(self.lines[self.locate(addr).0].0[0]);
+    pub fn prefetch(&self, addr: BlockAddr) {
+        prefetch(&self.lines, self.locate(addr).0);
     }
 
     /// A block's line and fingerprint.

@@ -73,9 +73,9 @@ impl RamPolicy {
         }
     }
 
-    /// Brings a block's history into the processor's cache.
-    pub fn preload(&self, addr: BlockAddr) {
-        self.history.preload(addr);
+    /// Starts to bring a block's history into the processor's cache.
+    pub fn prefetch(&self, addr: BlockAddr) {
+        self.history.prefetch(addr);
     }
 
     /// A node asks for a block that it would like to keep.

@@ -150,7 +150,7 @@ impl Server {
             |addr| Some(DirectoryRow { addr, token: ram.find(addr)?.1.token, holder: None });
         match *scope {
             Scope::Blocks(ref addrs) => {
-                let held = |addr| Some(self.primary_of(addr)?.holdings().get(addr)?.row(addr));
+                let held = |addr| Some(self.primary_of(addr)?.holdings().get(addr)?.row());
                 let rows = addrs.iter().flat_map(|&addr| [in_ram(addr), held(addr)]);
                 (rows.flatten().collect(), None)
             }
@@ -173,9 +173,7 @@ impl Server {
                 return (rows, Some(cursor));
             }
             if let Some(primary) = shard.primary() {
-                rows.extend(
-                    primary.holdings().part(part).map(|(&addr, holding)| holding.row(addr)),
-                );
+                rows.extend(primary.holdings().part(part).map(|holding| holding.row()));
             }
         }
         (rows, None)

@@ -3,8 +3,6 @@
 //! A read meets about eight cache misses, one after another. Here they are taken a level at a time,
 //! for all tables and the whole batch, so that they overlap. It changes nothing.
 
-use std::hint::black_box;
-
 use onecopy_wire::BlockAddr;
 
 use super::Server;
@@ -15,16 +13,16 @@ impl Server {
         let ram = &self.host.ram;
         let holdings = |addr| Some(self.primary_of(addr)?.holdings());
         for &addr in blocks {
-            ram.preload_bucket(addr);
-            ram.policy.preload(addr);
-            holdings(addr).inspect(|it| it.preload_part(addr));
+            ram.prefetch_bucket(addr);
+            ram.policy.prefetch(addr);
+            holdings(addr).inspect(|it| it.prefetch_bucket(addr));
         }
         for &addr in blocks {
-            ram.preload_slot(addr);
-            black_box(holdings(addr).and_then(|it| it.get(addr)));
+            ram.prefetch_slot(addr);
+            holdings(addr).inspect(|it| it.prefetch_slot(addr));
         }
         for &addr in blocks {
-            ram.preload_bytes(addr);
+            ram.prefetch_bytes(addr);
         }
     }
 }

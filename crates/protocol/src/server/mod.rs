@@ -12,6 +12,7 @@ mod fence;
 mod from_nodes;
 mod from_peers;
 mod host;
+mod index;
 mod inspect;
 mod io;
 mod leaving;

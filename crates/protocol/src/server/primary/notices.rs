@@ -4,7 +4,7 @@ use onecopy_wire::session::{Demand, Notice, Reason, Source};
 use onecopy_wire::{BlockAddr, Bytes, Content, NodeId, Token};
 
 use super::Primary;
-use super::directory::Holding;
+use super::holdings::Holding;
 use super::reads::{Found, Landing};
 use crate::guard::Guard;
 use crate::server::Population;

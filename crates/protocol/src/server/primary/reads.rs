@@ -5,8 +5,8 @@ use onecopy_wire::session::{Demand, Reply, Source};
 use onecopy_wire::{BlockAddr, Content, UNREAD, Version};
 
 use super::Primary;
-use super::directory::Reader;
 use super::sharing::Readership;
+use super::transits::Reader;
 use crate::disk::Loaded;
 use crate::guard::Guard;
 use crate::known_map::is_deleted;

@@ -6,8 +6,9 @@ use onecopy_wire::session::{Demand, Grant, Lease, ToNode};
 use onecopy_wire::{BlockAddr, Member, NodeId, SessionId, Time, Version};
 
 use super::Primary;
-use super::directory::{Holding, Recall};
+use super::holdings::Holding;
 use super::sharing::Rivalry;
+use super::transits::Recall;
 use crate::copies::CopyEvent;
 use crate::guard::Guard;
 use crate::server::ConnId;
@@ -125,8 +126,14 @@ impl Primary {
         });
         let lease = self.renew(cx, sender)?;
         let (token, rivalry) = (cx.host.next_token(), Rivalry::default());
-        self.holdings
-            .insert(addr, Holding { node: sender.node, token, version, checksum, rivalry });
+        self.holdings.insert(Holding {
+            addr,
+            node: sender.node,
+            token,
+            version,
+            checksum,
+            rivalry,
+        });
         Some(Grant { token, lease, is_proven: cx.host.ram.policy.note_grant(addr) })
     }
 

@@ -1,21 +1,19 @@
 //! Storage RAM: one preallocated arena of block-sized slots, shared by the shards that a server
 //! leads. Its index is the part of the directory that says "in RAM".
 
-mod index;
 mod quotas;
-
-use std::hint::black_box;
 
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Content, ShardId, Token, Version};
 
-use self::index::Index;
 use self::quotas::Quotas;
+use super::index::Index;
 use super::primary::Readership;
 use super::sweep::Sweep;
 use super::{Arena, ServerNet};
 use crate::copies::{CopyEvent, LeaseKey};
 use crate::policy::{Lookup, RamPolicy, Standing};
+use crate::prefetch::prefetch;
 
 /// The most slots that one step of the sweep frees, at a few cache misses each.
 const MAX_SWEPT_OUT: usize = 2048;
@@ -99,21 +97,19 @@ impl Ram {
             .find_map(|slot| Some((slot, self.resident(slot).filter(is_copy)?)))
     }
 
-    pub fn preload_bucket(&self, addr: BlockAddr) {
-        black_box(self.index.head(addr));
+    pub fn prefetch_bucket(&self, addr: BlockAddr) {
+        self.index.prefetch_bucket(addr);
     }
 
-    pub fn preload_slot(&self, addr: BlockAddr) {
-        // A branch on whether the bucket is empty would be mispredicted, and stall the next loads.
-        let slot = (self.index.head(addr) as usize).min(self.slots.len().wrapping_sub(1));
-        black_box(self.slots.get(slot).map(Option::is_some));
+    pub fn prefetch_slot(&self, addr: BlockAddr) {
+        self.index.prefetch_first_candidate(addr, &self.slots);
     }
 
-    /// One byte of each page finds the page, and starts the processor's own prefetcher on it.
-    pub fn preload_bytes(&self, addr: BlockAddr) {
+    /// Only the start of each 4 KiB, which is where the processor's own prefetcher stops.
+    pub fn prefetch_bytes(&self, addr: BlockAddr) {
         if let Some((slot, it)) = self.find(addr) {
             let bytes = self.content(slot, it).bytes.0;
-            black_box([bytes[0], bytes[bytes.len() / 2]]);
+            (0..bytes.len()).step_by(4096).for_each(|at| prefetch(bytes, at));
         }
     }
 
@@ -168,11 +164,11 @@ impl Ram {
         });
         let Resident { addr, token, version, .. } = it;
         net.observe(CopyEvent::Installed { addr, token, version, lease });
-        self.arena.as_chunks_mut().0[slot as usize] = *bytes;
         self.slots[slot as usize] = Some(it);
         self.index.insert(addr, slot);
         self.quotas.count(addr, 1);
         self.policy.place(slot, standing);
+        self.arena.as_chunks_mut().0[slot as usize] = *bytes;
         true
     }
 
