@@ -58,7 +58,7 @@ impl Receipts {
         writer.unconfirmed.retain(|&(number, _)| number >= id.confirmed_below);
         writer.unconfirmed.push((id.number, version));
         writer.latest = version;
-        let may_be_large = writer.unconfirmed.len() % Self::COUNTED_EVERY == 0;
+        let may_be_large = writer.unconfirmed.len().is_multiple_of(Self::COUNTED_EVERY);
         if writer.unconfirmed.len() > Self::MAX_UNCONFIRMED {
             self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).1);
         }

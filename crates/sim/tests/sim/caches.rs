@@ -2,7 +2,7 @@
 
 use onecopy_protocol::server::{Population, Sharing};
 use onecopy_sim::Sim;
-use onecopy_sim::{Config, Fault, Host, Load, Op, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Verdict, ms};
 use onecopy_wire::session::{Placement, Source};
 
 use crate::script::*;
@@ -28,6 +28,20 @@ fn an_evicted_block_lands_in_ram_and_leaves_it_when_read_back() -> Verdict {
         assert_eq!(sim.holders(BLOCK)?, [Host::Node(0)]);
     }
     Ok(())
+}
+
+#[test]
+fn a_reader_who_asks_behind_a_loan_needs_no_second_round_trip() -> Verdict {
+    let (mut sim, node) = (Sim::healthy(config())?, Host::Node(0));
+    let version = sim.write(0, BLOCK, Placement::Evict)?;
+    let calls = [sim.call(0, BLOCK, Op::Scan)?, sim.call(0, BLOCK, Op::Scan)?];
+    sim.inject(&[Fault::Freeze(node)])?;
+    sim.run_to(|sim| sim.counters(0).ram_hits == 2)?;
+    sim.inject(&[Fault::Freeze(S0), Fault::Thaw(node)])?;
+    for call in calls {
+        assert_eq!(sim.wait(call)?, Done::Read(version, Source::Ram));
+    }
+    sim.finish()
 }
 
 #[test]
