@@ -60,8 +60,7 @@ thread looks in every millisecond while the node is in use, and takes them if th
   in five of six runs of the tests, when node and server had both yet to hear. Such an operation is
   now held until the coordinators have been asked.
 
-## What is left
+## Many threads
 
-Four blocking threads get little more than one does, probably because every send and receive runs
-under the engine's lock; a queue, which shares those calls, gets nearly three times as much. The next
-things to try are sending outside the lock, and one engine for each group of shards.
+Four blocking threads got little more than one did, as each sent its own request under the engine's lock.
+[Later](node-cpu.md#many-threads) they came to share their sends.

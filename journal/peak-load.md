@@ -45,7 +45,7 @@ without the forced yield.
 
 | idea | result |
 |---|---|
-| Reno in place of BBR | No difference at the peak or one at a time. BBR is 0.6% of the profile. |
+| Reno in place of BBR | No difference that single runs could show. [A finer method](node-cpu.md) later found one. |
 | Re-pinning servers by their load, which ranges from 0.7 to 1.65 times the mean | 219 to 359 at p50 against 439, but no gain once the rests were gone |
 | `pause` between polls, for a sibling hardware thread | 461 against 455 |
 | Huge pages for the heap | 280 against 219 to 359 |
