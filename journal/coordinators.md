@@ -156,3 +156,4 @@ coordinator and the server beside it, the server's hand-over met an election: ca
 to 1.8 s to stop. Ordering the systemd units would have helped only those who use them, so the leader now asks Raft to
 transfer the lead before it exits. In four such stops the longest wait was 21 ms. These are from six servers in network
 namespaces, over TLS, under `bench --workload larkspur --rate 10k`.
+The simulator also passed 1,000 seeds with a resignation put before every crash.

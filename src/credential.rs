@@ -94,6 +94,12 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             let pass = pass.with_context(|| {
                 format!("no credential has serial {serial}; see `onecopy credential list`")
             })?;
+            ensure!(
+                !matches!(pass.holder, Holder::Admin(_))
+                    || file.client_credential()?.serial() != serial,
+                "this command is using {serial}; run `onecopy credential issue admin NAME` first, \
+                 and revoke it with the new one"
+            );
             Control::new(&file).revoke(serial)?;
             global.print(&Row::of(&pass, true), format!("Revoked {serial} of {}.", pass.holder))
         }
@@ -139,8 +145,8 @@ fn issue_token(file: &ClusterFile, global: &Global) -> Result<()> {
     let (path, digest) = file.issue_metrics_token()?;
     let listed = file.metrics_tokens.iter().chain([&digest]).map(ToString::to_string);
     let text = format!(
-        "Wrote {}, for Prometheus. Put this at the top of each host's cluster file, and restart the \
-         processes one at a time:\nmetrics_tokens = {:?}",
+        "Wrote {}, for Prometheus.\nSet this above the tables of every cluster file, and restart \
+         the processes one at a time:\nmetrics_tokens = {:?}",
         path.display(),
         Vec::from_iter(listed)
     );

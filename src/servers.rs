@@ -54,11 +54,12 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
     let known = file.servers.iter().position(|entry| entry.address == address);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
     let id = known.map_or(ServerId(next_id.unwrap_or_default()), |index| file.servers[index].id);
+    let domain = domain.or_else(|| file.servers[known?].domain.clone());
     let first = &file.servers[0];
     let metrics = address.for_metrics_like(&first.address, &first.metrics);
     // A guess could put both copies of a shard in one rack.
     ensure!(
-        known.is_some() || domain.is_some() || first.domain.is_none(),
+        domain.is_some() || first.domain.is_none(),
         "the other servers have failure domains; say which this one is in with --domain"
     );
     let entry = ServerEntry { id, address, domain, metrics };

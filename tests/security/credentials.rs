@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onecopy_auth::Holder;
 use onecopy_client::{Client, Options};
@@ -92,6 +92,7 @@ fn a_revoked_credential_loses_its_connections_and_stays_out_after_a_restart() {
     eventually("a write", || volume.write(0, &pattern(0, 0)).is_ok());
     let tool = Wire::open(&file, ServerId(0), Caller::Admin);
 
+    command_for(&cluster, &credential, &format!("credential revoke {serial}")).fails("is using");
     cluster.onecopy("credential revoke 00000000000000ff").fails("no credential has serial");
     cluster.onecopy(&format!("credential revoke {serial}")).ok();
     let revoked = format!("credential {serial} of administrator \"carol\" is revoked");
@@ -144,6 +145,14 @@ fn a_revoked_server_is_dropped_until_it_has_a_new_credential() {
         map.shards.iter().flat_map(|entry| entry.in_sync()).all(|it| it.server == ServerId(0))
     });
     cluster.onecopy("write db 0").stdin(&pattern(0, 0)).ok();
+
+    cluster.kill(server(1));
+    let restarted = Instant::now();
+    cluster.restart(server(1)).unwrap();
+    let log = || fs::read_to_string(cluster.log_path(server(1))).unwrap();
+    eventually("it says why it waits", || log().contains("still waiting for the map"));
+    let warnings = log().matches("still waiting for the map").count() as u64;
+    assert!(warnings <= 1 + restarted.elapsed().as_secs(), "{warnings} warnings");
 
     issue(&cluster, "server 1");
     cluster.settle();

@@ -87,6 +87,11 @@ impl Credential {
         self.0.settings.read().pass.holder.clone()
     }
 
+    /// What it would be revoked by.
+    pub fn serial(&self) -> Serial {
+        self.0.settings.read().pass.serial
+    }
+
     /// Takes these credentials as revoked from now on.
     pub fn note_revoked(&self, serials: &BTreeSet<Serial>) {
         self.0.revoked.write().extend(serials);

@@ -6,7 +6,8 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Mark;
@@ -133,6 +134,7 @@ fn wait_for_map(
     let mut checks = 0u64;
     while !is_readable(stop)? {
         checks += 1;
+        let began = Instant::now();
         match link.first_map(STOP_CHECK) {
             Ok(map) if !store.is_ahead_of(&map) => return Ok(Some(map)),
             Ok(_) | Err(ControlError::SetBack) => return Err(ServerError::MapLost),
@@ -141,6 +143,8 @@ fn wait_for_map(
             }
             Err(_) => {}
         }
+        // A refusal comes at once, and a new credential or release may end it.
+        thread::sleep(STOP_CHECK.saturating_sub(began.elapsed()));
     }
     Ok(None)
 }
