@@ -4,8 +4,11 @@
 //! after real work. Between polls it yields, which lets many loops share a core. But a thread that
 //! computes keeps a yielded core for its whole time slice, whereas a sleeper's wake-up would preempt
 //! it. So when its yields keep lasting long a thread rests from polling, for longer each time.
+//! On a machine with one processor it never polls, since whatever brings the answer needs that too.
 
 use std::cell::Cell;
+use std::fs;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use onecopy_wire::Time;
@@ -20,11 +23,16 @@ const LONG_YIELD: Duration = Duration::from_millis(1);
 /// neighbour's burst or the hypervisor's, and a needless rest costs more than they do.
 const RESTS: [u64; 7] = [0, 0, 4, 16, 64, 256, 1000];
 
+/// Of the machine, not of this process, which may be kept to one core of many.
+static HAS_ONE_PROCESSOR: LazyLock<bool> = LazyLock::new(|| {
+    fs::read_to_string("/sys/devices/system/cpu/online").is_ok_and(|list| list.trim() == "0")
+});
+
 thread_local!(static REST: Cell<Rest> = const { Cell::new(Rest::NONE) });
 
 /// Whether this thread should poll now, or rather sleep.
 pub fn pays(now: Time) -> bool {
-    now >= REST.get().until
+    now >= REST.get().until && !*HAS_ONE_PROCESSOR
 }
 
 /// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is
