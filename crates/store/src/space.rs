@@ -165,14 +165,16 @@ impl Space {
         self.free.len() > 0 && self.spare() > (RESERVE + SLACK) as i64
     }
 
-    /// What makes the reserve whole, unless the file is as large as it can be.
-    pub fn next_growth(&self) -> Option<Resize> {
-        let step = ((RESERVE as i64 - self.spare()).max(1) as Slot).next_multiple_of(GROWTH);
+    /// All that the reserve lacks, or a step towards it, unless the file is as large as it can be.
+    pub fn next_growth(&self, in_steps: bool) -> Option<Resize> {
+        let wanted = if in_steps { 1 } else { (RESERVE as i64 - self.spare()).max(1) as Slot };
         if self.holes.len() > 0 && self.frontier <= self.capacity {
-            return Some(Resize::Refill(self.holes.iter().take(step as usize).collect()));
+            let count = wanted.next_multiple_of(GROWTH) as usize;
+            return Some(Resize::Refill(self.holes.iter().take(count).collect()));
         }
-        let end = self.capacity.checked_add(step).filter(|&slots| slots <= MAX_SLOTS)?;
-        Some(Resize::Extend(self.capacity..end))
+        // Always to the same ends, since after a restart it asks again for the unwritten space.
+        let end = (self.capacity + wanted).next_multiple_of(GROWTH);
+        (end <= MAX_SLOTS).then_some(Resize::Extend(self.capacity..end))
     }
 
     /// The highest free slots, which count as holes from now on, whatever becomes of the job.

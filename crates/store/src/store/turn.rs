@@ -26,7 +26,9 @@ const REAP_BELOW_RETIRED: usize = 1 << 16;
 #[derive(Default)]
 pub struct Growth {
     running: bool,
-    /// The last one found no space.
+    /// The whole reserve was not to be had at once, but part of it may be.
+    in_steps: bool,
+    /// The last step found no space.
     pub refused: bool,
     pub retry_at: Time,
     pub give_back_at: Time,
@@ -141,7 +143,7 @@ impl Store {
         }
         if self.grow_deadline().is_some_and(|deadline| deadline <= now) {
             self.growth.running = true;
-            match self.space.next_growth() {
+            match self.space.next_growth(self.growth.in_steps) {
                 Some(resize) => self.workers.submit(Job::Resize(resize)),
                 None => self.grown(Err(io::ErrorKind::FileTooLarge.into()), now),
             }
@@ -185,9 +187,13 @@ impl Store {
         match result {
             Ok(resize) => {
                 self.space.resized(resize);
+                self.growth.in_steps &= self.space.is_short();
                 (self.growth.refused, self.growth.retry_at) = (false, Time::ZERO);
             }
             Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+                if !std::mem::replace(&mut self.growth.in_steps, true) {
+                    return;
+                }
                 if !self.growth.refused {
                     tracing::warn!(path = %self.path.display(), %cause, "the disk is full");
                 }

@@ -139,8 +139,12 @@ impl Device for Medium {
     }
 
     fn holes(&self) -> io::Result<Vec<Range<Slot>>> {
-        let holes = Vec::from_iter(self.state.lock().image.holes.iter().copied());
-        Ok(crate::space::runs(&holes).collect())
+        let image = &self.state.lock().image;
+        // As on a file system, space at the end that was set aside and never written looks like one.
+        let written = image.durable.keys().chain(image.unsynced.iter().map(|it| &it.0)).max();
+        let mut holes = image.holes.clone();
+        holes.extend(written.map_or(0, |slot| slot + 1)..image.slots);
+        Ok(crate::space::runs(&Vec::from_iter(holes)).collect())
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {

@@ -103,6 +103,19 @@ fn a_burst_that_takes_all_the_room_commits_and_can_be_discarded() {
 }
 
 #[test]
+fn a_full_store_finds_what_is_left_of_its_reserve_after_a_restart() {
+    let (medium, mut driver, count) = full_store();
+    driver.write(count..count + RESERVE - 256);
+    let counter = driver.fresh_number();
+    driver.store.close().unwrap();
+    let mut driver = Driver::restarted(counter, medium.open().unwrap(), driver.model);
+    assert!(driver.store.is_full() && driver.store.has_room());
+    (0..count).for_each(|number| driver.set(block(number), false));
+    driver.poll_until(Duration::from_millis(5), |store| !store.is_full());
+    driver.assert_contents();
+}
+
+#[test]
 fn writes_beyond_the_reserve_wait_for_space() {
     let (medium, mut driver, count) = full_store();
     (count..count + 2 * RESERVE).for_each(|number| driver.set(block(number), true));
