@@ -135,7 +135,10 @@ fn one_copy(evidence: &Evidence) -> Verdict {
 fn verdict_on_copies(promise: &'static str, evidence: &Evidence) -> Verdict {
     let servers = evidence.holders.iter().filter(|it| matches!(it, Owner::Server(_))).count();
     let (nodes, spans) = (evidence.holders.len() - servers, evidence.spans.len());
-    let unlogged = evidence.unlogged();
+    let mut unlogged = evidence.unlogged();
+    if unlogged.is_empty() && servers == 0 {
+        unlogged.push("any server".to_owned());
+    }
     let missing = format!(
         "there is no copy log of {}; name every host's directory, and start each server with \
          ONECOPY_COPY_LOG set to the one that its host records in",

@@ -184,6 +184,9 @@ fn one_long_wait_is_found_without_a_fault() {
 fn missing_evidence_is_no_pass() {
     assert!(!Host::new().write(0, 1, 1).report().passed(), "no final pass");
     assert!(!Host::good().fault(25_000, 26_000, Excused::Nobody).report().passed(), "no load");
+    let mut host = Host::good();
+    fs::remove_file(host.dir.path().join("server-0-0000000000000001.copies")).unwrap();
+    assert!(!host.report().passed(), "no server's copy log");
 }
 
 #[test]
