@@ -9,7 +9,7 @@ use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot};
 use crate::error::Unusable;
 use crate::format::{Body, Entry, Head};
-use crate::journal::Reader;
+use crate::journal::{Reader, decode};
 use crate::replay::Replay;
 
 pub struct Recovered {
@@ -26,8 +26,8 @@ impl Recovered {
         thread::scope(|scope| {
             let mut replay = Replay::new(scope);
             let pages =
-                Reader { device, head: &head }.read(head.start, |entry| replay.add(entry))?;
-            Ok(Self { head, pages, catalog: replay.finish() })
+                Reader { device, head: &head }.read(head.start, |group| replay.add(group))?;
+            Ok(Self { head, pages, catalog: replay.finish()? })
         })
     }
 
@@ -68,14 +68,15 @@ fn last_whole_commit(device: &dyn Device) -> Result<Head, Unusable> {
 /// Whether a page or block that `newer` added is missing.
 fn is_torn(device: &dyn Device, older: &Head, newer: &Head) -> Result<bool, Unusable> {
     let mut blocks = Vec::new();
-    let pages = Reader { device, head: newer }.read(older.end, |entry| {
+    let mut note = |entry| {
         if let Entry::Block { place, .. } = entry
             && let Body::At(location) = place.body
         {
             blocks.push(location);
         }
-    });
-    match pages {
+    };
+    let reader = Reader { device, head: newer };
+    match reader.read(older.end, |group| decode(group, &mut note)) {
         Err(Unusable::Damaged(_)) => return Ok(true),
         other => other?,
     };

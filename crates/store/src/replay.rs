@@ -1,21 +1,49 @@
-//! Rebuilds the catalog from the journal's entries, with a thread for each shard.
+//! Rebuilds the catalog from the journal's groups.
+//!
+//! Several threads decode a batch of groups each. Their results go, in the journal's order, to a
+//! thread for each shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::thread::{Scope, ScopedJoinHandle};
 
 use crossbeam_channel::{Sender, bounded};
-use onecopy_wire::ShardId;
+use onecopy_wire::{ShardId, VolumeId};
 
 use crate::catalog::Catalog;
+use crate::error::Unusable;
 use crate::format::Entry;
+use crate::journal::decode;
 
-/// How many entries go to a thread at a time, and how many such batches may wait for it.
-const BATCH: usize = 1024;
+/// Tests have short journals, and need several batches.
+const BATCH_BYTES: usize = if cfg!(test) { 4 << 10 } else { 256 << 10 };
+const DECODERS: usize = 6;
+/// How many batches may wait for a shard's thread.
 const BATCHES_AHEAD: usize = 4;
+
+/// A stretch of the journal, in which only each shard's own order matters.
+#[derive(Default)]
+struct Stretch {
+    by_shard: BTreeMap<ShardId, Vec<Entry<'static>>>,
+    then_dropped: Option<VolumeId>,
+}
+
+fn sort_out(batch: &[u8]) -> Result<Vec<Stretch>, Unusable> {
+    let (mut stretches, mut open) = (Vec::new(), Stretch::default());
+    decode(batch, |entry| match entry {
+        Entry::Block { shard, .. } | Entry::State { shard, .. } | Entry::Stripe { shard, .. } => {
+            open.by_shard.entry(shard).or_default().push(entry);
+        }
+        Entry::Dropped(volume) => {
+            stretches.push(Stretch { then_dropped: Some(volume), ..mem::take(&mut open) });
+        }
+    })?;
+    stretches.push(open);
+    Ok(stretches)
+}
 
 /// One shard's part.
 struct Lane<'scope> {
-    batch: Vec<Entry<'static>>,
     batches: Sender<Vec<Entry<'static>>>,
     thread: ScopedJoinHandle<'scope, Catalog>,
 }
@@ -28,23 +56,14 @@ impl<'scope> Lane<'scope> {
             received.iter().flatten().for_each(|entry| catalog.replay(entry));
             catalog
         });
-        Self { batch: Vec::new(), batches, thread }
+        Self { batches, thread }
     }
 
-    fn add(&mut self, entry: Entry<'static>) {
-        self.batch.push(entry);
-        if self.batch.len() == BATCH {
-            self.flush();
-        }
+    fn add(&self, entries: Vec<Entry<'static>>) {
+        self.batches.send(entries).expect("the thread lasts as long as its lane");
     }
 
-    fn flush(&mut self) {
-        let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(BATCH));
-        self.batches.send(batch).expect("the thread lasts as long as its lane");
-    }
-
-    fn finish(mut self) -> Catalog {
-        self.flush();
+    fn finish(self) -> Catalog {
         drop(self.batches);
         self.thread.join().expect("replaying does not panic")
     }
@@ -52,33 +71,50 @@ impl<'scope> Lane<'scope> {
 
 pub struct Replay<'scope, 'env> {
     scope: &'scope Scope<'scope, 'env>,
+    batch: Vec<u8>,
+    decoders: VecDeque<ScopedJoinHandle<'scope, Result<Vec<Stretch>, Unusable>>>,
     lanes: BTreeMap<ShardId, Lane<'scope>>,
 }
 
 impl<'scope, 'env> Replay<'scope, 'env> {
     pub fn new(scope: &'scope Scope<'scope, 'env>) -> Self {
-        Self { scope, lanes: BTreeMap::new() }
+        Self { scope, batch: Vec::new(), decoders: VecDeque::new(), lanes: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, entry: Entry<'static>) {
-        match entry {
-            Entry::Block { shard, .. }
-            | Entry::State { shard, .. }
-            | Entry::Stripe { shard, .. } => {
-                self.lanes.entry(shard).or_insert_with(|| Lane::start(self.scope)).add(entry);
-            }
-            Entry::Dropped(volume) => {
-                self.lanes.values_mut().for_each(|lane| lane.add(Entry::Dropped(volume)));
-            }
-        }
+    pub fn add(&mut self, group: &[u8]) -> Result<(), Unusable> {
+        self.batch.extend(group);
+        if self.batch.len() < BATCH_BYTES { Ok(()) } else { self.close_batch(DECODERS) }
     }
 
-    pub fn finish(self) -> Catalog {
+    pub fn finish(mut self) -> Result<Catalog, Unusable> {
+        self.close_batch(0)?;
         let mut whole = Catalog::default();
         for mut part in self.lanes.into_values().map(Lane::finish) {
             whole.states.append(&mut part.states);
             whole.index.absorb(part.index);
         }
-        whole
+        Ok(whole)
+    }
+
+    /// Starts to decode the batch, and hands on earlier ones until only `running` are left.
+    fn close_batch(&mut self, running: usize) -> Result<(), Unusable> {
+        let batch = mem::take(&mut self.batch);
+        self.decoders.push_back(self.scope.spawn(move || sort_out(&batch)));
+        while self.decoders.len() > running
+            && let Some(decoder) = self.decoders.pop_front()
+        {
+            let stretches = decoder.join().expect("decoding does not panic")?;
+            stretches.into_iter().for_each(|stretch| self.hand_on(stretch));
+        }
+        Ok(())
+    }
+
+    fn hand_on(&mut self, Stretch { by_shard, then_dropped }: Stretch) {
+        for (shard, entries) in by_shard {
+            self.lanes.entry(shard).or_insert_with(|| Lane::start(self.scope)).add(entries);
+        }
+        if let Some(volume) = then_dropped {
+            self.lanes.values().for_each(|lane| lane.add(vec![Entry::Dropped(volume)]));
+        }
     }
 }

@@ -15,7 +15,8 @@ const WIDE: u64 = (1 << 48) - 1;
 const ZEROS: Slot = 0;
 const SPOILED: Slot = 1;
 
-const CHUNK: usize = 256;
+/// Large enough to be mapped apart from the heap, so that only the part in use takes memory.
+const CHUNK: usize = 1 << 14;
 
 pub type LeafId = u32;
 type Leaf = [Packed; STRIPE];
@@ -39,37 +40,39 @@ impl Packed {
 #[derive(Default)]
 pub struct Leaves {
     /// In pieces, so that growing copies no leaf.
-    chunks: Vec<Box<[Leaf; CHUNK]>>,
+    chunks: Vec<Vec<Leaf>>,
     /// Of the leaves ever used.
-    count: LeafId,
+    count: usize,
     unused: Vec<LeafId>,
     wide: BTreeMap<(LeafId, usize), Version>,
 }
 
 impl Leaves {
     pub fn len(&self) -> usize {
-        self.count as usize - self.unused.len()
+        self.count - self.unused.len()
     }
 
     /// A leaf of unwritten blocks.
     pub fn add(&mut self) -> LeafId {
         self.unused.pop().unwrap_or_else(|| {
-            if self.count as usize == self.chunks.len() * CHUNK {
-                self.chunks.push(Box::new([Leaf::default(); CHUNK]));
+            if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
+                self.chunks.push(Vec::with_capacity(CHUNK));
             }
-            self.count = self.count.checked_add(1).expect("the index is under a terabyte");
-            self.count - 1
+            let last = self.chunks.len() - 1;
+            let leaf = last * CHUNK + self.chunks[last].len();
+            self.chunks[last].push(Leaf::default());
+            self.count += 1;
+            leaf.try_into().expect("the index is under a terabyte")
         })
     }
 
     /// Takes over other leaves. Returns by how much their ids have risen.
     pub fn append(&mut self, mut other: Self) -> LeafId {
         let first = (self.chunks.len() * CHUNK) as LeafId;
-        self.unused.extend(self.count..first);
         self.unused.extend(other.unused.iter().map(|leaf| first + leaf));
         self.wide.extend(other.wide.iter().map(|(&(leaf, at), &it)| ((first + leaf, at), it)));
         self.chunks.append(&mut other.chunks);
-        self.count = first + other.count;
+        self.count += other.count;
         first
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub use group::Group;
 use onecopy_protocol::disk::Ticket;
 use onecopy_wire::Block;
-pub use reader::Reader;
+pub use reader::{Reader, decode};
 use rustc_hash::FxHashMap;
 pub use sweep::Sweep;
 

@@ -17,12 +17,12 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Visits every entry from `at`, where a group begins. Returns the slots of the pages read.
+    /// Visits each group's bytes from `at`, where one begins. Returns the slots of the pages read.
     /// After an error, what was visited is not to be trusted.
     pub fn read(
         &self,
         at: Position,
-        visit: impl FnMut(Entry<'static>),
+        visit: impl FnMut(&[u8]) -> Result<(), Unusable>,
     ) -> Result<VecDeque<Slot>, Unusable> {
         thread::scope(|scope| self.read_with(ReadAhead::new(scope, self.device), at, visit))
     }
@@ -31,7 +31,7 @@ impl Reader<'_> {
         &self,
         mut source: ReadAhead<'_, '_>,
         mut at: Position,
-        mut visit: impl FnMut(Entry<'static>),
+        mut visit: impl FnMut(&[u8]) -> Result<(), Unusable>,
     ) -> Result<VecDeque<Slot>, Unusable> {
         let mut pages = VecDeque::new();
         let mut stream = Vec::new();
@@ -61,20 +61,25 @@ impl Reader<'_> {
 /// Leaves in `stream` the part of a group whose end has not been read yet.
 fn visit_whole_groups(
     stream: &mut Vec<u8>,
-    visit: &mut impl FnMut(Entry<'static>),
+    visit: &mut impl FnMut(&[u8]) -> Result<(), Unusable>,
 ) -> Result<(), Unusable> {
     let mut unread = &stream[..];
     while let Some((&length, rest)) = unread.split_first_chunk()
-        && let Some((mut entries, rest)) =
-            rest.split_at_checked(u32::from_le_bytes(length) as usize)
+        && let Some((entries, rest)) = rest.split_at_checked(u32::from_le_bytes(length) as usize)
     {
-        while !entries.is_empty() {
-            let entry;
-            (entry, entries) = postcard::take_from_bytes(entries).map_err(|_| MALFORMED)?;
-            visit(entry);
-        }
+        visit(entries)?;
         unread = rest;
     }
     stream.drain(..stream.len() - unread.len());
+    Ok(())
+}
+
+/// Visits the entries of one or more groups.
+pub fn decode(mut entries: &[u8], mut visit: impl FnMut(Entry<'static>)) -> Result<(), Unusable> {
+    while !entries.is_empty() {
+        let entry;
+        (entry, entries) = postcard::take_from_bytes(entries).map_err(|_| MALFORMED)?;
+        visit(entry);
+    }
     Ok(())
 }
