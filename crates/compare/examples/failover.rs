@@ -20,7 +20,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const VICTIM: Role = Role::Server(ServerId(0));
-/// `bench` reports on its warm-up 5 s into it. It is this much longer, and the fault twice as much.
+/// `bench` reports on its warm-up 5 s into it. It is this much longer, which outlasts a fence.
+const NOTICE: Duration = Duration::from_millis(1600);
+/// How long after the warm-up a fault comes.
 const MARGIN: Duration = Duration::from_millis(400);
 /// Asking for the status dials every process, so doing it often would add to the waits.
 const STATUS_GAP: Duration = Duration::from_secs(1);
@@ -33,6 +35,8 @@ struct Options {
     servers: u32,
     #[arg(long, default_value = "500k")]
     rate: String,
+    #[arg(long, default_value = "5s")]
+    duration: String,
     #[arg(long, default_value = "fast")]
     fence: String,
     #[arg(long, value_delimiter = ',', default_value = "none,kill,freeze,empty-disk")]
@@ -46,6 +50,8 @@ enum Fault {
     Freeze,
     /// A kill, and a restart that must copy everything.
     EmptyDisk,
+    /// The same with the kill in the warm-up. `--duration 1s` then covers only the copying.
+    Resync,
 }
 
 fn main() -> Result<()> {
@@ -101,11 +107,9 @@ fn measure(
     fault: Fault,
 ) -> Result<(Value, Option<Duration>)> {
     let mut bench = Command::new(&options.onecopy)
-        .args(
-            "bench --json --workload larkspur --apart-from 0 --no-audit --duration 5s --rate"
-                .split(' '),
-        )
-        .args([&options.rate, "--warmup", &format!("{}ms", 5000 + MARGIN.as_millis())])
+        .args("bench --json --workload larkspur --apart-from 0 --no-audit --rate".split(' '))
+        .args([&options.rate, "--warmup", &format!("{}ms", 5000 + NOTICE.as_millis())])
+        .args(["--duration", &options.duration])
         .env("ONECOPY_CLUSTER", cluster.file_path())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -113,7 +117,6 @@ fn measure(
     let mut notes =
         BufReader::new(bench.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
     notes.find(|line| line.starts_with("warming up")).context("`bench` did not start")?;
-    thread::sleep(2 * MARGIN);
     let settled = inject(cluster, fault)?;
     let notes: Vec<_> = notes.collect();
     let output = bench.wait_with_output()?;
@@ -122,13 +125,21 @@ fn measure(
 }
 
 fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> {
+    if !matches!(fault, Fault::Resync) {
+        thread::sleep(NOTICE + MARGIN);
+    }
     match fault {
         Fault::None => {}
         Fault::Kill => cluster.kill(VICTIM),
         Fault::Freeze => cluster.freeze(VICTIM)?,
+        Fault::Resync => {
+            let warm = Instant::now() + NOTICE;
+            lose_disk(cluster)?;
+            thread::sleep(warm.saturating_duration_since(Instant::now()));
+            cluster.restart(VICTIM)?;
+        }
         Fault::EmptyDisk => {
-            cluster.kill(VICTIM);
-            fs::remove_dir_all(cluster.data_dir(VICTIM))?;
+            lose_disk(cluster)?;
             let started = Instant::now();
             cluster.restart(VICTIM)?;
             while started.elapsed() < PATIENCE {
@@ -141,4 +152,9 @@ fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> 
         }
     }
     Ok(None)
+}
+
+fn lose_disk(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.kill(VICTIM);
+    Ok(fs::remove_dir_all(cluster.data_dir(VICTIM))?)
 }
