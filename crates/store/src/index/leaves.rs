@@ -86,6 +86,12 @@ impl Leaves {
         *self.leaf(leaf) == Leaf::default()
     }
 
+    /// Every slot that a leaf names.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        let packed = self.chunks.iter().flat_map(|chunk| chunk.as_flattened());
+        packed.map(|it| it.slot).filter(|slot| ![ZEROS, SPOILED].contains(slot))
+    }
+
     pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
         std::array::from_fn(|at| self.get(leaf, at))
     }

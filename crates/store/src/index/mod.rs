@@ -11,6 +11,7 @@ use leaves::{LeafId, Leaves};
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
+use crate::device::Slot;
 use crate::format::{Place, STRIPE};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +85,11 @@ impl Index {
         stripes.for_each(|entry| entry.leaf += first_leaf);
         self.runs.append(&mut other.runs);
         self.volumes.append(&mut other.volumes);
+    }
+
+    /// The slots of all blocks, in no order, with those that are still to be reaped.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.leaves.slots()
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {

@@ -18,7 +18,7 @@ use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, FILE_NAME, FileDevice};
 use crate::error::{StoreError, Unusable};
 use crate::fault::{self, Fault};
-use crate::format::{Head, Place};
+use crate::format::Head;
 use crate::index::{Cursor, addresses};
 use crate::journal::{Journal, Sweep};
 use crate::reads::{FinishedRead, Reads};
@@ -91,8 +91,7 @@ impl Store {
         let mut found = Recovered::read(&*device)?;
         found.settle(&*device)?;
         let Recovered { head, pages, catalog } = found;
-        let places = catalog.index.stripes(Cursor::default()).flat_map(|(_, places)| places);
-        let used = places.filter_map(Place::slot).chain(pages.iter().copied());
+        let used = catalog.index.slots().chain(pages.iter().copied());
         let space = Space::new(device.slots()?, device.holes()?, used.chain([head.end.slot]))?;
         let fault_file = path.with_file_name("fault");
         let mut store = Self {
