@@ -145,6 +145,14 @@ impl Poller {
         }
     }
 
+    /// Lets other loops on this core run now, between two pieces of work that can wait.
+    pub fn step_aside(&mut self) {
+        let now = clock::now();
+        if !self.spin.is_zero() && spin::pays(now) {
+            self.give_way(now);
+        }
+    }
+
     fn give_way(&mut self, now: Time) {
         self.turn_began = spin::give_way(now);
     }

@@ -18,6 +18,8 @@ const JOURNAL_RESERVE: i64 = 128;
 /// And one more for this many in use, so that the journal can always be rewritten.
 const USED_PER_RESERVED: i64 = 128;
 const GROWTH: Slot = 256;
+/// There the caller's thread does it, at a few microseconds a slot.
+const GROWTH_IN_MEMORY: Slot = 16;
 /// Leaves numbers for slots that are taken before the file has them.
 const MAX_SLOTS: Slot = Slot::MAX - (1 << 24);
 /// How many slots are filled with zeros at a time.
@@ -166,14 +168,15 @@ impl Space {
     }
 
     /// All that the reserve lacks, or a step towards it, unless the file is as large as it can be.
-    pub fn next_growth(&self, in_steps: bool) -> Option<Resize> {
+    pub fn next_growth(&self, in_steps: bool, is_memory: bool) -> Option<Resize> {
+        let step = if is_memory { GROWTH_IN_MEMORY } else { GROWTH };
         let wanted = if in_steps { 1 } else { (RESERVE as i64 - self.spare()).max(1) as Slot };
         if self.holes.len() > 0 && self.frontier <= self.capacity {
-            let count = wanted.next_multiple_of(GROWTH) as usize;
+            let count = wanted.next_multiple_of(step) as usize;
             return Some(Resize::Refill(self.holes.iter().take(count).collect()));
         }
         // Always to the same ends, since after a restart it asks again for the unwritten space.
-        let end = (self.capacity + wanted).next_multiple_of(GROWTH);
+        let end = (self.capacity + wanted).next_multiple_of(step);
         (end <= MAX_SLOTS).then_some(Resize::Extend(self.capacity..end))
     }
 

@@ -11,6 +11,7 @@ use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
 
 use super::device::Device;
 use super::nodes::Nodes;
+use super::pace::Budget;
 use super::partner::Partner;
 use super::presence::Presence;
 use super::ram::Ram;
@@ -18,7 +19,7 @@ use super::{Arena, ServerNet, ServerSettings};
 use crate::disk::Disk;
 use crate::guard::Guard;
 use crate::known_map::{has_victim_cache, merge_volumes};
-use crate::timing::{Stalls, TICK};
+use crate::timing::Stalls;
 
 pub(super) struct Host {
     pub me: Member,
@@ -38,8 +39,7 @@ pub(super) struct Host {
     /// How many RAM hits have had their wait noted.
     pub timed_hits: u64,
     pub stalls: Stalls,
-    /// How many blocks resyncs may still send before the next tick. A debt carries over.
-    pub resync_budget: f64,
+    pub resync_budget: Budget,
     /// Something happened that may let a shard take a step or make a proposal.
     pub review_due: bool,
     last_token: Token,
@@ -70,7 +70,7 @@ impl Host {
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
-            resync_budget: 0.0,
+            resync_budget: Budget::default(),
             review_due: true,
             last_token: Token(mix(mix(me.incarnation.0) ^ u64::from(me.server.0))),
             last_session: SessionId(0),
@@ -81,8 +81,6 @@ impl Host {
         self.stalls.tick(now);
         self.device.measure_lag(now, &self.stalls);
         self.nodes.tick(now);
-        let allowance = f64::from(self.settings.resync_blocks_per_s) * TICK.as_secs_f64();
-        self.resync_budget = self.resync_budget.min(0.0) + allowance;
         self.review_due = true;
     }
 

@@ -148,6 +148,9 @@ impl Server {
         let Self { shards, host } = self;
         let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host };
         let result = event(shards, cx);
+        if cx.host.resync_budget.due.take_if(|due| *due <= cx.now).is_some() {
+            shards.primaries().for_each(|primary| primary.pump_resyncs(cx));
+        }
         while let Some(addr) = cx.host.device.next_reload() {
             if let Some(primary) = shards.primary_of(addr) {
                 primary.reload(cx, addr);

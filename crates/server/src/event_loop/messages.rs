@@ -5,7 +5,7 @@ use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope};
-use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::peer::{PeerMessage, ToMirror};
 use onecopy_wire::session::ToServer;
 
 use super::{EventLoop, Machine};
@@ -66,6 +66,8 @@ impl EventLoop {
 
     fn on_peer_message(&mut self, partner: ServerId, message: PeerMessage<'_>) {
         let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased { .. });
+        let is_copy = matches!(message, PeerMessage::ToMirror(.., ToMirror::SyncCopy(_)));
+        self.copies_taken += usize::from(is_copy);
         let now = self.machine.apply(|server, io| {
             server.on_peer_message(io, partner, message);
             io.now

@@ -24,6 +24,10 @@ const STOP_KEY: u16 = 0;
 const GATE_KEY: u16 = 1;
 const STORE_KEY: u16 = 2;
 
+/// A resync brings copies from all partners at once, and nobody waits for them. So after this many,
+/// whatever else runs on the core goes first.
+const COPIES_PER_TURN: usize = 4;
+
 /// A caller that is turned down dials again, so the log tells of one only this often.
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
@@ -54,6 +58,8 @@ pub struct EventLoop {
     upcoming: Vec<BlockAddr>,
     /// The highest ticket that the machine knows to be durable.
     durable: Ticket,
+    /// How many copies a resync has brought since the loop last stepped aside.
+    copies_taken: usize,
     next_tick: Time,
     next_complaint: Time,
 }
@@ -77,6 +83,7 @@ impl EventLoop {
             relays: Relays::default(),
             upcoming: Vec::new(),
             durable: Ticket::default(),
+            copies_taken: 0,
             next_tick: Time::ZERO,
             next_complaint: Time::ZERO,
         })
@@ -131,6 +138,11 @@ impl EventLoop {
             if store_due.is_some_and(|due| due <= clock::now()) {
                 self.run_store()?;
                 store_due = self.machine.store.deadline();
+            }
+            if self.copies_taken >= COPIES_PER_TURN {
+                self.copies_taken = 0;
+                self.run_store()?;
+                self.poller.step_aside();
             }
         }
         // The mirror's write starts before our own, so that the two overlap.

@@ -143,7 +143,7 @@ impl Store {
         }
         if self.grow_deadline().is_some_and(|deadline| deadline <= now) {
             self.growth.running = true;
-            match self.space.next_growth(self.growth.in_steps) {
+            match self.space.next_growth(self.growth.in_steps, self.workers.device().is_memory()) {
                 Some(resize) => self.workers.submit(Job::Resize(resize)),
                 None => self.grown(Err(io::ErrorKind::FileTooLarge.into()), now),
             }

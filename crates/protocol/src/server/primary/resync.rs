@@ -115,7 +115,7 @@ impl Primary {
         self.pump_resync(cx, attempt);
     }
 
-    pub(super) fn pump_resyncs(&mut self, cx: &mut Cx<'_>) {
+    pub fn pump_resyncs(&mut self, cx: &mut Cx<'_>) {
         for attempt in Vec::from_iter(self.resyncs().map(|resync| resync.attempt)) {
             self.pump_resync(cx, attempt);
         }
@@ -136,12 +136,14 @@ impl Primary {
                 return;
             }
             let window = cx.host.partners[&partner].pace.window;
-            if cx.host.resync_budget <= 0.0 || resync.in_flight >= window {
+            if resync.in_flight >= window
+                || !cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            {
                 return;
             }
             if let Some(addr) = resync.differing.pop_front() {
                 resync.in_flight += 1;
-                cx.host.resync_budget -= 1.0;
+                cx.host.resync_budget.spend(1.0);
                 let (version, purpose) = (cx.disk.version(shard, addr), Purpose::Resync(attempt));
                 cx.load(shard, Load { addr, version, term, purpose });
             } else if let Some(&Region { number, is_blank: false, from }) = resync.regions.last() {
@@ -191,7 +193,7 @@ impl Primary {
         let Some(resync) = self.resync(attempt) else { return };
         let Some(region) = resync.regions.pop() else { return };
         let mine = cx.disk.list(shard, region.number.into(), region.from, PAGE);
-        cx.host.resync_budget -= (mine.len() + theirs.len()) as f64 / LISTED_PER_COPY;
+        cx.host.resync_budget.spend((mine.len() + theirs.len()) as f64 / LISTED_PER_COPY);
         // A full page says nothing of the blocks past its last.
         let ends = [mine.get(PAGE - 1).map(|it| it.addr), theirs.get(PAGE - 1).map(|it| it.0)];
         let end = ends.into_iter().flatten().min();
