@@ -7,7 +7,6 @@ use onecopy_wire::session::{Action, Failure, Reply, Request};
 use onecopy_wire::{BlockAddr, NodeId, Term, VolumeId};
 
 use super::Primary;
-use super::holdings::Holdings;
 use crate::guard::Guard;
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
@@ -55,8 +54,7 @@ impl Primary {
         {
             return None;
         }
-        let held = (0..Holdings::PARTS).flat_map(|part| self.holdings.part(part));
-        let held = held.filter(|it| concerns(it.addr) && it.node != holder);
+        let held = self.holdings.all().filter(|it| concerns(it.addr) && it.node != holder);
         let others: rustc_hash::FxHashSet<_> = held.map(|it| it.node).collect();
         self.dismiss_sessions(cx, |node| others.contains(&node));
         others.is_empty().then_some(self.term)

@@ -53,6 +53,10 @@ impl Holdings {
         self.slots[self.find(addr)?].as_ref()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Holding> {
+        self.slots.iter().flatten().filter(|it| self.stands(it))
+    }
+
     pub fn part(&self, part: usize) -> impl Iterator<Item = &Holding> {
         self.slots_of(part)
             .filter_map(|slot| self.slots[slot].as_ref())
