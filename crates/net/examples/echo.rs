@@ -4,6 +4,7 @@
 //! cargo run --release -p onecopy-net --example echo                   # one at a time, polling
 //! cargo run --release -p onecopy-net --example echo -- --poll 0s      # the same, sleeping
 //! cargo run --release -p onecopy-net --example echo -- --clients 4 --depth 16
+//! cargo run --release -p onecopy-net --example echo -- --clients 4 --depth 16 --cold-mib 512
 //! cargo run --release -p onecopy-net --example echo -- --servers 36 --clients 12 --rate 500000
 //! ```
 
@@ -41,6 +42,9 @@ struct Options {
     /// How long a thread polls before it sleeps
     #[arg(long, default_value = "50us", value_parser = humantime::parse_duration)]
     poll: Duration,
+    /// Answer from a random place in this much memory, as a cache must
+    #[arg(long, default_value_t = 0)]
+    cold_mib: usize,
     /// Give each client a core, and spread the servers over the others
     #[arg(long)]
     pin: bool,
@@ -86,7 +90,8 @@ impl Side {
         for &index in &self.touched {
             let end = &mut self.ends[index];
             if end.unsent > 0 {
-                end.unsent -= or_zero(end.socket.write(&self.buffer[..end.unsent.min(BUFFER)]))?;
+                let from = &self.buffer[rand::random_range(0..=self.buffer.len() - BUFFER)..];
+                end.unsent -= or_zero(end.socket.write(&from[..end.unsent.min(BUFFER)]))?;
             }
         }
         self.touched.retain(|&index| self.ends[index].unsent > 0);
@@ -96,7 +101,7 @@ impl Side {
             let end = &mut self.ends[ready.key as usize];
             let mut count = BUFFER;
             while count == BUFFER {
-                count = or_zero(end.socket.read(&mut self.buffer))?;
+                count = or_zero(end.socket.read(&mut self.buffer[..BUFFER]))?;
                 end.received += count;
             }
             on_bytes(end);
@@ -161,6 +166,9 @@ fn ask(side: &mut Side, options: Options, start: Time) -> io::Result<Histogram<u
 fn connect(options: Options) -> io::Result<[Vec<Side>; 2]> {
     let sides = |count| (0..count).map(|_| Side::new(options.poll)).collect::<io::Result<Vec<_>>>();
     let (mut servers, mut clients) = (sides(options.servers)?, sides(options.clients)?);
+    for server in &mut servers {
+        server.buffer.resize(BUFFER + (options.cold_mib << 20), 1);
+    }
     let listener = TcpListener::bind("127.0.0.1:0")?;
     for client in &mut clients {
         for server in &mut servers {
