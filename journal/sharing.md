@@ -33,5 +33,33 @@ time, so it was not built.
 
 `hot-block` puts it in storage RAM, where it stays. Its one server is then the limit. At `--rate 100k` it is as quick as
 any RAM hit. At 300k it took 460 / 2,071 µs (p50 / p99), while other RAM hits took 89 / 1,068, against 104 / 1,295 under
-`larkspur`. A node has one request for a block in flight, and a loan answers only those who asked before it left, so
-later callers wait for up to two round trips to a busy server.
+`larkspur`. A node had one request for a block in flight, and a loan answers only those who asked before it left, so
+later callers waited for up to two round trips to a busy server.
+
+| design | |
+|---|---|
+| Several loans in flight | One round trip, but 8 KiB more for each caller, from a server that is already full. Not built. |
+| "Unchanged", for bytes that a caller still holds | Bytes that can answer a later read are a cached copy, so this breaks P4. |
+| The mirror relays the block | It spreads the load and adds a hop, so it cannot be as quick as a RAM hit. Not built. |
+| **A check** | A caller who asks behind a loan sends a request for the version alone, and shares the loan if that matches. |
+
+The bytes that a check confirms reach only callers who were waiting when they came, so they are in transit and no
+copy. It takes one round trip, and a few bytes in place of a second loan (`crates/protocol/src/node/checks.rs`).
+
+`hot-block --size 512MiB` with 8 nodes, and 16 servers pinned two to a core, on a Xeon. Commits c0938df and eab41a0 took
+turns. Each cell has the p50 of three runs, in µs:
+
+| `--rate` | hot block, before | with checks | other RAM hits, with checks |
+|---|--:|--:|--:|
+| 250k | 28, 28, 37 | 24, 25, 24 | 23, 23, 23 |
+| 330k | 43, 42, 59 | 31, 32, 38 | 25, 25, 28 |
+
+Under `larkspur` at 330k, where some checks are wasted on blocks that come with a grant, RAM hits took 50 to 52
+against 53 to 60.
+
+With 14 servers left to the kernel on 8 cores, the results are mixed. At 350k checks gave 59, 152 and 57 against 141, 248
+and 190. At 270k they gave 27 to 97 against 25 to 68, in five runs, and were the worse in four. We put that spread down
+to how many servers share the hot one's core, but did not show it.
+
+Checks shorten the wait, and do not raise what one server can answer. They cost it a message for each caller, up to 8 for
+a loan, where a long round trip used to merge those into one. That was not measured on separate machines.
