@@ -39,6 +39,16 @@ fn every_promise_holds_while_servers_drain_restart_stay_away_and_rot() {
     assert_eq!(report["resumptions"].as_array().unwrap().len(), 5);
 }
 
+#[test]
+fn every_promise_holds_while_servers_and_coordinators_are_added_and_replaced() {
+    let kinds = "add-server,replace-server,add-coordinators,replace-leader,kill-in-change,\
+                 cut-in-change,empty-disk-in-change";
+    let line =
+        format!("chaos --kinds {kinds} --seed 1 --servers 3 --size 24MiB {LIGHT_LOAD} --dir");
+    let report = Onecopy::new(&line).arg(scratch().path()).json();
+    assert_eq!(report["resumptions"].as_array().unwrap().len(), 7);
+}
+
 /// Returns once the recording has begun.
 fn record(cluster: &TestCluster, dir: &Path, flags: &str) -> Child {
     let line = format!("chaos record --volume new --duration 5m {LIGHT_LOAD} {flags} --dir");

@@ -63,6 +63,20 @@ pub enum Kind {
     KillInMove,
     /// Kill a server until its shards are mirrored elsewhere
     StayAway,
+    /// Add a new server, then drain another for good
+    AddServer,
+    /// Kill a server, and replace it with a new one
+    ReplaceServer,
+    /// Go to five coordinators, kill their leader, and go back to three
+    AddCoordinators,
+    /// Replace the coordinators' leader with a new one
+    ReplaceLeader,
+    /// Replace the leader, and kill it and a server at any step of that
+    KillInChange,
+    /// Replace the leader, and cut it and a server off at any step of that
+    CutInChange,
+    /// Replace the leader, and at any step kill a server and empty a staying coordinator's disk
+    EmptyDiskInChange,
     /// Spoil blocks on a server's disk, and wait for the scrub
     Rot,
     /// Hang a server's disk (debug builds only)
@@ -94,7 +108,13 @@ impl Kind {
         use Kind::*;
         matches!(
             self,
-            Cut | CutOutbound | CutInbound | CutWithNode | CutFromServers | CutFromNodes | CutNode
+            Cut | CutOutbound
+                | CutInbound
+                | CutWithNode
+                | CutFromServers
+                | CutFromNodes
+                | CutNode
+                | CutInChange
         )
     }
 

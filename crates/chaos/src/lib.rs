@@ -9,6 +9,7 @@ mod inject;
 mod kind;
 mod load;
 mod local;
+mod membership;
 mod network;
 mod node;
 mod nodes;

@@ -72,6 +72,9 @@ impl Run<'_> {
         let schedule = Kind::schedule(kinds, count, StdRng::from_rng(&mut rng));
         self.stage.settle()?;
         for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.has_come())) {
+            if kind.needs_proxies() && self.stage.has_old_files {
+                self.stage.restart_on_new_files().context("while processes got new files")?;
+            }
             stop.sleep(calm);
             let name = format!("fault {number} of {count}, {kind}");
             let fault = Injection::plan(&mut self.stage, kind, self.options, &mut rng).perform();

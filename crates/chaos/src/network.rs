@@ -4,8 +4,10 @@
 //! TCP across a real partition, which makes late messages part of the test.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::{fmt, io};
 
+use anyhow::Result;
 use onecopy_cluster::{Address, ClusterFile, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -20,6 +22,12 @@ pub enum Party {
     Cluster(Role),
     /// The database node with this index.
     Node(usize),
+}
+
+impl From<Role> for Party {
+    fn from(role: Role) -> Self {
+        Self::Cluster(role)
+    }
 }
 
 impl fmt::Display for Party {
@@ -38,26 +46,48 @@ pub type Route = (Party, Party);
 pub struct Network {
     runtime: Runtime,
     cuts: watch::Sender<Vec<Route>>,
+    /// Holds each process's cluster file.
+    dir: PathBuf,
+    /// `None` in a run that cuts nothing. A proxy hides a refused connection and costs time.
+    proxies: Option<Vec<(Route, Address)>>,
 }
 
 impl Network {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(dir: PathBuf, is_proxied: bool) -> io::Result<Self> {
         let runtime = runtime::Builder::new_multi_thread().worker_threads(4).enable_io().build()?;
-        Ok(Self { runtime, cuts: watch::Sender::default() })
+        Ok(Self {
+            runtime,
+            cuts: watch::Sender::default(),
+            dir,
+            proxies: is_proxied.then(Vec::new),
+        })
     }
 
-    /// `file` as `party` should see it: with a proxy of its own in front of everyone else.
-    pub fn view(&self, file: &ClusterFile, party: Party) -> io::Result<ClusterFile> {
+    /// Saves `file` as `party` should see it: with a proxy of its own in front of everyone else.
+    pub fn save_view(&mut self, file: &ClusterFile, party: Party) -> Result<PathBuf> {
         let mut view = file.clone();
         let coordinators =
             view.coordinators.iter_mut().map(|it| (Role::Coordinator(it.id), &mut it.address));
         let servers = view.servers.iter_mut().map(|it| (Role::Server(it.id), &mut it.address));
         for (role, address) in coordinators.chain(servers) {
             if party != Party::Cluster(role) {
-                *address = self.proxy((party, Party::Cluster(role)), address.resolve()?)?;
+                *address = self.entrance((party, role.into()), address)?;
             }
         }
-        Ok(view)
+        let path = self.dir.join(party.to_string().replace(' ', "-") + ".toml");
+        view.save(&path)?;
+        Ok(path)
+    }
+
+    /// What the route's sender dials to reach `target`.
+    fn entrance(&mut self, route: Route, target: &Address) -> io::Result<Address> {
+        let Some(proxies) = &self.proxies else { return Ok(target.clone()) };
+        if let Some((_, proxy)) = proxies.iter().find(|it| it.0 == route) {
+            return Ok(proxy.clone());
+        }
+        let proxy = self.proxy(route, target.resolve()?)?;
+        self.proxies.get_or_insert_default().push((route, proxy.clone()));
+        Ok(proxy)
     }
 
     /// Cuts exactly these routes, and heals all others.
@@ -128,7 +158,8 @@ mod tests {
 
     #[test]
     fn a_one_way_cut_holds_bytes_and_the_hang_up_until_it_heals() {
-        let (network, route) = (Network::new().unwrap(), (Party::Node(0), Party::Node(1)));
+        let (network, route) =
+            (Network::new(PathBuf::new(), true).unwrap(), (Party::Node(0), Party::Node(1)));
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let proxy = network.proxy(route, listener.local_addr().unwrap()).unwrap();
         let mut caller = TcpStream::connect(proxy).unwrap();

@@ -1,6 +1,6 @@
 //! The processes of a local run, and the moves that faults are made of.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 use std::{env, fs};
 
@@ -34,10 +34,13 @@ pub struct Stage {
     pub leader: Role,
     /// For a node that reaches the cluster directly.
     pub direct: Task,
+    /// No server or coordinator has had a higher one.
+    pub highest_id: u32,
+    /// Whether the members have changed since some process started.
+    pub has_old_files: bool,
 }
 
 impl Stage {
-    /// A proxy hides a refused connection and costs time, so only runs that cut use them.
     pub fn start(dir: &Path, options: &LocalOptions, kinds: &[Kind]) -> Result<Self> {
         let proxied = kinds.iter().any(|kind| kind.needs_proxies());
         let ram = Some(options.size()? / 4 / u64::from(options.servers));
@@ -49,26 +52,32 @@ impl Stage {
         };
         let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir.join("cluster"), &spec)?;
         cluster.set_env(copy_log::ENV_VAR, dir);
-        let (network, file) =
-            (Network::new()?, options.apply_settings(&hastened(cluster.file(), kinds))?);
-        let file_of = |party: Party| -> Result<PathBuf> {
-            let path = dir.join("cluster").join(party.to_string().replace(' ', "-") + ".toml");
-            if proxied { network.view(&file, party)? } else { file.clone() }.save(&path)?;
-            Ok(path)
-        };
+        let file = options.apply_settings(&hastened(cluster.file(), kinds))?;
+        cluster.set_file(file.clone())?;
+        let mut network = Network::new(dir.join("cluster"), proxied)?;
         for role in cluster.processes() {
-            cluster.set_cluster_file(role, file_of(Party::Cluster(role))?);
+            cluster.set_cluster_file(role, network.save_view(&file, role.into())?);
         }
         cluster.start_all()?;
         let leader = settle(&mut cluster)?;
         let direct = create_volume(&cluster, dir, options)?;
         let node = |party: Party| {
-            let (name, cluster_file) = (party.to_string(), file_of(party)?);
+            let (name, cluster_file) = (party.to_string(), network.save_view(&file, party)?);
             NodeProcess::start(Task { name, cluster_file, ..direct.clone() })
         };
         let nodes = (0..options.nodes.into()).map(Party::Node).map(node).collect::<Result<_>>()?;
+        let highest_id = file.roles().count() as u32;
         let recorder = Recorder::create(dir, "faults", None)?;
-        Ok(Self { nodes, cluster, network, recorder, leader, direct })
+        Ok(Self {
+            nodes,
+            cluster,
+            network,
+            recorder,
+            leader,
+            direct,
+            highest_id,
+            has_old_files: false,
+        })
     }
 
     pub fn servers(&self) -> Vec<Party> {
@@ -79,6 +88,11 @@ impl Stage {
     pub fn coordinators(&self) -> Vec<Party> {
         let coordinators = self.cluster.file().coordinators.iter();
         coordinators.map(|entry| Party::Cluster(Role::Coordinator(entry.id))).collect()
+    }
+
+    /// Also the coordinators that are being added.
+    pub fn everyone(&self) -> Vec<Party> {
+        self.cluster.processes().into_iter().map(Party::from).chain(self.database_nodes()).collect()
     }
 
     pub fn database_nodes(&self) -> Vec<Party> {

@@ -2,10 +2,10 @@
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{Address, ClusterFile};
 use onecopy_inspect::Status;
 use rustix::process::Signal;
 
@@ -58,6 +58,26 @@ impl LocalCluster {
         self.children[index].cluster_file = path.into();
     }
 
+    /// Gives a process that is about to join a port and a credential, and returns its address.
+    pub fn provide(&mut self, role: Role) -> Result<Address, LaunchError> {
+        let address = self.directory.claim_port()?;
+        self.file().authority()?.issue(role.into(), None)?;
+        self.children.push(Child::new(role, self.file_path.clone(), self.directory.data_dir(role)));
+        Ok(address)
+    }
+
+    /// Replaces the cluster file. Processes that it does not list are killed, and their data deleted.
+    pub fn set_file(&mut self, file: ClusterFile) -> Result<(), LaunchError> {
+        file.save(&self.file_path)?;
+        for mut child in self.children.extract_if(.., |it| file.roles().all(|role| role != it.role))
+        {
+            child.kill();
+            fs::remove_dir_all(&child.data_dir).map_err(LaunchError::at(&child.data_dir))?;
+        }
+        self.directory.file = file;
+        Ok(())
+    }
+
     /// Starts every process that is not running, without waiting for it.
     pub fn start_all(&mut self) -> Result<(), LaunchError> {
         let mut stopped = self.children.iter_mut().filter(|child| child.pid().is_none());
@@ -74,9 +94,9 @@ impl LocalCluster {
         &self.file_path
     }
 
-    /// Every process, running or not, coordinators first.
+    /// Every process, running or not.
     pub fn processes(&self) -> Vec<Role> {
-        self.file().roles().collect()
+        self.children.iter().map(|child| child.role).collect()
     }
 
     /// A process's data directory.
@@ -159,10 +179,10 @@ impl LocalCluster {
     /// Stops every process, by force if it takes too long.
     pub fn stop(&mut self) {
         // With the coordinators gone first, no server's exit is recorded as a failure.
-        let coordinators = self.directory.file.coordinators.len();
-        let (coordinators, servers) = self.children.split_at_mut(coordinators);
-        for group in [coordinators, servers] {
-            for child in &*group {
+        let (coordinators, servers): (Vec<_>, _) =
+            self.children.iter_mut().partition(|child| matches!(child.role, Role::Coordinator(_)));
+        for mut group in [coordinators, servers] {
+            for child in &group {
                 let _ = child.signal(Signal::TERM).and_then(|()| child.signal(Signal::CONT));
             }
             let deadline = Instant::now() + STOP_PATIENCE;

@@ -44,7 +44,7 @@ impl Spec {
 pub struct Directory {
     path: PathBuf,
     pub file: ClusterFile,
-    _ports: Vec<Port>,
+    ports: Vec<Port>,
     _lock: File,
 }
 
@@ -71,7 +71,14 @@ impl Directory {
         if !file.credentials.exists() {
             file.create_credentials()?;
         }
-        Ok(Self { path, file, _ports: ports, _lock: lock })
+        Ok(Self { path, file, ports, _lock: lock })
+    }
+
+    pub fn claim_port(&mut self) -> Result<Address, LaunchError> {
+        let port = Port::claim_any(1).map_err(LaunchError::Ports)?.remove(0);
+        let address = port.address().into();
+        self.ports.push(port);
+        Ok(address)
     }
 
     pub fn file_path(&self) -> PathBuf {
