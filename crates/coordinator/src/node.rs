@@ -1,6 +1,7 @@
 //! One coordinator: what its tasks share, and its life from recovery to a fatal error.
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use onecopy_auth::Credential;
@@ -39,6 +40,8 @@ pub struct Node {
     /// Set while it leads and its ledger is up to date.
     pub reign: watch::Sender<Option<Reign>>,
     pub proposals: Proposals,
+    /// Whether a request has come from a later set.
+    pub is_outdated: AtomicBool,
     raft: OnceLock<Raft>,
 }
 
@@ -59,6 +62,7 @@ impl Node {
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
             proposals: Proposals::default(),
+            is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),
         }
     }

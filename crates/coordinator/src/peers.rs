@@ -1,5 +1,7 @@
 //! Requests between coordinators, both the asking and the answering.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_cluster::messages::MAX_REPLY;
@@ -75,6 +77,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 
 /// Until recovery has ended, Raft's requests are all rejected.
 pub async fn answer(node: &Node, generation: u64, request: Request) -> Result<Response, Ended> {
+    node.is_outdated.fetch_or(generation > node.panel.generation, Relaxed);
     let is_foreign = generation != node.panel.generation && Guard::RequestsNameSet.holds();
     if is_foreign && !matches!(request, Request::Standing) {
         return Err(rejected("it belongs to another set of coordinators"));

@@ -5,6 +5,7 @@
 //! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -69,13 +70,17 @@ async fn standings(node: &Node, next: &Panel) -> Result<Vec<Standing>, String> {
     join_all(asked).await.into_iter().collect()
 }
 
-/// A coordinator may miss the end of its generation, and notice only that nobody leads. Each peer
-/// is asked at its own pace, as the one that was drained may be silent.
+/// A coordinator may miss the end of its generation, and notice only that nobody leads, or that
+/// the next set asks for it. Each peer is asked at its own pace, as a drained one may be silent.
 pub async fn look_out(node: &Node) -> Infallible {
     let watch = |mut peer| async move {
         loop {
             sleep(PAUSE).await;
-            if let (CoordinatorState::NoMajority | CoordinatorState::Recovering, _) = node.state() {
+            let is_adrift = matches!(
+                node.state().0,
+                CoordinatorState::NoMajority | CoordinatorState::Recovering
+            );
+            if is_adrift || node.is_outdated.load(Relaxed) {
                 let _ = recovery::standing(node, &mut peer, &Standing::of(node)).await;
             }
         }
