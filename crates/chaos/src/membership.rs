@@ -4,9 +4,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use onecopy_check::record::Entry;
 use onecopy_cluster::{
     ClusterFile, Control, ControlError, CoordinatorEntry, Panel, Role, ServerEntry,
 };
+use onecopy_net::clock;
 use onecopy_wire::ServerId;
 
 use crate::network::Party;
@@ -81,7 +83,11 @@ impl Stage {
         self.restart_in_turn()?;
         for index in 0..self.nodes.len() {
             let successor = NodeProcess::start(self.nodes[index].task.clone())?;
-            NodeProcess::finish(vec![std::mem::replace(&mut self.nodes[index], successor)])?;
+            let ended = std::mem::replace(&mut self.nodes[index], successor);
+            let pid = ended.pid();
+            NodeProcess::finish(vec![ended])?;
+            // Or it would seem to take answers from its last primaries for ever.
+            self.recorder.append(&Entry::Killed { pid, at: clock::now() })?;
         }
         self.has_old_files = false;
         self.settle()

@@ -152,11 +152,11 @@ pub enum Entry {
     Reference,
     /// A fault was injected.
     Fault(Fault),
-    /// A process of this host was killed.
+    /// A process of this host was killed, or has ended.
     Killed {
         /// Which.
         pid: u32,
-        /// Read just before the signal was sent.
+        /// Read just before the signal was sent, or after the end.
         at: Time,
     },
     /// Nothing is missing from this record.

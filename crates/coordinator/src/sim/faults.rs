@@ -29,16 +29,14 @@ pub async fn storm() {
     use Fault::*;
     let all = [Crash, Crash, OldDisk, OldDisk, EmptyDisk, DamagedDisk, Freeze, Split, Mute, Deafen];
     let longest = with(|world| Duration::from_secs(*[1, 3, 12].choose(&mut world.rng).unwrap()));
-    let (kinds, count, calm, tender) = with(|world| {
+    let (kinds, count, calm) = with(|world| {
         let kinds = Vec::from_iter(all.choose_multiple(&mut world.rng, 5).copied());
         let calm = Duration::from_secs(world.rng.random_range(1..=6));
-        (kinds, world.rng.random_range(4..=24), calm, world.tender.clone())
+        (kinds, world.rng.random_range(4..=24), calm)
     });
     let mut faults = Vec::new();
     for _ in 0..count {
-        sleep(with(|world| world.any_span(calm))).await;
-        let _ = timeout(calm, tender.notified()).await;
-        sleep(with(|world| world.any_span(world.pace.0 * 10))).await;
+        await_tender_moment(calm).await;
         let (fault, victims) = with(|it| (*kinds.choose(&mut it.rng).unwrap(), it.draw_victims()));
         faults.push(scheduler::spawn(Owner::Harness, inject(fault, victims, longest)));
     }
@@ -47,11 +45,18 @@ pub async fn storm() {
     }
 }
 
+/// Any time up to `most`, and then until just after a step of a change or a recovery, if one comes.
+async fn await_tender_moment(most: Duration) {
+    let (pause, tender) = with(|world| (world.any_span(most), world.tender.clone()));
+    sleep(pause).await;
+    let _ = timeout(most, tender.notified()).await;
+    sleep(with(|world| world.any_span(world.pace.0 * 10))).await;
+}
+
 async fn inject(fault: Fault, victims: BTreeSet<u32>, longest: Duration) {
-    let spans = with(|world| {
+    with(|world| {
         world.faults += 1;
         world.note(format!("FAULT {fault:?} {victims:?}"));
-        Vec::from_iter(victims.iter().map(|_| world.any_span(longest)))
     });
     match fault {
         Fault::Crash | Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
@@ -59,8 +64,8 @@ async fn inject(fault: Fault, victims: BTreeSet<u32>, longest: Duration) {
                 machine::crash(id);
                 with(|world| world.set_disk_back(id, fault));
             }
-            for (&id, span) in victims.iter().zip(spans) {
-                sleep(span).await;
+            for id in victims {
+                sleep(with(|world| world.any_span(longest))).await;
                 machine::start(id);
             }
         }
@@ -69,12 +74,12 @@ async fn inject(fault: Fault, victims: BTreeSet<u32>, longest: Duration) {
                 with(|world| victims.iter().for_each(|&id| world.machine(id).frozen = frozen));
             };
             freeze(true);
-            sleep(spans[0]).await;
+            await_tender_moment(longest).await;
             freeze(false);
         }
         Fault::Split | Fault::Mute | Fault::Deafen => {
             let cuts = with(|world| world.cut(&victims, fault));
-            sleep(spans[0]).await;
+            await_tender_moment(longest).await;
             with(|world| {
                 for cut in cuts {
                     world.cuts.swap_remove(world.cuts.iter().position(|it| *it == cut).unwrap());
