@@ -52,7 +52,12 @@ impl Line {
             if node.run != run {
                 return Err(hung_up());
             }
+            let is_foreign =
+                generation != node.panel.generation && !matches!(request, Request::Standing);
             let answer = peers::answer(&node, generation, request).await?;
+            if is_foreign {
+                with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));
+            }
             Ok(postcard::to_stdvec(&answer).unwrap())
         });
         Ok(postcard::from_bytes(&answer.await??).unwrap())

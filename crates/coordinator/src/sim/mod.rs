@@ -145,12 +145,16 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-fn without_any_one_guard_the_history_splits_or_loses_a_change() {
-    use Guard::{CoordinatorRecovers, LastEntryEndsSet, RequestsNameSet};
-    for guard in [CoordinatorRecovers, LastEntryEndsSet, RequestsNameSet] {
-        let is_unsafe = |why: &String| why.starts_with("two histories") || why.starts_with("lost");
-        let breaks =
-            |seed: u32| Some((seed, run(seed.into(), Some(guard)).err().filter(is_unsafe)?));
+fn each_guard_is_missed_when_it_is_off() {
+    // A request that crosses between sets splits the history in only one seed of a thousand.
+    for (guard, failure) in [
+        (Guard::CoordinatorRecovers, "two histories"),
+        (Guard::LastEntryEndsSet, "two histories"),
+        (Guard::RequestsNameSet, "crossed"),
+    ] {
+        let breaks = |seed: u32| {
+            Some((seed, run(seed.into(), Some(guard)).err().filter(|it| it.starts_with(failure))?))
+        };
         let (seed, why) = (0..2000_u32)
             .into_par_iter()
             .by_exponential_blocks()
