@@ -122,7 +122,7 @@ Replacing a frozen coordinator takes 0.21 s from the call to the next committed 
 - On two cores, a change was refused because a newcomer hung up on the leader as it learnt of the old set. The leader now asks again.
 
 Once a set has been replaced entirely, nothing inside it can stop it from starting again on old disks; only marks and revocation do.
-The tests in `changes.rs` kill and freeze real processes. They make no partitions, and `chaos` does not change the set.
+The tests in `changes.rs` kill and freeze real processes. Partitions are left to `chaos` and [the simulation](simulating-coordinators.md).
 
 ## A map that was restored from a backup
 
