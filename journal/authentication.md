@@ -11,7 +11,7 @@ All figures are from a 32-core machine with a load average of 60 to 90, so they 
 | option | verdict |
 |---|---|
 | A challenge and response on a shared secret, with TLS beside it | Not built: a handshake of our own, and two kinds of credential. |
-| TLS on every byte | Built, as `encryption = "always"`. It adds 45% to a hit on loopback. |
+| TLS on every byte | Built, as `encryption = "always"`. It adds about 20% to a hit on loopback. |
 | TLS for the handshake, and then both ends send `close_notify` | Chosen for loopback and for `"never"`. |
 | Kernel TLS | Not built: it needs a kernel module, so rustls would have to stay as a fallback. |
 
@@ -24,18 +24,75 @@ it is given. So `Channel` hands it one record at a time. It does no I/O, and ser
 
 ## What encryption costs
 
-`onecopy bench --workload ram-hits --nodes 1 --depth 1 --duration 3s --size 64MiB`, release build, two servers, six runs
-each. Every hit there also ships an 8 KiB eviction. The table has the median and the range of the runs' medians, in µs.
+```sh
+cargo run --release -p onecopy-compare --example encryption -- target/release/onecopy
+```
 
-| addresses | clear | encrypted | added |
-|---|---|---|---|
-| 127.0.0.1, `"remote"` against `"always"` | 16.7 (15.5 to 20.4) | 23.8 (23.2 to 25.7) | 7.1 |
-| 10.9.0.x in a network namespace, `"never"` against the default | 16.8 (16.2 to 17.9) | 25.5 (22.8 to 27.0) | 8.7 |
+It runs a clear and an encrypted cluster in turn, on loopback. These figures are from 4 or 8 reserved cores of a Xeon with
+AVX-512, whose other cores were busy. Some runs of either kind are 5 µs slower throughout, so trust the medians only roughly.
 
-So the goal is met where a hit takes 60 µs or more, and the cost is 7 to 9% of the 100 µs that the design expects of a real
-network. It is missed on loopback, at 40 to 50%, which is why loopback is clear by default. We have not measured it over a
-real network. In a profile of a node, AES took 12% and copying 16%. rustls copies and allocates for each record. Our own
-record layer on its keys would avoid that, but we would rather not own such code.
+At first encryption added 6.6 µs to a hit that ships an eviction. Such a hit encrypts two blocks and decrypts two. We guessed
+that ring lacked the vector AES instructions. It has them, and the cipher was only 3.8 µs. The rest was rustls, which allocates
+twice for a record and copies it five times between the two sockets.
+
+| sealing 8,230 bytes in place, ns | ring 0.17 | AWS-LC (aws-lc-rs 1.20) | graviola 0.4 |
+|---|--:|--:|--:|
+| AES-128-GCM | 958 | 687 | 813 |
+| AES-256-GCM | 1,142 | 797 | |
+| ChaCha20-Poly1305 | | 4,496 | |
+
+A short record takes 0.1 µs, so a larger record would save little, and TLS allows only 16 KiB anyway. We built two other ways.
+Each cell is clear, then encrypted, as the median of three to seven runs. Times are µs.
+
+| | rustls's records (eb949e5) | ours, on ring (eb7dc34) | ours, on AWS-LC (42e4c82) | the same, later (34cb622) |
+|---|--:|--:|--:|--:|
+| one hit with an eviction, p50 | 15.3, 21.9: +43% | 15.0, 19.4: +29% | 15.0, 18.2: +22% | 15.4, 18.7: +21% |
+| its p99 | 35.8, 51.9 | 34.5, 45.3 | 34.7, 42.7 | 39.7, 46.8 |
+| one read without, p50 | 15.5, 19.0: +23% | 15.1, 19.0: +26% | 15.9, 17.3: +9% | 21.5, 23.6: +10% |
+| its fastest run | 15.0, 18.7: +25% | 14.8, 17.3: +17% | 14.9, 17.0: +14% | 16.3, 18.6: +14% |
+| batched hits a second for a server core | 211k, 116k | 218k, 128k | 185k, 160k | 210k, 148k |
+| 2 + 4 under `larkspur`, a hit's p50 | 22.9, 36.9: +61% | 22.7, 28.7: +27% | 20.9, 28.5: +36% | 20.8, 25.3: +22% |
+| its p99 | 87, 147 | 79, 110 | 71, 92 | 71, 84 |
+| the mean of all misses there | 119, 141: +19% | 118, 128: +8% | 116, 125: +9% | 116, 122: +5% |
+
+The read without an eviction comes from tmpfs, and stands for a hit: it sends the same bytes and takes as long.
+
+**On loopback the goal of 15% is met without an eviction, and missed with one, at 21%.** Of the 3.2 µs that are left, four
+passes of the cipher are 2.7. In a profile, our own functions come to a twentieth of the cipher's time. So the goal holds
+wherever a clear hit takes 22 µs, or 30 under load, which a real network should exceed. We have not measured over one.
+A saturated server does about 30% fewer hits, so size its cores for that.
+
+| option | verdict |
+|---|---|
+| Our own records on rustls's keys | Chosen. Its kernel API is meant for this, and it still derives every key. |
+| AWS-LC for the records | Chosen. It also writes to another buffer than it reads, so encrypting copies nothing. It adds about a minute of CPU time to a build, and needs only the C compiler. |
+| AWS-LC for everything | Not built. It gathers entropy for 28 ms before its first random number, which would triple a command's time. Only a variable at build time turns that off, and `cargo install` would not set it. So there are two libraries. |
+| rustls's unbuffered API for the records | Not built. By its source it still allocates and copies once each way. We use it for the handshake. |
+| Sending evictions after the request, while the node waits | Tried for those to other servers: 14.8 and 17.8 µs, which is the same share, and no gain under load. It costs a send for each. |
+
+We had written here that we would rather not own a record layer. It is about 240 lines (`split`, `key` and `records` in
+`crates/auth/src/channel`), and it is tested against rustls's own in both roles, through changes of key. A key seals 2^20
+records, a twentieth of what RFC 8446 allows. A busy link reaches that within a minute, so changing keys is routine: a run of 3.1 million
+hits over two links had no error.
+
+## Strangers who flood
+
+`cargo test --test security pests -- --nocapture`: one thread dials as fast as it can, keeps 3,000 connections, and finishes no
+handshake. Meanwhile others dial. We had thought that the limits covered this.
+
+| the pest sends | before | after |
+|---|---|---|
+| a server a hello | 1 of 5 dials failed | none fails; 0.2 s each |
+| a server 60 KB of a hello | 4 of 5 failed; 28 MiB more memory | none fails; 11 MiB |
+| a coordinator the same | 281 MiB more memory | 52 MiB |
+| a coordinator a byte to a record | 1.3 s a dial | 1 ms |
+
+A handshake now has 24 KiB and 32 records, and a full listener displaces a connection of the address that has the most. That was
+not enough, as both kinds of process served the newest first. A server put each round's new handshakes ahead of those that it had
+put off. A coordinator accepted on the thread that shakes hands, and dials were reset until accepting had its own.
+
+An open link's round trip still rises to about 1 ms in such a flood, as four handshakes take their turns in each round.
+A node with a credential can hold an unfinished frame of 1 MiB on each of its connections, and nothing limits those but the 4,096 places.
 
 ## What a handshake costs
 
@@ -76,3 +133,6 @@ libFuzzer ran each target for five minutes, on the stable toolchain without a sa
 allocation: messages 10.0 million inputs, NBD 10.3, traces 6.8, the handshake 5.1 and cluster files 5.0. Random bytes do not
 get past the disk formats' checksums, so the store has only its seeded tests, which damage a head and seal it again. The
 coordinators' log is not fuzzed.
+
+With our own records, the handshake ran again for 5.3 million inputs. The target `records` changes, cuts, repeats and moves the bytes of
+an encrypted connection, and ran 143,000 scripts. Neither found anything.
