@@ -10,10 +10,13 @@ use tokio::time::{sleep, timeout};
 use super::machine;
 use super::scheduler::{self, Owner};
 use super::world::{World, with};
+use crate::leading;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Crash,
+    /// As at SIGTERM.
+    Stop,
     OldDisk,
     EmptyDisk,
     DamagedDisk,
@@ -27,7 +30,8 @@ enum Fault {
 /// Returns once the last fault has been undone.
 pub async fn storm() {
     use Fault::*;
-    let all = [Crash, Crash, OldDisk, OldDisk, EmptyDisk, DamagedDisk, Freeze, Split, Mute, Deafen];
+    let all =
+        [Crash, Crash, Stop, OldDisk, OldDisk, EmptyDisk, DamagedDisk, Freeze, Split, Mute, Deafen];
     let longest = with(|world| Duration::from_secs(*[1, 3, 12].choose(&mut world.rng).unwrap()));
     let (kinds, count, calm) = with(|world| {
         let kinds = Vec::from_iter(all.choose_multiple(&mut world.rng, 5).copied());
@@ -66,6 +70,16 @@ async fn inject(fault: Fault, victims: BTreeSet<u32>, longest: Duration) {
             }
             for id in victims {
                 sleep(with(|world| world.any_span(longest))).await;
+                machine::start(id);
+            }
+        }
+        Fault::Stop => {
+            for id in victims {
+                let Some(node) = with(|world| world.machine(id).node.clone()) else { continue };
+                let resignation = async move { leading::resign(&node).await };
+                let _ = scheduler::spawn(Owner::Generation(id), resignation).await;
+                machine::crash(id);
+                await_tender_moment(longest).await;
                 machine::start(id);
             }
         }

@@ -1,5 +1,7 @@
 //! How each kind of fault is made and undone.
 
+mod changes;
+
 use std::fs;
 use std::process::Command;
 use std::thread::sleep;
@@ -23,9 +25,6 @@ use crate::stage::Stage;
 const DISK_SWITCH: &str = "fault";
 /// Longer than a lease, so that every lease which depends on the victim runs out.
 const PAST_A_LEASE: Duration = Duration::from_millis(1600);
-
-/// More than a change of the coordinators takes on one machine.
-const A_CHANGE: Duration = Duration::from_millis(100);
 
 /// One fault, from its injection until it is undone.
 pub struct Injection<'a> {
@@ -173,52 +172,6 @@ impl<'a> Injection<'a> {
         self.stage.await_status(|status| status.settled)?;
         self.stage.revive(&victim)?;
         self.stage.await_status(|it| it.servers.iter().any(|it| it.id == id && it.leads > 0))
-    }
-
-    fn add_server(&mut self) -> Result<()> {
-        self.victims = vec![self.server.into()];
-        self.stage.add_server(&[])?;
-        Control::new(self.stage.cluster.file()).change_servers(None, &[self.id()])?;
-        self.stage.retire_server(self.id())
-    }
-
-    fn replace_server(&mut self) -> Result<()> {
-        self.stage.kill(&[self.server.into()])?;
-        self.endure(&[self.server.into()])?;
-        self.stage.add_server(&[self.id()])?;
-        self.stage.retire_server(self.id())
-    }
-
-    /// The leader of the five is dead when it is drained, together with their oldest.
-    fn add_coordinators(&mut self) -> Result<()> {
-        let growth = self.stage.begin_succession(2, &[])?;
-        self.stage.end_succession(growth)?;
-        self.stage.settle()?;
-        let leader = self.stage.leader.into();
-        self.stage.kill(&[leader])?;
-        let drained = [leader, without(&self.stage.coordinators(), &[leader])[0]];
-        let shrinkage = self.stage.begin_succession(0, &drained)?;
-        self.endure(&drained)?;
-        self.stage.end_succession(shrinkage)
-    }
-
-    /// `fault` comes at any step of the change, and more often at the early ones, which are short.
-    fn replace_leader(&mut self, fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let change = self.stage.begin_succession(1, &[self.stage.leader.into()])?;
-        sleep(A_CHANGE.mul_f64(self.chance.powi(2)));
-        self.start = clock::now();
-        fault(self)?;
-        self.stage.end_succession(change)
-    }
-
-    /// The new set cannot start without this member, so it returns at once.
-    fn empty_member(&mut self, member: Party) -> Result<()> {
-        let Party::Cluster(role) = member else { unreachable!("it is a coordinator") };
-        let victims = [self.server.into(), member];
-        self.stage.kill(&victims)?;
-        fs::remove_dir_all(self.stage.cluster.data_dir(role))?;
-        self.stage.revive(&[member])?;
-        self.endure(&victims).and(self.stage.revive(&[self.server.into()]))
     }
 
     fn freeze(&mut self, victims: &[Party]) -> Result<()> {
