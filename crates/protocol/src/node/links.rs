@@ -47,6 +47,7 @@ pub(super) struct Link {
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
     pub congestion: Congestion,
+    is_hurried: bool,
     /// Its sessions need no look before this, unless the server speaks.
     calm_until: Time,
     /// When the first lease that has frames ends, as of the last look since a renewal.
@@ -68,10 +69,14 @@ impl Link {
         self.silent_since.get_or_insert(now);
     }
 
+    pub fn hurry_next_request(&mut self) {
+        self.is_hurried = true;
+    }
+
     pub fn send_request<P>(&mut self, io: &mut NodeIo<'_, P>, to: ServerId, request: Request<'_>) {
         // A caller who asks one thing at a time would wait in vain.
-        let has_company = self.requests > 0;
-        let patience = if has_company { self.congestion.patience(io.now) } else { Duration::ZERO };
+        let may_wait = !std::mem::take(&mut self.is_hurried) && self.requests > 0;
+        let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
         io.net.send_within(to, &ToServer::Request(request), patience);
         if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
             self.renew(io, to, patience);

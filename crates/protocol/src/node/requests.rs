@@ -59,7 +59,13 @@ impl<F: Frames + ?Sized> Node<F> {
                     self.remove_frame(io, addr);
                     self.send_request(io, server, addr, Action::Claim, 1)
                 }
-                0 => self.send_write(io, server, addr, &mut queue.waiters[0]),
+                0 => {
+                    // A block's writes go one at a time, so a wait would hold up all behind it.
+                    if queue.waiters.len() > 1 {
+                        self.link(server).hurry_next_request();
+                    }
+                    self.send_write(io, server, addr, &mut queue.waiters[0])
+                }
                 readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
             });
         }
