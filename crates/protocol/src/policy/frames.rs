@@ -61,7 +61,7 @@ impl FramePolicy {
         let part = self.is_in_main.len() / PROBATION_PART;
         self.stalled += 1;
         // While all new frames are proven, nothing would push out the last ones on probation.
-        let is_overdue = self.stalled > part && self.probation.len() > 0;
+        let is_overdue = self.stalled > part.max(1) && self.probation.len() > 0;
         let mut passed = 0;
         loop {
             let is_short = self.probation.len() <= part;
@@ -83,5 +83,24 @@ impl FramePolicy {
 
     fn queue_of(&mut self, frame: u32) -> &mut Rotation {
         if self.is_in_main[frame as usize] { &mut self.main } else { &mut self.probation }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unused_frame_leaves_the_main_queue_of_even_a_tiny_cache() {
+        let mut policy = FramePolicy::new(2);
+        policy.insert(0, true);
+        policy.insert(1, false);
+        let mut victims = (0..=MAIN_TURN).map(|_| {
+            let victim = policy.victim(|_| false);
+            policy.remove(victim);
+            policy.insert(victim, false);
+            victim
+        });
+        assert!(victims.any(|victim| victim == 0));
     }
 }
