@@ -113,9 +113,7 @@ pub(crate) enum Reply {
 }
 
 pub(crate) fn send(out: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    out.write_all(&bytes)?;
+    out.write_all(&frame::framed(message))?;
     out.flush()
 }
 

@@ -111,9 +111,7 @@ impl Connection {
     }
 
     fn send(&self, message: &impl Serialize) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        frame::encode(message, &mut bytes);
-        self.stream.send(&bytes)
+        self.stream.send(&frame::framed(message))
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self, deadline: Instant) -> Result<T, Failure> {

@@ -296,9 +296,7 @@ impl Shared {
 /// The socket's buffer is the only queue. If it is full the coordinator has stopped reading, and
 /// the connection is made afresh. Callers hold the state's lock, so frames never interleave.
 fn send_or_hang_up(stream: &Stream, message: &FromLink) {
-    let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    if !stream.send_at_once(&bytes) {
+    if !stream.send_at_once(&frame::framed(message)) {
         let _ = stream.socket().shutdown(Shutdown::Both);
     }
 }

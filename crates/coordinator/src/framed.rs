@@ -104,8 +104,7 @@ impl Framed {
     }
 
     pub async fn send(&mut self, message: impl Serialize) -> Result<(), Ended> {
-        let mut bytes = Vec::new();
-        frame::encode(&message, &mut bytes);
+        let bytes = frame::framed(&message);
         drop(message);
         self.write(bytes).await
     }

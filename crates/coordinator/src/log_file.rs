@@ -124,8 +124,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 fn record(content: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(content, &mut bytes);
+    let mut bytes = frame::framed(content);
     bytes.extend(checksum(&bytes).to_le_bytes());
     bytes
 }

@@ -14,9 +14,7 @@ use crate::{Target, files};
 pub const TARGET: Target = Target { name: "wire", samples, parse };
 
 fn body(message: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    bytes.split_off(PREFIX)
+    frame::framed(message).split_off(PREFIX)
 }
 
 fn samples() -> Vec<Vec<u8>> {

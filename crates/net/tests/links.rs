@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::{AuthError, Authority, Credential, Encryption, Holder, Stream};
 use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller, clock};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION, framed};
 use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId, Time};
 
 const CLUSTER: ClusterId = ClusterId(7);
@@ -149,12 +149,6 @@ impl Loop {
         });
         frames.collect()
     }
-}
-
-fn framed(message: &impl serde::Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    bytes
 }
 
 /// Writes as much of `bytes` as the socket takes now, and keeps the rest.

@@ -34,6 +34,13 @@ pub fn encode<M: Serialize>(message: &M, out: &mut Vec<u8>) {
     out[start..start + PREFIX].copy_from_slice(&length.to_le_bytes());
 }
 
+/// `message` as one frame, in a buffer of its own.
+pub fn framed(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(message, &mut bytes);
+    bytes
+}
+
 /// The body of the first frame in `buffer`, or `None` until all of it is there.
 /// The frame takes up [`PREFIX`] more bytes than its body.
 pub fn body(buffer: &[u8], limit: usize) -> Result<Option<&[u8]>, FrameError> {

@@ -7,6 +7,7 @@
 pub mod activity;
 pub mod attachment;
 pub mod block;
+mod failure;
 pub mod frame;
 pub mod ids;
 pub mod inspect;

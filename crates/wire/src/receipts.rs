@@ -111,8 +111,7 @@ mod tests {
                     receipts.record(id(node, number), version);
                 }
                 if node % 25 == 0 {
-                    let mut encoded = Vec::new();
-                    frame::encode(&receipts, &mut encoded);
+                    let encoded = frame::framed(&receipts);
                     assert!(encoded.len() < MAX_FRAME - 4096, "{} bytes", encoded.len());
                 }
                 assert_eq!(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use onecopy_client::{BLOCK_SIZE, Driver, Options, Request, Volume};
-use rustix::time::{ClockId, clock_gettime};
+use onecopy_net::clock::cpu_used;
 
 use crate::{BLOCKS, Scratch};
 
@@ -53,18 +53,18 @@ pub fn measure(scratch: &Scratch) -> Result<()> {
     }
     let idle = scratch.open(Options::default())?;
     idle.read_many(0..BLOCKS)?;
-    let before = cpu_time();
+    let before = cpu_used();
     thread::sleep(5 * RUN);
-    println!("idle: {:.2}% of a core", (cpu_time() - before).div_duration_f64(5 * RUN) * 100.0);
+    println!("idle: {:.2}% of a core", (cpu_used() - before).div_duration_f64(5 * RUN) * 100.0);
     print!("| lent by that idle node | Caller | default ");
     run(&scratch.open(Options { cache: 0, ..Options::default() })?, blocking)?;
     Ok(())
 }
 
 fn run(volume: &Volume, load: Load) -> Result<()> {
-    let before = cpu_time();
+    let before = cpu_used();
     let mut waits = load(volume, &Blocks { next: 0.into(), end: Instant::now() + RUN })?;
-    let (cpu, count) = (cpu_time() - before, waits.len());
+    let (cpu, count) = (cpu_used() - before, waits.len());
     waits.sort_unstable();
     let micros = |time: Duration| time.as_secs_f64() * 1e6;
     let counters = volume.client().counters();
@@ -76,10 +76,6 @@ fn run(volume: &Volume, load: Load) -> Result<()> {
         (counters.ram_hits + counters.peer_hits) * 100 / count as u64,
     );
     Ok(())
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
 }
 
 fn blocking(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {

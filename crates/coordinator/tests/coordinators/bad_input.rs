@@ -7,16 +7,10 @@ use std::time::Instant;
 use onecopy_auth::{Holder, Stream};
 use onecopy_cluster::messages::{FromLink, Hello, MAX_REPLY, Purpose, Reply, VERSION};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, Role};
+use onecopy_wire::frame::framed;
 use onecopy_wire::{ClusterId, ShardId, frame};
-use serde::Serialize;
 
 use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
-
-fn framed(message: impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(&message, &mut bytes);
-    bytes
-}
 
 /// Sends `bytes` to coordinator 0, and returns the reason in its last frame.
 fn rejection(cluster: &Cluster, bytes: &[u8]) -> String {
@@ -44,19 +38,20 @@ fn bad_frames_are_told_why_and_harm_nothing() {
         coordinator: 0,
         purpose: Purpose::Call,
     };
-    let after_hello = |purpose, bytes: &[u8]| [&framed(Hello { purpose, ..hello }), bytes].concat();
+    let after_hello =
+        |purpose, bytes: &[u8]| [&framed(&Hello { purpose, ..hello }), bytes].concat();
     let proposal = takeover(&cluster.control.map().unwrap().shards[0], 1);
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "over the limit"),
-        (framed(()), "malformed"),
-        (framed((VERSION + 1, "a later release's hello")), "same onecopy release"),
-        (framed(Hello { coordinator: 4, ..hello }), "coordinator 0 answers there"),
-        (framed(Hello { cluster: ClusterId(7), ..hello }), "belongs to cluster"),
-        (after_hello(Purpose::Call, &framed([200u8; 9])), "malformed"),
-        (after_hello(Purpose::Call, &framed(vec![0u8; 100_000])), "over the limit"),
-        (after_hello(Purpose::Link, &framed(FromLink::Propose(vec![proposal; 513]))), "at most"),
+        (framed(&()), "malformed"),
+        (framed(&(VERSION + 1, "a later release's hello")), "same onecopy release"),
+        (framed(&Hello { coordinator: 4, ..hello }), "coordinator 0 answers there"),
+        (framed(&Hello { cluster: ClusterId(7), ..hello }), "belongs to cluster"),
+        (after_hello(Purpose::Call, &framed(&[200u8; 9])), "malformed"),
+        (after_hello(Purpose::Call, &framed(&vec![0u8; 100_000])), "over the limit"),
+        (after_hello(Purpose::Link, &framed(&FromLink::Propose(vec![proposal; 513]))), "at most"),
         (after_hello(Purpose::Peer, &[255; 4]), "over the limit"),
-        (after_hello(Purpose::Peer, &framed([200u8; 9])), "malformed"),
+        (after_hello(Purpose::Peer, &framed(&[200u8; 9])), "malformed"),
     ];
     for (bytes, words) in cases {
         let reason = rejection(&cluster, &bytes);
