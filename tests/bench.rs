@@ -6,12 +6,13 @@ use std::fs;
 use std::process::Child;
 use std::time::Duration;
 
+use common::process::send_signal;
 use common::{Onecopy, TestCluster, eventually, server};
 use onecopy_auth::{Access, Holder};
 use onecopy_client::{Block, Volume};
 use onecopy_cluster::Control;
 use onecopy_launch::{Port, Spec};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 
 const CLASSES: [&str; 6] = ["local_hit", "ram_hit", "peer", "flash", "all_misses", "write"];
@@ -197,7 +198,7 @@ fn an_interrupted_run_leaves_nothing_behind() {
     let cluster = small_cluster();
     let run = cluster.onecopy("bench --workload larkspur --duration 1h").spawn();
     wait_for_reads(&cluster);
-    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    send_signal(&run, Signal::INT);
     // The nodes share its standard error, so this also waits for them.
     let output = run.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(1));

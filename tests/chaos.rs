@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::UNIX_EPOCH;
 
+use common::process::send_signal;
 use common::{Onecopy, TestCluster, files, pattern, scratch, server};
 use onecopy_launch::Port;
 use onecopy_net::copy_log;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 const LIGHT_LOAD: &str = "--threads 4 --rate 1000";
 
@@ -81,7 +82,7 @@ fn records_of_two_hosts_are_checked_together_with_faults_from_elsewhere() {
     let (faults, end) = (cluster.dir().join("faults.json"), unix_seconds());
     fs::write(&faults, format!(r#"{{"kind": "<kill>", "start": {start}, "end": {end}}}"#)).unwrap();
     for mut recorder in recorders {
-        kill_process(Pid::from_child(&recorder), Signal::TERM).unwrap();
+        send_signal(&recorder, Signal::TERM);
         assert!(recorder.wait().unwrap().success());
     }
 

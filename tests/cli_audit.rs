@@ -4,7 +4,8 @@ mod common;
 
 use common::TestCluster;
 use common::gateway::Gateway;
-use rustix::process::{Pid, Signal, kill_process};
+use common::process::send_signal;
+use rustix::process::Signal;
 use serde_json::Value;
 
 fn failed_audit(cluster: &TestCluster, cause: &str) -> Value {
@@ -52,7 +53,7 @@ fn a_frozen_database_node_is_named_and_a_dead_one_is_forgotten() {
     gateway.connect().write(0, &common::pattern(0, 0));
     assert_eq!(cluster.onecopy("audit").json()["database_nodes"], 1);
 
-    kill_process(Pid::from_child(&gateway.process), Signal::STOP).unwrap();
+    send_signal(&gateway.process.0, Signal::STOP);
     let audit = failed_audit(&cluster, "could not reach");
     assert!(audit["unreachable"][0]["node"].as_str().unwrap().contains("(nbd db, pid "), "{audit}");
     assert_eq!(audit["miscounted"], 0);

@@ -3,25 +3,16 @@
 mod common;
 
 use std::fs;
-use std::process::Child;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 
 use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::Placement;
 use onecopy_cluster::ClusterFile;
-use onecopy_launch::{Port, Role};
+use onecopy_launch::{Port, Process, Role};
 use serde_json::json;
 
 const BLOCKS: u64 = 256;
-
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
-    }
-}
 
 /// Does as the command says, for coordinators that get `ids`. Its first run is interrupted.
 fn add(cluster: &TestCluster, ids: &[u32], ports: &[Port], flags: &str) -> Vec<Process> {
@@ -31,14 +22,10 @@ fn add(cluster: &TestCluster, ids: &[u32], ports: &[Port], flags: &str) -> Vec<P
     let interrupted = Process(cluster.onecopy(&line).spawn());
     eventually("there is a draft", || draft.exists());
     drop(interrupted);
-    let start = |id| {
-        let data = cluster.dir().join(format!("coordinator-{id}"));
-        let file = data.with_extension("toml");
+    let start = |&id| {
+        let file = cluster.dir().join(format!("coordinator-{id}.toml"));
         fs::copy(&draft, &file).unwrap();
-        let command = cluster.onecopy(&format!("coordinator --id {id} --data")).arg(&data);
-        let mut command = command.cluster(&file);
-        command.command.stderr(fs::File::create(data.with_extension("log")).unwrap());
-        Process(command.spawn())
+        cluster.start_by_hand("coordinator", id, &file)
     };
     let started = ids.iter().map(start).collect();
     cluster.onecopy(&line).ok();

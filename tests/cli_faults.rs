@@ -35,11 +35,6 @@ fn status(cluster: &TestCluster) -> Value {
     cluster.onecopy("status").json()
 }
 
-fn total(cluster: &TestCluster, counter: &str) -> u64 {
-    let status = status(cluster);
-    status["servers"].as_array().unwrap().iter().map(|it| it[counter].as_u64().unwrap()).sum()
-}
-
 fn rejoin(cluster: &mut TestCluster, role: Role) {
     cluster.restart(role).unwrap();
     cluster.settle();
@@ -88,7 +83,7 @@ fn a_killed_server_is_reported_then_catches_up_on_what_it_missed() {
     assert_eq!(audit["unreachable"][0]["node"], "server 0");
 
     rejoin(&mut cluster, server(0));
-    assert!((100..200).contains(&total(&cluster, "resync_copies")));
+    assert!((100..200).contains(&cluster.total("resync_copies")));
     assert_eq!(cluster.onecopy("audit").json()["shards_compared"], 16);
     cluster.kill(server(1));
     assert_holds(&cluster, 0..100, 1);
@@ -186,7 +181,7 @@ fn a_corrupt_block_is_repaired_from_the_mirror() {
     }
     assert!(flipped > 0);
     assert_eq!(cluster.onecopy("read db 500").bytes(), block);
-    eventually("the repair is counted", || total(&cluster, "repairs") == 1);
+    eventually("the repair is counted", || cluster.total("repairs") == 1);
     cluster.kill(server(1 - primary));
     assert_holds(&cluster, BLOCKS, 0);
 }

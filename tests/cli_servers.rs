@@ -4,32 +4,20 @@ mod common;
 
 use std::fs;
 use std::path::Path;
-use std::process::Child;
 
 use common::{TestCluster, assert_holds, eventually, fill, logs, server};
 use onecopy_client::{Placement, Volume};
-use onecopy_launch::Port;
+use onecopy_launch::{Port, Process};
 use serde_json::Value;
 
 const BLOCKS: u64 = 4096;
 
-/// A server that was in no running process's cluster file.
-struct Added(Child, #[allow(dead_code, reason = "it keeps the port")] Vec<Port>);
-
-impl Drop for Added {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
-    }
-}
-
-fn add(cluster: &TestCluster, flags: &str) -> Added {
-    let port = Port::claim_any(1).unwrap();
-    let id =
-        cluster.onecopy(&format!("add-server {} {flags}", port[0].address())).json()["id"].take();
-    let data = cluster.dir().join(format!("server-{id}"));
-    let mut command = cluster.onecopy(&format!("server --id {id} --data")).arg(&data);
-    command.command.stderr(fs::File::create(data.with_extension("log")).unwrap());
-    Added(command.spawn(), port)
+/// Adds and starts a server that is in no running process's cluster file.
+fn add(cluster: &TestCluster, flags: &str) -> (Process, Port) {
+    let port = Port::claim_any(1).unwrap().remove(0);
+    let added = cluster.onecopy(&format!("add-server {} {flags}", port.address())).json();
+    let id = added["id"].as_u64().unwrap() as u32;
+    (cluster.start_by_hand("server", id, cluster.file_path()), port)
 }
 
 fn filled(servers: u32) -> (TestCluster, Volume) {

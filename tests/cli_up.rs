@@ -6,16 +6,17 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Child;
 
+use common::process::send_signal;
 use common::{Onecopy, TestCluster, assert_no_errors_logged, eventually, pattern, scratch, server};
+use onecopy_launch::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 /// A running `onecopy up` that has said `ready`.
 struct Up<'a> {
     dir: &'a Path,
-    process: Child,
+    process: Process,
 }
 
 impl<'a> Up<'a> {
@@ -27,7 +28,7 @@ impl<'a> Up<'a> {
             process.stderr.take().unwrap().read_to_string(&mut line).unwrap();
             panic!("{line}");
         }
-        Self { dir, process }
+        Self { dir, process: Process(process) }
     }
 
     fn onecopy(&self, line: &str) -> Onecopy {
@@ -36,18 +37,11 @@ impl<'a> Up<'a> {
 
     /// Returns whether it exited with success, once none of its children is left.
     fn end(mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.process), signal).unwrap();
-        let succeeded = self.process.wait().unwrap().success();
+        send_signal(&self.process.0, signal);
+        let succeeded = self.process.0.wait().unwrap().success();
         eventually("its children are gone", || processes_using(self.dir) == 0);
         assert_no_errors_logged(self.dir, &[]);
         succeeded
-    }
-}
-
-impl Drop for Up<'_> {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 
@@ -120,7 +114,7 @@ fn a_killed_child_stays_dead_until_it_is_started_by_hand() {
     let mut by_hand = up.onecopy("server --id 1 --data").arg(dir.path().join("server-1")).spawn();
     up.onecopy("status --wait 90s").ok();
     assert_eq!(up.onecopy("status").json()["servers"][1]["pid"], by_hand.id());
-    kill_process(Pid::from_child(&by_hand), Signal::TERM).unwrap();
+    send_signal(&by_hand, Signal::TERM);
     assert!(by_hand.wait().unwrap().success());
     assert!(up.end(Signal::INT));
 }
@@ -168,7 +162,7 @@ fn an_interrupted_demo_cleans_up() {
         let mut demo = demo.spawn();
         let mut remarks = BufReader::new(demo.stderr.take().unwrap()).lines().map(Result::unwrap);
         assert!(remarks.any(|line| line.starts_with(cue)));
-        kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+        send_signal(&demo, Signal::INT);
         assert!(remarks.any(|line| line.contains("interrupted")));
         assert_eq!(demo.wait().unwrap().code(), Some(1));
         assert_eq!((processes_using(dir.path()), fs::read_dir(&dir).unwrap().count()), (0, 0));

@@ -5,10 +5,11 @@ mod common;
 #[allow(dead_code, reason = "its `main` is not run here")]
 mod ledger;
 
+use std::env;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
-use std::{env, thread};
+use std::process::Child;
 
+use common::process::this_test_as;
 use common::{TestCluster, server};
 use ledger::{ACCOUNTS, OPENING_BALANCE};
 use onecopy_client::{Client, ClusterFile, Options, Volume};
@@ -30,13 +31,6 @@ fn play_teller(file: &str) {
         ledger::transfer(&bank).unwrap();
         println!("\nmoved");
     }
-}
-
-fn start_teller(cluster: &TestCluster) -> Child {
-    let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
-    command.env(TELLER, cluster.file_path()).stdout(Stdio::piped());
-    spawn_tied(command).unwrap()
 }
 
 fn await_transfers(teller: &mut Child) {
@@ -62,7 +56,8 @@ fn the_total_is_kept_while_nodes_and_a_server_are_killed() {
     let mut cluster = TestCluster::start(2);
     let bank = open_bank(&cluster);
     for round in 0..4 {
-        let mut tellers = [(); 3].map(|()| start_teller(&cluster));
+        let start = |()| spawn_tied(this_test_as(TELLER, cluster.file_path())).unwrap();
+        let mut tellers = [(); 3].map(start);
         tellers.iter_mut().for_each(await_transfers);
         // The accounts share a shard, so one of these two is its primary.
         if round < 2 {

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
 use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, TRIM, WRITE, WRITE_ZEROES};
+use common::process::peak_memory_kib;
 use common::{TestCluster, server};
 use onecopy_store::damage_block;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
@@ -167,10 +168,8 @@ fn a_client_that_takes_no_replies_holds_little_memory_and_stalls_nobody() {
     (0..200).for_each(|_| greedy.send(READ, 0, 0, 16 * MIB, &[]));
     assert_eq!(greedy.reply(), (0, 0));
     assert_eq!(gateway.connect().read(0, 32 * MIB).len(), 32 * MIB);
-    let status = fs::read_to_string(format!("/proc/{}/status", gateway.process.id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    let kib: usize = peak.trim_end_matches("kB").trim().parse().unwrap();
-    assert!(kib * 1024 < 160 * MIB, "{kib} KiB");
+    let kib = peak_memory_kib(gateway.process.0.id());
+    assert!(kib < 160 << 10, "{kib} KiB");
 }
 
 #[test]

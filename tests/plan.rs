@@ -16,11 +16,6 @@ fn small_cluster() -> TestCluster {
     TestCluster::with(&Spec { servers: Some(2), ram: Some(2 * MIB), ..Spec::default() })
 }
 
-fn total(cluster: &TestCluster, counter: &str) -> u64 {
-    let status = cluster.onecopy("status").json();
-    status["servers"].as_array().unwrap().iter().map(|it| it[counter].as_u64().unwrap()).sum()
-}
-
 #[test]
 fn a_recorded_node_gets_the_flash_reads_that_plan_predicts() {
     let cluster = small_cluster();
@@ -42,7 +37,7 @@ fn a_recorded_node_gets_the_flash_reads_that_plan_predicts() {
 
     let plan = Onecopy::new("plan --servers 2 --ram 2MiB --cache 512KiB --trace").arg(&path).json();
     let predicted = plan["rows"][0]["onecopy"]["flash_share"].as_f64().unwrap();
-    let [ram, flash] = ["ram_hits", "flash_reads"].map(|it| total(&cluster, it) as f64);
+    let [ram, flash] = ["ram_hits", "flash_reads"].map(|it| cluster.total(it) as f64);
     let measured = flash / (ram + flash);
     assert!((measured - predicted).abs() < 0.02, "{measured} against {predicted}");
 }
@@ -56,21 +51,21 @@ fn a_limited_volume_leaves_room_for_the_others() {
         client.volume(name).unwrap()
     });
     fill(&greedy, 0..1024, 0, Placement::Evict);
-    assert_eq!(total(&cluster, "ram_blocks"), 512);
+    assert_eq!(cluster.total("ram_blocks"), 512);
     assert_eq!(cluster.onecopy("volume ram-limit greedy 1MiB").json()["ram_limit"], 0.25);
-    eventually("the excess is dropped", || total(&cluster, "ram_blocks") == 128);
+    eventually("the excess is dropped", || cluster.total("ram_blocks") == 128);
 
     fill(&modest, 0..160, 0, Placement::Evict);
     (0..3).for_each(|_| common::assert_holds(&greedy, 0..1024, 0));
-    assert_eq!(total(&cluster, "dropped_overtaken"), 0);
+    assert_eq!(cluster.total("dropped_overtaken"), 0);
     cluster.onecopy("volume victim-cache greedy off").ok();
-    eventually("only the other volume is left", || total(&cluster, "ram_blocks") == 160);
+    eventually("only the other volume is left", || cluster.total("ram_blocks") == 160);
 
     cluster.onecopy("volume victim-cache greedy on").ok();
     assert!(cluster.onecopy("volume ram-limit greedy 100%").json()["ram_limit"].is_null());
     eventually("it fills RAM again", || {
         fill(&greedy, 1024..2048, 0, Placement::Evict);
-        total(&cluster, "ram_blocks") == 512
+        cluster.total("ram_blocks") == 512
     });
     cluster.onecopy("audit").ok();
     cluster.onecopy("volume ram-limit greedy 25").fails("nor a share");

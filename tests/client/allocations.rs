@@ -1,39 +1,17 @@
-//! Counts what each thread allocates, to show that the read path does not.
-
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
+//! The read path does not allocate.
 
 use crate::Setup;
-
-thread_local!(static ALLOCATIONS: Cell<u64> = const { Cell::new(0) });
-
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-// SAFETY: every call is passed on to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
-        // SAFETY: the caller's promises are the ones that it needs.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
+use crate::allocator::{allocations, count_this_thread};
 
 #[test]
 fn a_miss_that_evicts_allocates_nothing() {
     let setup = Setup::new();
     let volume = setup.node(8);
+    count_this_thread();
     let allocates = |round: &u64| {
-        let before = ALLOCATIONS.get();
+        let before = allocations();
         volume.read(round % 200).unwrap();
-        ALLOCATIONS.get() > before
+        allocations() > before
     };
     // The first few dial, and some happen to do the timers' work.
     let allocating = (0..2000).filter(allocates).count();

@@ -85,7 +85,7 @@ fn batches_larger_than_the_cache_and_the_limit_in_flight_come_back_in_order() {
         pages.iter().zip(&blocks).for_each(|(page, bytes)| assert_holds(page, bytes));
         assert_eq!(volume.client().cached_blocks(), frames as usize);
     }
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }
 
 #[test]
@@ -159,5 +159,5 @@ fn closing_gives_every_block_up_and_fails_later_calls_on_every_clone() {
     closed.client().close();
     setup.expect_copies(&closed, 0, &[]);
     setup.expect_copies(&closed, 1, &[]);
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }

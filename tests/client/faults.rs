@@ -1,7 +1,6 @@
 //! Dead and frozen nodes, servers and coordinators.
 
 use std::io::{BufRead, BufReader, Write, stdin};
-use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -12,6 +11,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::timing::LEASE;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
+use crate::common::process::this_test_as;
 use crate::common::{scratch, server};
 use crate::sharing::Counting;
 use crate::{BLOCKS, NAME, Setup, cache, counter, value_of};
@@ -39,10 +39,8 @@ fn a_frozen_or_dead_node_delays_a_write_by_one_lease_at_most() {
     }
     let (setup, logs) = (Setup::new(), scratch());
     let writer = setup.node(0);
-    let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
-    command.env(HOLDER, setup.cluster.file_path()).env(copy_log::ENV_VAR, logs.path());
-    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut command = this_test_as(HOLDER, setup.cluster.file_path());
+    command.env(copy_log::ENV_VAR, logs.path());
     let mut holder = spawn_tied(command).unwrap();
     let (pid, mut asks) = (Pid::from_child(&holder), holder.stdin.take().unwrap());
     let mut lines = BufReader::new(holder.stdout.take().unwrap()).lines().map(Result::unwrap);

@@ -70,5 +70,5 @@ fn cancelled_calls_leak_no_room_and_no_grant_and_never_overtake_a_later_write() 
         volume.write(block, &counter(round)).unwrap();
         assert_eq!(value_of(&other.read(block).unwrap()), round);
     }
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }

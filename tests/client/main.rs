@@ -4,6 +4,8 @@
 mod common;
 
 mod allocations;
+#[path = "../common/allocator.rs"]
+mod allocator;
 mod bad_input;
 mod calls;
 mod faults;
@@ -14,7 +16,7 @@ mod sharing;
 use common::{TestCluster, eventually};
 use onecopy_client::{BLOCK_SIZE, Client, Options, Page, Source, Volume};
 use onecopy_cluster::Control;
-use onecopy_inspect::{Tier, audit, locate};
+use onecopy_inspect::Tier;
 use onecopy_wire::BlockAddr;
 
 const BLOCKS: u64 = 2048;
@@ -43,19 +45,9 @@ impl Setup {
         Client::connect(self.cluster.file(), options).unwrap().volume(NAME).unwrap()
     }
 
-    /// Waits until the block's cached copies are in exactly these tiers.
     #[track_caller]
     fn expect_copies(&self, volume: &Volume, block: u64, tiers: &[Tier]) {
-        eventually(&format!("block {block} is cached in {tiers:?}"), || {
-            let found = locate(self.cluster.file(), BlockAddr::new(volume.id(), block));
-            found.unreachable.is_empty() && found.copies.iter().map(|it| &it.tier).eq(tiers)
-        });
-    }
-
-    #[track_caller]
-    fn assert_clean(&self) {
-        let audit = audit(self.cluster.file());
-        assert!(audit.is_clean(), "{audit:?}");
+        self.cluster.expect_copies(BlockAddr::new(volume.id(), block), tiers);
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_client::{BLOCK_SIZE, Driver, Error, Options, Placement, Volume, WriteOptions};
 use onecopy_protocol::timing::LEASE;
 
-use crate::common::{PATIENCE, eventually};
+use crate::common::{PATIENCE, StopOnDrop, eventually};
 use crate::{Setup, cache, counter, value_of};
 
 const COUNTERS: u64 = 12;
@@ -81,19 +81,11 @@ impl Counting {
     }
 }
 
-struct StopOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for StopOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, SeqCst);
-    }
-}
-
 #[test]
 fn shared_counters_lose_no_addition_and_never_go_back() {
     Counting::run(&mut Setup::new(), |setup, counting| {
         counting.await_additions(1000);
-        setup.assert_clean();
+        setup.cluster.assert_audit_is_clean();
         counting.await_additions(1000);
     });
 }

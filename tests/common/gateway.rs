@@ -3,11 +3,13 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
-use rustix::process::{Pid, Signal, kill_process};
+use onecopy_launch::Process;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
+use super::process::send_signal;
 use super::{PATIENCE, TestCluster};
 
 pub const READ: u16 = 0;
@@ -20,7 +22,7 @@ pub const WRITE_ZEROES: u16 = 6;
 /// Dropping it kills the process.
 pub struct Gateway {
     pub socket: PathBuf,
-    pub process: Child,
+    pub process: Process,
     volume: String,
     /// Apart from the cluster's, whose path may be too long for a socket.
     _dir: TempDir,
@@ -41,8 +43,8 @@ impl Gateway {
 
     /// Returns whether it exited with success.
     pub fn end(&mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.process), signal).unwrap();
-        self.process.wait().unwrap().success()
+        send_signal(&self.process.0, signal);
+        self.process.0.wait().unwrap().success()
     }
 
     pub fn uri(&self) -> String {
@@ -65,20 +67,13 @@ impl Gateway {
         client
     }
 
-    fn spawn(cluster: &TestCluster, volume: &str, socket: &Path) -> Child {
+    fn spawn(cluster: &TestCluster, volume: &str, socket: &Path) -> Process {
         let mut command = cluster.onecopy("nbd --cache 4MiB --socket").arg(socket).arg(volume);
         command.command.stderr(Stdio::inherit());
         let (mut process, mut line) = (command.spawn(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
         assert!(line.starts_with("ready"), "the gateway did not start");
-        process
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        Process(process)
     }
 }
 

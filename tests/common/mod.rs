@@ -3,15 +3,18 @@
 
 mod command;
 pub mod gateway;
+pub mod process;
 
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_client::{Client, Options, Placement, Volume};
-use onecopy_launch::{LocalCluster, Role, Spec};
-use onecopy_wire::{BLOCK_SIZE, ServerId};
+use onecopy_inspect::{Tier, audit, locate};
+use onecopy_launch::{LocalCluster, Process, Role, Spec};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use tempfile::TempDir;
 
 pub use self::command::{BINARY, Onecopy};
@@ -47,6 +50,35 @@ impl TestCluster {
     /// The binary, aimed at this cluster. `line` is split at spaces.
     pub fn onecopy(&self, line: &str) -> Onecopy {
         Onecopy::new(line).cluster(self.file_path())
+    }
+
+    /// Starts a process that the cluster's launcher does not know, and logs beside the others.
+    pub fn start_by_hand(&self, role: &str, id: u32, file: &Path) -> Process {
+        let data = self.dir().join(format!("{role}-{id}"));
+        let mut call = Onecopy::new(&format!("{role} --id {id} --data")).arg(&data).cluster(file);
+        call.command.stderr(fs::File::create(data.with_extension("log")).unwrap());
+        Process(call.spawn())
+    }
+
+    /// The sum over all servers of a counter in `status --json`.
+    pub fn total(&self, counter: &str) -> u64 {
+        let status = self.onecopy("status").json();
+        status["servers"].as_array().unwrap().iter().map(|it| it[counter].as_u64().unwrap()).sum()
+    }
+
+    /// Waits until the block's cached copies are in exactly these tiers.
+    #[track_caller]
+    pub fn expect_copies(&self, addr: BlockAddr, tiers: &[Tier]) {
+        eventually(&format!("block {addr:?} is cached in {tiers:?}"), || {
+            let found = locate(self.file(), addr);
+            found.unreachable.is_empty() && found.copies.iter().map(|it| &it.tier).eq(tiers)
+        });
+    }
+
+    #[track_caller]
+    pub fn assert_audit_is_clean(&self) {
+        let audit = audit(self.file());
+        assert!(audit.is_clean(), "{audit:?}");
     }
 
     /// A database node in this process, with `cache` bytes.
@@ -92,6 +124,15 @@ impl Drop for TestCluster {
             assert!(ended.is_empty(), "a process ended unbidden: {}", ended[0]);
             assert_no_errors_logged(self.dir(), &self.allowed_errors);
         }
+    }
+}
+
+/// Raises the flag when dropped, so that a thread that panics stops the others.
+pub struct StopOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::SeqCst);
     }
 }
 
@@ -162,10 +203,4 @@ pub fn logs(dir: &Path) -> String {
         all.extend(String::from_utf8_lossy(&text).lines().map(|line| format!("{name} {line}\n")));
     }
     all
-}
-
-pub fn peak_memory_kib(pid: u32) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }

@@ -1,17 +1,17 @@
 //! Exclusive attachment: who is refused, takeovers, and engines that are frozen or dead.
 
+use std::env;
 use std::io::{BufRead, BufReader, Write, stdin};
-use std::process::{Child, Command, Stdio};
-use std::{env, thread};
 
 use onecopy_client::{
     Access, BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Error, Eviction, Failure, Lease,
     Placement, Source,
 };
 use onecopy_inspect::Tier;
-use onecopy_launch::{Role, spawn_tied};
+use onecopy_launch::{Process, Role, spawn_tied};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
+use crate::common::process::{send_signal, this_test_as};
 use crate::common::{eventually, server};
 use crate::{NAME, Setup, content, take};
 
@@ -32,36 +32,30 @@ fn play_engine(file: &str) {
 }
 
 /// An attached engine in another process, which runs the calling test.
-struct Process(Child);
+struct OtherEngine {
+    process: Process,
+}
 
-impl Process {
+impl OtherEngine {
     fn start(setup: &Setup) -> Self {
-        let mut command = Command::new(env::current_exe().unwrap());
-        command.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
-        command.env(ENGINE, setup.cluster.file_path()).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = Self(spawn_tied(command).unwrap());
-        assert_eq!(process.ask(), "wrote");
-        process
+        let child = spawn_tied(this_test_as(ENGINE, setup.cluster.file_path())).unwrap();
+        let mut engine = Self { process: Process(child) };
+        assert_eq!(engine.ask(), "wrote");
+        engine
     }
 
     /// It is asked before it is thawed, so that its write races with its own recovery.
     fn ask(&mut self) -> String {
-        writeln!(self.0.stdin.as_ref().unwrap()).unwrap();
-        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
-        let mut lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines();
+        writeln!(self.process.0.stdin.as_ref().unwrap()).unwrap();
+        send_signal(&self.process.0, Signal::CONT);
+        let mut lines = BufReader::new(self.process.0.stdout.as_mut().unwrap()).lines();
         lines.find_map(|line| Some(line.unwrap().strip_prefix("engine: ")?.to_owned())).unwrap()
     }
 
     fn freeze(&self) {
-        let pid = Pid::from_child(&self.0);
+        let pid = Pid::from_child(&self.process.0);
         kill_process(pid, Signal::STOP).unwrap();
         waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT).unwrap();
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
     }
 }
 
@@ -103,7 +97,7 @@ fn a_takeover_ends_the_first_engine_before_the_second_starts() {
     assert!(matches!(first.write(0, &content(0, 2), Placement::Keep), Err(Error::Superseded)));
     assert!(matches!(first.detach(), Err(Error::Superseded)));
     assert!(take(&second, 0).1 == content(0, 1));
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }
 
 #[test]
@@ -113,7 +107,7 @@ fn a_frozen_engine_wakes_to_find_that_it_may_do_nothing() {
     }
     let setup = Setup::new();
     for successor_detaches in [false, true] {
-        let mut frozen = Process::start(&setup);
+        let mut frozen = OtherEngine::start(&setup);
         frozen.freeze();
         let successor = setup.open(Access::TakeOver).unwrap();
         successor.write(0, &content(0, 2), Placement::Keep).unwrap();
@@ -135,8 +129,8 @@ fn a_dead_engines_volume_stays_closed_until_an_engine_or_an_operator_takes_it() 
         return play_engine(&file);
     }
     let setup = Setup::new();
-    drop(Process::start(&setup));
-    drop(Process::start(&setup));
+    drop(OtherEngine::start(&setup));
+    drop(OtherEngine::start(&setup));
     setup.cluster.onecopy("read data 0").fails("volume detach");
     setup.cluster.onecopy("volume detach data").ok();
     assert!(setup.cluster.onecopy("read data 0").bytes() == content(0, 1));
@@ -156,7 +150,7 @@ fn buffers_stay_warm_through_a_takeover_and_the_hand_back() {
     setup.cluster.restart(server(0)).unwrap();
     setup.cluster.settle();
     eventually("they are after the hand-back too", all_registered);
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
     assert_eq!(engine.counters().flash_reads, 0);
 
     for block in (0..512).step_by(16) {

@@ -39,7 +39,7 @@ fn a_block_moves_between_the_engines_buffer_and_storage_ram() {
     let (grant, buffer, source) = take(&engine, 7);
     assert!(buffer == content(7, 1) && source == Source::Ram);
     setup.expect_copies(7, &[Tier::Database]);
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 
     assert!(engine.evict(grant, &buffer, Eviction::Ring));
     setup.expect_copies(7, &[Tier::Ram]);
@@ -106,7 +106,7 @@ fn another_nodes_write_or_claim_recalls_a_buffer() {
     assert!(buffer == content(3, 1));
     assert!(rival.claim(3).unwrap().grant.is_some() && !engine.holds(grant));
     assert_eq!(recalls.recv_timeout(PATIENCE), Ok((3, grant)));
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn dropped_notices_cannot_fill_the_register() {
         let (block, grant) = recalls.recv_timeout(PATIENCE).unwrap();
         assert_eq!(grants[block as usize], grant);
     }
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::thread;
 use onecopy_client::{Access, BLOCK_SIZE, Block, EngineVolume, Eviction, Grant, Lease, Placement};
 use rand::{random_bool, random_range};
 
-use crate::common::{eventually, server};
+use crate::common::{StopOnDrop, eventually, server};
 use crate::{Setup, content};
 
 const BUFFERS: usize = 16;
@@ -91,14 +91,6 @@ impl Worker<'_> {
     }
 }
 
-struct StopOnDrop<'a>(&'a Run);
-
-impl Drop for StopOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.stop.store(true, SeqCst);
-    }
-}
-
 fn through_a_kill_and_a_freeze(mut setup: Setup, engines: &[EngineVolume], is_attached: bool) {
     let acknowledged = (0..USED).map(|_| AtomicU32::new(0)).collect();
     let run = &Run { acknowledged, steps: Default::default(), stop: false.into() };
@@ -110,10 +102,10 @@ fn through_a_kill_and_a_freeze(mut setup: Setup, engines: &[EngineVolume], is_at
         });
     };
     thread::scope(|scope| {
-        let _stop = StopOnDrop(run);
+        let _stop = StopOnDrop(&run.stop);
         for (index, engine) in (0..WORKERS).zip(engines.iter().cycle().cloned()) {
             scope.spawn(move || {
-                let _stop = StopOnDrop(run);
+                let _stop = StopOnDrop(&run.stop);
                 let (buffers, late) = ([None; BUFFERS], VecDeque::new());
                 let mut worker = Worker { run, engine, is_attached, buffers, late };
                 while !run.stop.load(SeqCst) {
@@ -132,9 +124,9 @@ fn through_a_kill_and_a_freeze(mut setup: Setup, engines: &[EngineVolume], is_at
         setup.cluster.thaw(server(1)).unwrap();
         setup.cluster.settle();
         work();
-        setup.assert_clean();
+        setup.cluster.assert_audit_is_clean();
     });
-    setup.assert_clean();
+    setup.cluster.assert_audit_is_clean();
     assert!(engines.iter().all(|engine| engine.counters().ram_hits > 0));
 }
 

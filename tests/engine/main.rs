@@ -12,7 +12,7 @@ use onecopy_client::{
     Access, BLOCK_SIZE, Block, EngineOptions, EngineVolume, Grant, Result, Source, Volume,
 };
 use onecopy_cluster::Control;
-use onecopy_inspect::{Tier, audit, locate};
+use onecopy_inspect::Tier;
 use onecopy_wire::{BlockAddr, VolumeId};
 
 const BLOCKS: u64 = 2048;
@@ -41,19 +41,9 @@ impl Setup {
         self.cluster.client(1 << 20).volume(NAME).unwrap()
     }
 
-    /// Waits until the block's cached copies are in exactly these tiers.
     #[track_caller]
     fn expect_copies(&self, block: u64, tiers: &[Tier]) {
-        eventually(&format!("block {block} is cached in {tiers:?}"), || {
-            let found = locate(self.cluster.file(), BlockAddr::new(self.volume, block));
-            found.unreachable.is_empty() && found.copies.iter().map(|it| &it.tier).eq(tiers)
-        });
-    }
-
-    #[track_caller]
-    fn assert_clean(&self) {
-        let audit = audit(self.cluster.file());
-        assert!(audit.is_clean(), "{audit:?}");
+        self.cluster.expect_copies(BlockAddr::new(self.volume, block), tiers);
     }
 }
 

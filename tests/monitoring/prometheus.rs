@@ -1,11 +1,11 @@
 //! The alert rules and the dashboard's queries, in a real Prometheus that scrapes a real cluster.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use onecopy_client::Placement;
 use onecopy_cluster::Address;
-use onecopy_launch::{Port, Role, spawn_tied};
+use onecopy_launch::{Port, Process, Role, spawn_tied};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
@@ -14,7 +14,7 @@ use crate::{get, require_token, targets};
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/monitoring/alerts.yml");
 
 struct Prometheus {
-    child: Child,
+    _process: Process,
     port: Port,
 }
 
@@ -36,7 +36,8 @@ impl Prometheus {
         command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
         command.arg(format!("--web.listen-address={}", port.address()));
         command.arg("--log.level=warn").current_dir(cluster.dir()).stdin(Stdio::null());
-        Self { child: spawn_tied(command).expect("`prometheus` is on the PATH"), port }
+        let child = spawn_tied(command).expect("`prometheus` is on the PATH");
+        Self { _process: Process(child), port }
     }
 
     /// The `data` of an answer from its API, or null while it starts.
@@ -64,13 +65,6 @@ impl Prometheus {
     #[track_caller]
     fn expect(&self, alert: &str) {
         eventually(alert, || self.alerts().contains(&format!("Onecopy{alert}")));
-    }
-}
-
-impl Drop for Prometheus {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 

@@ -8,6 +8,7 @@ use onecopy_launch::spawn_tied;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::eventually;
+use crate::common::process::send_signal;
 use crate::site::{Site, ok, run};
 
 pub struct Instance {
@@ -114,7 +115,7 @@ impl Instance {
     /// Ends the postmaster with this signal, and waits until its children are gone too.
     pub fn end(mut self, signal: Signal) {
         let children = self.children();
-        kill_process(Pid::from_child(&self.postmaster), signal).unwrap();
+        send_signal(&self.postmaster, signal);
         eventually("PostgreSQL has ended", || {
             self.has_ended() && children.iter().all(|&child| title(child).is_empty())
         });

@@ -8,7 +8,7 @@ use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_fuzz::mutate;
 use onecopy_wire::attachment::Attend;
-use onecopy_wire::frame::{self, PREFIX};
+use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
 use onecopy_wire::{
@@ -18,7 +18,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::common::{assert_holds, fill};
-use crate::wire::{Wire, framed, node};
+use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
 
 const CHANGES: usize = 200_000;

@@ -17,7 +17,8 @@ use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Query;
 use rustix::net::{self, AddressFamily, SocketType, sockopt};
 
-use crate::common::{PATIENCE, TestCluster, eventually, peak_memory_kib, server};
+use crate::common::process::peak_memory_kib;
+use crate::common::{PATIENCE, TestCluster, eventually, server};
 
 /// How many connections a pest keeps open.
 const HELD: usize = 3000;

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 
 use onecopy_server::{MAX_STRANGERS, MAX_TOOLS};
-use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION};
+use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION, framed};
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
 use onecopy_wire::{
@@ -12,7 +12,7 @@ use onecopy_wire::{
 };
 
 use crate::common::{TestCluster, eventually};
-use crate::wire::{Wire, framed, node};
+use crate::wire::{Wire, node};
 use crate::{FIRST, SECOND, assert_serves, status};
 
 #[test]

@@ -8,8 +8,9 @@ use std::thread;
 use onecopy_cluster::ClusterFile;
 use onecopy_launch::{LocalCluster, Role, Spec};
 use onecopy_server::run_until;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
+use crate::common::process::send_signal;
 use crate::common::{BINARY, TestCluster, eventually, scratch, server};
 use crate::{FIRST, status};
 
@@ -66,7 +67,7 @@ fn a_signal_stops_it_cleanly_and_each_start_is_a_new_incarnation() {
         let member = status(cluster.file(), FIRST).unwrap().member;
         assert!(!incarnations.contains(&member));
         incarnations.push(member);
-        kill_process(Pid::from_child(&child), signal).unwrap();
+        send_signal(&child, signal);
         assert!(child.wait().unwrap().success());
     }
 }

@@ -1,5 +1,7 @@
 //! A storage server's process, seen through its socket.
 
+#[path = "../common/allocator.rs"]
+mod allocator;
 mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;

@@ -4,12 +4,14 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use onecopy_cluster::Control;
+use onecopy_wire::frame::framed;
 use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
 use onecopy_wire::{BlockAddr, frame};
 
 use crate::assert_serves;
-use crate::common::{TestCluster, pattern, peak_memory_kib};
-use crate::wire::{Wire, framed, node};
+use crate::common::process::peak_memory_kib;
+use crate::common::{TestCluster, pattern};
+use crate::wire::{Wire, node};
 
 /// Answered in full, these would take 16 GB.
 const MOST_REQUESTS: u64 = 2_000_000;

@@ -1,38 +1,14 @@
 //! What a server does not spend: allocations on a RAM hit, and CPU time while it is idle.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_server::run_until;
 
+use crate::allocator::{allocations, count_this_thread};
 use crate::common::{TestCluster, eventually, pattern, server};
 use crate::{FIRST, assert_serves, status};
-
-thread_local!(static IS_COUNTED: Cell<bool> = const { Cell::new(false) });
-static ALLOCATIONS: AtomicU64 = AtomicU64::new(0);
-
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-// SAFETY: every call is passed on to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.fetch_add(IS_COUNTED.get().into(), Relaxed);
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
 
 #[test]
 fn ram_hits_and_evictions_allocate_nothing() {
@@ -42,7 +18,7 @@ fn ram_hits_and_evictions_allocate_nothing() {
     let (file, data) = (cluster.file().clone(), cluster.data_dir(server(0)).to_owned());
     let (stop, stopper) = UnixStream::pair().unwrap();
     let counted = thread::spawn(move || {
-        IS_COUNTED.set(true);
+        count_this_thread();
         run_until(&file, FIRST, &data, stop)
     });
     eventually("it answers", || status(cluster.file(), FIRST).is_ok());
@@ -56,9 +32,9 @@ fn ram_hits_and_evictions_allocate_nothing() {
     // Heartbeats and leases do allocate, so look for a lap that none falls into.
     let hits = || status(cluster.file(), FIRST).unwrap().counters.ram_hits;
     eventually("a lap of RAM hits has allocated nothing", || {
-        let (hits_before, before) = (hits(), ALLOCATIONS.load(Relaxed));
+        let (hits_before, before) = (hits(), allocations());
         volume.read_many(0..BLOCKS).unwrap();
-        ALLOCATIONS.load(Relaxed) == before && hits() > hits_before + BLOCKS / 8
+        allocations() == before && hits() > hits_before + BLOCKS / 8
     });
     drop((volume, stopper));
     counted.join().unwrap().unwrap();

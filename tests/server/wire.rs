@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::{ClusterFile, Role};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION, framed};
 use onecopy_wire::{NodeId, ServerId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -111,12 +111,6 @@ impl Wire {
             }
         }
     }
-}
-
-pub fn framed(message: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    bytes
 }
 
 pub fn node(id: u64, dial: u64) -> Caller {

@@ -1,12 +1,13 @@
 //! The node processes of a run. Dropping the crew ends those that it started.
 
 use std::io::{BufReader, Read, Write};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use onecopy_launch::{Process, spawn_tied};
 use serde::Serialize;
 
 use crate::NODE_COMMAND;
@@ -21,7 +22,7 @@ const GRACE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Crew {
     /// Those that the run started.
-    processes: Vec<Child>,
+    processes: Vec<Process>,
     inputs: Vec<Box<dyn Write>>,
     replies: Receiver<(usize, Reply)>,
     sender: SyncSender<(usize, Reply)>,
@@ -91,10 +92,10 @@ impl Crew {
     fn spawn(&mut self) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(NODE_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = onecopy_launch::spawn_tied(command)?;
+        let mut process = spawn_tied(command)?;
         let output = BufReader::new(process.stdout.take().expect("it is piped"));
         let input = process.stdin.take().expect("it is piped");
-        self.processes.push(process);
+        self.processes.push(Process(process));
         self.enlist(input, output)
     }
 
@@ -135,12 +136,10 @@ impl Drop for Crew {
     fn drop(&mut self) {
         self.inputs.clear();
         let deadline = Instant::now() + GRACE;
-        for process in &mut self.processes {
+        for Process(process) in &mut self.processes {
             while matches!(process.try_wait(), Ok(None)) && Instant::now() < deadline {
                 thread::sleep(Duration::from_millis(2));
             }
-            let _ = process.kill();
-            let _ = process.wait();
         }
     }
 }

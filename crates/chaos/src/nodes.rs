@@ -6,12 +6,12 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_launch::spawn_tied;
+use onecopy_launch::{Process, spawn_tied};
 use onecopy_net::copy_log;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(45);
 /// Dropping it kills the process.
 pub struct NodeProcess {
     pub task: Task,
-    child: Child,
+    child: Process,
     line: UnixStream,
 }
 
@@ -36,15 +36,16 @@ impl NodeProcess {
         command.args(["chaos", "node", &serde_json::to_string(&task)?]);
         command.env(copy_log::ENV_VAR, &task.records).stderr(log);
         command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
-        Ok(Self { child: spawn_tied(command).context("cannot start a node")?, line, task })
+        let child = Process(spawn_tied(command).context("cannot start a node")?);
+        Ok(Self { child, line, task })
     }
 
     pub fn pid(&self) -> u32 {
-        self.child.id()
+        self.child.0.id()
     }
 
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+        Ok(kill_process(Pid::from_child(&self.child.0), signal)?)
     }
 
     /// Waits until each of `nodes` has read and written every shard.
@@ -76,20 +77,13 @@ impl NodeProcess {
     }
 
     fn wait(mut self) -> Result<()> {
-        let status = self.child.wait()?;
+        let status = self.child.0.wait()?;
         ensure!(status.success(), self.trouble(&format!("failed ({status})")));
         Ok(())
     }
 
     fn trouble(&self, what: &str) -> String {
         format!("{} {what}; see {}", self.task.name, log_path(&self.task).display())
-    }
-}
-
-impl Drop for NodeProcess {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 

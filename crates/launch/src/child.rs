@@ -4,13 +4,13 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
-use std::process::{self, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{LaunchError, Role, spawn_tied};
+use crate::{LaunchError, Process, Role, spawn_tied};
 
 /// How much of its log is shown when a process stops.
 const LAST_WORDS_BYTES: u64 = 1000;
@@ -24,7 +24,7 @@ pub struct Child {
     pub log: PathBuf,
     /// Where this run's part of the log starts.
     log_start: u64,
-    process: Option<process::Child>,
+    process: Option<Process>,
 }
 
 impl Child {
@@ -50,26 +50,23 @@ impl Child {
         command.args([subcommand, "--id", &id.to_string(), "--data"]).arg(&self.data_dir);
         command.arg("--cluster").arg(&self.cluster_file).envs(env.iter().cloned());
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        self.process = Some(spawn_tied(command).map_err(|cause| self.failed(cause))?);
+        self.process = Some(Process(spawn_tied(command).map_err(|cause| self.failed(cause))?));
         Ok(())
     }
 
     pub fn pid(&self) -> Option<u32> {
-        self.process.as_ref().map(process::Child::id)
+        self.process.as_ref().map(|process| process.0.id())
     }
 
     /// Does nothing once the process has been reaped, as its id may then be another's.
     pub fn signal(&self, signal: Signal) -> Result<(), LaunchError> {
-        let Some(process) = &self.process else { return Ok(()) };
+        let Some(Process(process)) = &self.process else { return Ok(()) };
         kill_process(Pid::from_child(process), signal).map_err(|cause| self.failed(cause.into()))
     }
 
     /// Returns once the process is gone, and its port and directory are free.
     pub fn kill(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            let _ = process.kill();
-            let _ = process.wait();
-        }
+        self.process = None;
     }
 
     /// Waits for the process to end, and kills it at `deadline`.
@@ -82,7 +79,7 @@ impl Child {
 
     /// If the process has ended since the last call, says how.
     pub fn reap(&mut self) -> Option<LaunchError> {
-        let status = self.process.as_mut()?.try_wait().ok()??;
+        let status = self.process.as_mut()?.0.try_wait().ok()??;
         self.process = None;
         let last_words = self.last_words().unwrap_or_else(|cause| cause.to_string());
         Some(LaunchError::Exited { role: self.role, status, log: self.log.clone(), last_words })

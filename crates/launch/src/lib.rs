@@ -22,7 +22,7 @@ use onecopy_cluster::{DataDirError, FileError};
 pub use self::cluster::LocalCluster;
 pub use self::directory::Spec;
 pub use self::ports::Port;
-pub use self::spawner::spawn_tied;
+pub use self::spawner::{Process, spawn_tied};
 
 /// Why a local cluster did not do what was asked.
 #[derive(Debug, thiserror::Error)]

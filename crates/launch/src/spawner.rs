@@ -41,6 +41,17 @@ pub fn spawn_tied(mut command: Command) -> io::Result<Child> {
     child.recv().expect("the spawner answers every order")
 }
 
+/// A child that is killed, and waited for, when this is dropped.
+#[derive(Debug)]
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
