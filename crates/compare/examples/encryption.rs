@@ -5,14 +5,12 @@
 //! Several builds may be given, and they take turns too. It wants 8 cores.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::{Parser, ValueEnum};
-use onecopy_client::ClusterFile;
-use onecopy_launch::{LocalCluster, Spec};
-use serde_json::Value;
+use onecopy_compare::{Report, bench, start_edited};
+use onecopy_launch::Spec;
 use tempfile::TempDir;
 
 #[derive(Parser)]
@@ -38,16 +36,14 @@ enum Load {
 }
 
 /// A figure's name, and how to get it from a report of `bench`.
-type Figure = (&'static str, fn(&Value) -> Option<f64>);
+type Figure = (&'static str, fn(&Report) -> Result<f64>);
 
-const READ_P50: Figure = ("p50, us", |it| it["latency_us"]["all_misses"]["p50"].as_f64());
-const HIT_P50: Figure = ("hit p50, us", |it| it["latency_us"]["ram_hit"]["p50"].as_f64());
-const HIT_P99: Figure = ("hit p99, us", |it| it["latency_us"]["ram_hit"]["p99"].as_f64());
-const MISS_MEAN: Figure = ("miss mean, us", |it| it["latency_us"]["all_misses"]["mean"].as_f64());
-const PER_CORE: Figure = ("k hits/s a server core", |it| {
-    let cores = it["server_cpu_seconds"].as_f64()? / it["seconds"].as_f64()?;
-    Some(it["reads_per_s"].as_f64()? / cores / 1e3)
-});
+const READ_P50: Figure = ("p50, us", |it| it.figure("/latency_us/all_misses/p50"));
+const HIT_P50: Figure = ("hit p50, us", |it| it.figure("/latency_us/ram_hit/p50"));
+const HIT_P99: Figure = ("hit p99, us", |it| it.figure("/latency_us/ram_hit/p99"));
+const MISS_MEAN: Figure = ("miss mean, us", |it| it.figure("/latency_us/all_misses/mean"));
+const PER_CORE: Figure =
+    ("k hits/s a server core", |it| Ok(it.figure("/reads_per_s")? / it.server_cores()? / 1e3));
 
 impl Load {
     fn plan(self) -> (&'static str, &'static [Figure]) {
@@ -63,7 +59,7 @@ impl Load {
 fn main() -> Result<()> {
     let Options { builds, runs, loads } = Options::parse();
     for load in loads {
-        let mut reports = vec![[Vec::new(), Vec::new()]; builds.len()];
+        let mut reports = Vec::from_iter(builds.iter().map(|_| [Vec::new(), Vec::new()]));
         for _ in 0..runs {
             for (build, [clear, encrypted]) in builds.iter().zip(&mut reports) {
                 clear.push(measure(build, load, "never")?);
@@ -73,8 +69,8 @@ fn main() -> Result<()> {
         for (name, figure) in load.plan().1 {
             println!("{load:?}, {name}: clear | encrypted | change");
             for (build, [clear, encrypted]) in builds.iter().zip(&reports) {
-                let (before, clear) = summary(clear, *figure).context(name)?;
-                let (after, encrypted) = summary(encrypted, *figure).context(name)?;
+                let (before, clear) = summary(clear, *figure)?;
+                let (after, encrypted) = summary(encrypted, *figure)?;
                 let change = 100.0 * (after / before - 1.0);
                 println!("  {clear} | {encrypted} | {change:+.0}% | {}", build.display());
             }
@@ -84,7 +80,7 @@ fn main() -> Result<()> {
 }
 
 /// The report of one run, on a new cluster.
-fn measure(build: &Path, load: Load, encryption: &str) -> Result<Value> {
+fn measure(build: &Path, load: Load, encryption: &str) -> Result<Report> {
     let dir = TempDir::with_prefix_in("onecopy-encryption-", "/dev/shm")?;
     let (servers, ram, flash_micros) = if load == Load::Loaded { (4, 16, 250) } else { (2, 64, 0) };
     let spec = Spec {
@@ -93,24 +89,16 @@ fn measure(build: &Path, load: Load, encryption: &str) -> Result<Value> {
         flash_latency: Some(Duration::from_micros(flash_micros)),
         ..Spec::default()
     };
-    let mut cluster = LocalCluster::prepare(build, dir.path(), &spec)?;
-    let mut file = ClusterFile::load(cluster.file_path())?;
-    file.encryption = serde_json::from_value(encryption.into())?;
-    file.save(cluster.file_path())?;
-    cluster.start_all()?;
-    cluster.wait_until_settled(Duration::from_secs(60))?;
-
-    let flags = format!("bench --json --duration 1s --seed 1 --workload {}", load.plan().0);
-    let mut bench = Command::new(build);
-    let output = bench.args(flags.split(' ')).arg("--cluster").arg(cluster.file_path()).output()?;
-    ensure!(output.status.success(), "`bench` failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(serde_json::from_slice(&output.stdout)?)
+    let encryption = serde_json::from_value(encryption.into())?;
+    let cluster = start_edited(build, dir.path(), &spec, |file| file.encryption = encryption)?;
+    let flags = format!("--duration 1s --seed 1 --workload {}", load.plan().0);
+    Report::of(bench(build, cluster.file_path(), &flags).output()?)
 }
 
 /// The median, and the same in words with the range.
-fn summary(reports: &[Value], figure: fn(&Value) -> Option<f64>) -> Option<(f64, String)> {
-    let mut runs = reports.iter().map(figure).collect::<Option<Vec<_>>>()?;
+fn summary(reports: &[Report], figure: fn(&Report) -> Result<f64>) -> Result<(f64, String)> {
+    let mut runs = reports.iter().map(figure).collect::<Result<Vec<_>>>()?;
     runs.sort_by(f64::total_cmp);
-    let (least, median, most) = (runs.first()?, runs[runs.len() / 2], runs.last()?);
-    Some((median, format!("{median:.1} ({least:.1} to {most:.1})")))
+    let (least, median, most) = (runs[0], runs[runs.len() / 2], runs[runs.len() - 1]);
+    Ok((median, format!("{median:.1} ({least:.1} to {most:.1})")))
 }

@@ -7,16 +7,15 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use onecopy_client::ClusterFile;
+use onecopy_compare::{PATIENCE, Report, bench, start_edited};
 use onecopy_launch::{LocalCluster, Role, Spec, cores};
 use onecopy_wire::ServerId;
-use serde_json::Value;
 use tempfile::TempDir;
 
 const VICTIM: Role = Role::Server(ServerId(0));
@@ -26,7 +25,6 @@ const NOTICE: Duration = Duration::from_millis(1600);
 const MARGIN: Duration = Duration::from_millis(400);
 /// Asking for the status dials every process, so doing it often would add to the waits.
 const STATUS_GAP: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Parser)]
 struct Options {
@@ -65,16 +63,15 @@ fn main() -> Result<()> {
     );
     for &fault in &options.faults {
         let (report, settled) = measure(&options, &mut cluster, fault)?;
-        let field = |path| report.pointer(path).and_then(Value::as_f64).context(path);
         println!(
             "{fault:?} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {:.0} {:.0} | {settled:.1?}",
-            field("/reads_per_s")?,
-            field("/latency_us/ram_hit/p50")?,
-            field("/latency_us/ram_hit/p99")?,
-            field("/latency_us/other_shards/p50")?,
-            field("/latency_us/other_shards/p99")?,
-            field("/latency_us/all_misses/max")? / 1e3,
-            field("/latency_us/write/max")? / 1e3,
+            report.figure("/reads_per_s")?,
+            report.figure("/latency_us/ram_hit/p50")?,
+            report.figure("/latency_us/ram_hit/p99")?,
+            report.figure("/latency_us/other_shards/p50")?,
+            report.figure("/latency_us/other_shards/p99")?,
+            report.figure("/latency_us/all_misses/max")? / 1e3,
+            report.figure("/latency_us/write/max")? / 1e3,
         );
         cluster.restart(VICTIM)?;
         cluster.wait_until_settled(PATIENCE)?;
@@ -90,14 +87,8 @@ fn start(options: &Options, dir: &TempDir) -> Result<LocalCluster> {
         ..Spec::default()
     };
     cores::leave_some_for_nodes(options.servers as usize)?;
-    let mut cluster = LocalCluster::prepare(&options.onecopy, dir.path(), &spec)?;
     let fence = serde_json::from_value(options.fence.as_str().into())?;
-    let mut file = ClusterFile::load(cluster.file_path())?;
-    file.fence = fence;
-    file.save(cluster.file_path())?;
-    cluster.start_all()?;
-    cluster.wait_until_settled(PATIENCE)?;
-    Ok(cluster)
+    start_edited(&options.onecopy, dir.path(), &spec, |file| file.fence = fence)
 }
 
 /// The report of `bench`, and how long the resync and the hand-back took, if there were any.
@@ -105,23 +96,21 @@ fn measure(
     options: &Options,
     cluster: &mut LocalCluster,
     fault: Fault,
-) -> Result<(Value, Option<Duration>)> {
-    let mut bench = Command::new(&options.onecopy)
-        .args("bench --json --workload larkspur --apart-from 0 --no-audit --rate".split(' '))
+) -> Result<(Report, Option<Duration>)> {
+    let flags = "--workload larkspur --apart-from 0 --no-audit --rate";
+    let mut run = bench(&options.onecopy, cluster.file_path(), flags)
         .args([&options.rate, "--warmup", &format!("{}ms", 5000 + NOTICE.as_millis())])
         .args(["--duration", &options.duration])
-        .env("ONECOPY_CLUSTER", cluster.file_path())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .spawn()?;
     let mut notes =
-        BufReader::new(bench.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+        BufReader::new(run.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
     notes.find(|line| line.starts_with("warming up")).context("`bench` did not start")?;
     let settled = inject(cluster, fault)?;
     let notes: Vec<_> = notes.collect();
-    let output = bench.wait_with_output()?;
-    ensure!(output.status.success(), "`bench` failed: {notes:?}");
-    Ok((serde_json::from_slice(&output.stdout)?, settled))
+    let report = Report::of(run.wait_with_output()?).with_context(|| notes.join("\n"))?;
+    Ok((report, settled))
 }
 
 fn inject(cluster: &mut LocalCluster, fault: Fault) -> Result<Option<Duration>> {

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use onecopy_client::{Client, ClusterFile, Options, Request, Source, Volume};
 use onecopy_cluster::{Control, parse_size};
+use onecopy_compare::PATIENCE;
 use onecopy_launch::{LocalCluster, Role, Spec};
 use onecopy_net::admin::ServerClient;
 use onecopy_wire::inspect::Query;
@@ -25,7 +26,6 @@ const SERVER: Role = Role::Server(LARGE);
 /// Larkspur's nodes cache a ninth as much as its servers.
 const RAM_PER_CACHE: u64 = 9;
 const FILLERS: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(300);
 /// How long the server is watched after an event.
 const AFTERMATH: Duration = Duration::from_secs(2);
 

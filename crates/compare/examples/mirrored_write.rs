@@ -7,15 +7,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Parser;
+use onecopy_compare::{Report, bench};
 use onecopy_launch::{LocalCluster, Spec};
 use onecopy_wire::{BLOCK_SIZE, Block};
-use serde_json::Value;
 
 const BARE_WRITES: u64 = 1024;
 
@@ -90,18 +89,13 @@ fn writes(
     let trace = tempfile::NamedTempFile::new()?;
     let lines = (0..count).map(|_| format!("0,W,{}\n", rand::random_range(0..blocks)));
     fs::write(&trace, format!("node,op,block\n{}", String::from_iter(lines)))?;
-    let output = Command::new(binary)
-        .args(["bench", "--json", "--no-audit", "--depth", &depth.to_string(), "--trace"])
-        .arg(trace.path())
-        .env("ONECOPY_CLUSTER", cluster.file_path())
-        .output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let report: Value = serde_json::from_slice(&output.stdout)?;
-    let field = |path| report.pointer(path).and_then(Value::as_f64).context(path);
+    let flags = format!("--no-audit --depth {depth} --trace");
+    let report =
+        Report::of(bench(binary, cluster.file_path(), &flags).arg(trace.path()).output()?)?;
     Ok([
-        field("/latency_us/write/p50")?,
-        field("/latency_us/write/p99")?,
-        field("/accesses_per_s")?,
-        field("/server_cpu_seconds")? / field("/seconds")?,
+        report.figure("/latency_us/write/p50")?,
+        report.figure("/latency_us/write/p99")?,
+        report.figure("/accesses_per_s")?,
+        report.server_cores()?,
     ])
 }

@@ -3,13 +3,13 @@
 use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_launch::{Port, spawn_tied};
-use serde_json::Value;
+use onecopy_compare::{Report, bench};
+use onecopy_launch::{Port, Process, spawn_tied};
 use tempfile::TempDir;
 
 use crate::Figures;
@@ -20,21 +20,6 @@ const START_CHECK_GAP: Duration = Duration::from_millis(20);
 
 /// The directory that holds this workspace's release build.
 pub struct Programs(PathBuf);
-
-pub struct Process(Child);
-
-impl Process {
-    pub fn id(&self) -> u32 {
-        self.0.id()
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
 
 /// A cluster that `onecopy up` runs on tmpfs.
 pub struct Cluster {
@@ -63,15 +48,14 @@ impl Programs {
 
     /// The waits are those of RAM hits.
     pub fn bench(&self, cluster: &Cluster, flags: &str) -> Result<Figures> {
-        let mut bench = command(self.0.join("onecopy"), &format!("bench --json {flags}"));
-        bench.arg("--cluster").arg(&cluster.file);
-        let report: Value = serde_json::from_str(&output(bench)?)?;
-        let field = |path| report.pointer(path).and_then(Value::as_f64).context(path);
+        let mut run = bench(&self.0.join("onecopy"), &cluster.file, flags);
+        run.stdout(Stdio::piped());
+        let report = Report::of(spawn_tied(run)?.wait_with_output()?)?;
         Ok(Figures {
-            reads_per_s: field("/reads_per_s")? as u32,
-            p50_us: field("/latency_us/ram_hit/p50")?.round() as u32,
-            p99_us: field("/latency_us/ram_hit/p99")?.round() as u32,
-            server_cpu: (100.0 * field("/server_cpu_seconds")? / field("/seconds")?) as u32,
+            reads_per_s: report.figure("/reads_per_s")? as u32,
+            p50_us: report.figure("/latency_us/ram_hit/p50")?.round() as u32,
+            p99_us: report.figure("/latency_us/ram_hit/p99")?.round() as u32,
+            server_cpu: (100.0 * report.server_cores()?) as u32,
         })
     }
 

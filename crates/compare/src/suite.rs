@@ -85,5 +85,5 @@ fn peer(dialect: Dialect, polls: bool, callers: usize, batch: usize) -> Result<F
     let (server, address) = programs::peer(dialect)?;
     let connect = |_| Peer::connect(dialect, address, polls);
     let mut peers = (0..callers).map(connect).collect::<Result<Vec<_>, _>>()?;
-    laps::measure(&mut peers, batch, &[server.id()])
+    laps::measure(&mut peers, batch, &[server.0.id()])
 }
