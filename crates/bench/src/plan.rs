@@ -57,14 +57,11 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn new(options: &Options, load: Load, cluster: Capacity) -> Result<Self> {
-        let nodes = options.nodes.unwrap_or(match &load {
-            Load::Generated(_) => (cluster.servers / SERVERS_PER_NODE).max(MIN_DEFAULT_NODES),
-            Load::Replay(trace) => trace.nodes,
-        });
-        ensure!(
-            nodes <= MAX_NODES,
-            "the trace has {nodes} nodes; fold them onto fewer with --nodes"
-        );
+        let usual_nodes = (cluster.servers / SERVERS_PER_NODE).clamp(MIN_DEFAULT_NODES, MAX_NODES);
+        let nodes = match &load {
+            Load::Generated(_) => options.nodes.unwrap_or(usual_nodes),
+            Load::Replay(trace) => trace.replaying_nodes(options.nodes)?,
+        };
         let asked_blocks = options.size.map(|bytes| bytes / BLOCK_BYTES);
         let (volume_blocks, pages) = match &load {
             Load::Generated(workload) => generated_size(asked_blocks, *workload, nodes, cluster)?,

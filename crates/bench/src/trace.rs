@@ -8,12 +8,13 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use lzma_rust2::XzReader;
 use onecopy_wire::BlockAddr;
 
 use crate::access::{Access, Op};
+use crate::options::MAX_NODES;
 
 const HEADER: [&str; 3] = ["node", "op", "block"];
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
@@ -65,6 +66,16 @@ impl Trace {
         trace.with_context(|| format!("cannot replay {}", path.display()))
     }
 
+    /// How many nodes replay it: those `asked` for, or else its own.
+    pub fn replaying_nodes(&self, asked: Option<u32>) -> anyhow::Result<u32> {
+        let nodes = asked.unwrap_or(self.nodes);
+        ensure!(
+            nodes <= MAX_NODES,
+            "the trace has {nodes} nodes; fold them onto fewer with --nodes"
+        );
+        Ok(nodes)
+    }
+
     /// Reads plain or xz-compressed text to its end.
     pub fn read(input: impl Read) -> Result<Self, TraceError> {
         let mut input = BufReader::new(input);
@@ -112,11 +123,7 @@ fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
         let line = Line { number, text: text.trim_end_matches(['\r', '\n']) };
         if buffer.len() as u64 == MAX_LINE_BYTES {
             return Err(line.expected("a short line that ends in LF or CRLF", line.text));
-        } else if line
-            .text
-            .chars()
-            .all(|c| c.is_whitespace() || c == '"' || SEPARATORS.contains(&c))
-        {
+        } else if line.is_blank() {
             continue;
         } else if rows.len() == MAX_ACCESSES {
             return Err(
@@ -147,6 +154,11 @@ struct Line<'a> {
 }
 
 impl Line<'_> {
+    /// As a spreadsheet saves an empty row, too.
+    fn is_blank(&self) -> bool {
+        self.text.chars().all(|c| c.is_whitespace() || c == '"' || SEPARATORS.contains(&c))
+    }
+
     /// No field that counts holds a separator, and a line with one field too many is refused, so
     /// splitting is all that CSV needs.
     fn fields(&self, separator: char) -> impl Iterator<Item = &str> {

@@ -41,9 +41,8 @@ impl Load {
                 (workload.to_string(), trace, skip)
             }
         };
-        let Trace { mut accesses, nodes, blocks } = trace;
-        let nodes = options.nodes.unwrap_or(nodes);
-        ensure!(nodes <= 1000, "the trace has {nodes} nodes; fold them onto fewer with --nodes");
+        let nodes = trace.replaying_nodes(options.nodes)?;
+        let Trace { mut accesses, blocks, .. } = trace;
         accesses.iter_mut().for_each(|(node, _)| *node %= nodes);
         let skipped = match options.skip {
             None => usual_skip,

@@ -14,7 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_client::{Client, ClusterFile, Placement};
+use onecopy_client::{Client, ClusterFile, Placement, Volume};
+use onecopy_net::clock;
 use onecopy_wire::BLOCK_SIZE;
 
 use self::driver::Driver;
@@ -77,6 +78,15 @@ impl Node<'_> {
         self.obey(&shared, &orders, out)
     }
 
+    fn open_volume(&self) -> Result<Volume> {
+        let options = onecopy_client::Options {
+            cache: self.setup.cache_blocks * BLOCK_SIZE as u64,
+            label: format!("bench node {}", self.setup.shape.node),
+            ..Default::default()
+        };
+        Ok(Client::connect(self.cluster, options)?.volume(&self.setup.volume)?)
+    }
+
     fn obey(
         &self,
         shared: &Shared,
@@ -87,13 +97,7 @@ impl Node<'_> {
         if let Some(core) = setup.core.filter(|_| !self.is_apart) {
             onecopy_launch::cores::keep_to(&[core]).context("cannot move to a core of its own")?;
         }
-        let options = onecopy_client::Options {
-            cache: setup.cache_blocks * BLOCK_SIZE as u64,
-            label: format!("bench node {}", shape.node),
-            ..Default::default()
-        };
-        let client = Client::connect(self.cluster, options)?;
-        let volume = client.volume(&setup.volume)?;
+        let volume = self.open_volume()?;
         let (mut load, blocks) = match &setup.script {
             Script::Generated(workload) => {
                 (Feed::Generated(Generator::new(*workload, shape)), None)
@@ -115,7 +119,7 @@ impl Node<'_> {
                 }
                 Order::Run(phase) => (&mut load, phase, Placement::Keep),
             };
-            let cpu_before = cpu_time();
+            let cpu_before = clock::cpu_used();
             let mut run = driver.start(feed, phase, placement);
             let mut is_over = false;
             while !is_over {
@@ -132,7 +136,7 @@ impl Node<'_> {
                 }
                 send(out, &Reply::Progress(run.accesses()))?;
             }
-            let tally = Tally { cpu: cpu_time() - cpu_before, ..run.finish() };
+            let tally = Tally { cpu: clock::cpu_used() - cpu_before, ..run.finish() };
             send(out, &Reply::Done(Box::new(tally)))?;
         }
         Ok(())
@@ -154,12 +158,6 @@ fn listen(mut input: impl Read, shared: &Shared, orders: &SyncSender<Result<Orde
             return;
         }
     }
-}
-
-/// Of the whole process, so that the library's own threads count.
-fn cpu_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 #[cfg(test)]
