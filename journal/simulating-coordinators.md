@@ -31,6 +31,9 @@ The last three still rest on reasoning. `RequestsNameSet` is between: without it
 unrelated change of timing hid that for 2,000 seeds, and aiming the ends of faults as well as their starts brought it back only to
 one seed in 1,000. So the test now looks for the crossing request itself.
 
+The code as it is passes the first 10,000 seeds: 263,503 simulated seconds, 140,590 faults, 61,985 changes of the set and
+598,862 volumes (`SEEDS=0..10000 cargo test -p onecopy-coordinator --lib the_set -- --nocapture`).
+
 ## What real processes found
 
 The simulation checks that a change ends, and not how soon. `chaos` showed that most changes stopped the map for 1.6 s, with no
