@@ -77,6 +77,7 @@ impl From<rustls::Error> for AuthError {
     fn from(error: rustls::Error) -> Self {
         use rustls::Error::{
             AlertReceived, DecryptError, InvalidCertificate, NoCertificatesPresented,
+            PeerSentOversizedRecord,
         };
         match error {
             InvalidCertificate(Flaw::UnknownIssuer | Flaw::BadSignature)
@@ -84,7 +85,9 @@ impl From<rustls::Error> for AuthError {
             InvalidCertificate(Flaw::Expired | Flaw::ExpiredContext { .. })
             | AlertReceived(Alert::CertificateExpired) => Self::Expired,
             NoCertificatesPresented | AlertReceived(Alert::CertificateRequired) => Self::Anonymous,
-            DecryptError | AlertReceived(Alert::BadRecordMac) => Self::Tampered,
+            DecryptError
+            | PeerSentOversizedRecord
+            | AlertReceived(Alert::BadRecordMac | Alert::RecordOverflow) => Self::Tampered,
             other => Self::Tls(other),
         }
     }

@@ -48,16 +48,19 @@ impl Key {
         room: &'a mut [u8],
     ) -> Result<(ContentType, &'a [u8]), Error> {
         let (header, body) = record.split_at(HEADER);
-        let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
-        if sealed.len() > MAX_CONTENT + 1 {
+        // By the header, as the longest ones come without their body.
+        if usize::from(u16::from_be_bytes([header[3], header[4]])) > MAX_CONTENT + 1 + TAG {
             return Err(Error::PeerSentOversizedRecord);
         }
+        let (sealed, tag) = body.split_last_chunk::<TAG>().ok_or(Error::DecryptError)?;
         let (nonce, padded) = (self.nonce(), &mut room[..sealed.len()]);
         self.key
             .open_separate_gather(nonce, Aad::from(header), sealed, tag, padded)
             .map_err(|_| Error::DecryptError)?;
-        let end = padded.iter().rposition(|&byte| byte != 0).ok_or(Error::DecryptError)?;
-        Ok((padded[end].into(), &padded[..end]))
+        match (header[0].into(), padded.iter().rposition(|&byte| byte != 0)) {
+            (ContentType::ApplicationData, Some(end)) => Ok((padded[end].into(), &padded[..end])),
+            _ => Err(super::out_of_place()),
+        }
     }
 
     fn nonce(&mut self) -> Nonce {

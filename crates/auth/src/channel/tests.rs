@@ -4,9 +4,14 @@
 use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr};
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use onecopy_wire::{ClusterId, ServerId};
+use rustls::ConnectionTrafficSecrets;
+use rustls::ContentType::{self, ApplicationData};
+use rustls::crypto::cipher;
 use rustls::{AlertDescription as Alert, ClientConnection, Connection, Error, ServerConnection};
 
+use super::key::Key;
 use super::records::KEY_USES;
 use super::split::{HEADER, MAX_CONTENT};
 use super::*;
@@ -212,6 +217,62 @@ fn a_record_out_of_its_place_ends_the_connection_for_good() {
         assert!(!server.seal(b"more", &mut wire), "{case}");
         assert!(matches!(opened(&mut dialler, &wire), Err(AuthError::Tampered)), "{case}");
     }
+}
+
+/// Has the channel open a record that holds `inner` (content, type and padding), with `kind` in
+/// its header. Gives the content, or the alert that came back.
+fn verdicts_on(kind: ContentType, inner: &[u8]) -> [Result<Vec<u8>, Alert>; 2] {
+    Mixed::both().map(|Mixed(mut channel, tls)| {
+        let secrets = tls.dangerous_extract_secrets().unwrap();
+        let (number, ConnectionTrafficSecrets::Aes128Gcm { key, iv }) = secrets.tx else {
+            panic!()
+        };
+        let [high, low] = (inner.len() as u16 + 16).to_be_bytes();
+        let (header, mut body) = ([kind.into(), 3, 3, high, low], inner.to_vec());
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&iv, number).0);
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+        key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+        opened(&mut channel, &[&header[..], &body].concat()).map_err(|_| {
+            let (wire, mut room) = (sealed(&mut channel, b"more"), [0; 32]);
+            match Key::new(secrets.rx).open(&wire, &mut room).unwrap() {
+                (ContentType::Alert, &[2, alert]) => alert.into(),
+                other => panic!("{other:?} is no fatal alert"),
+            }
+        })
+    })
+}
+
+#[test]
+fn padding_is_removed_up_to_the_limit_of_a_record() {
+    let padded = |length| {
+        let mut inner = b"pay\0\x17".to_vec();
+        inner.resize(length, 0);
+        verdicts_on(ApplicationData, &inner)
+    };
+    for length in [5, 6, MAX_CONTENT + 1] {
+        assert_eq!(padded(length), [0, 1].map(|_| Ok(b"pay\0".to_vec())));
+    }
+    for length in [MAX_CONTENT + 2, MAX_RECORD] {
+        assert_eq!(padded(length), [const { Err(Alert::RecordOverflow) }; 2], "{length}");
+    }
+}
+
+#[test]
+fn an_authentic_record_that_tls_forbids_is_unexpected() {
+    let cases: [(_, _, &[u8]); 8] = [
+        ("another outer type", ContentType::Handshake, b"pay\x17"),
+        ("padding alone", ApplicationData, &[0; 9]),
+        ("nothing", ApplicationData, &[]),
+        ("an empty handshake message", ApplicationData, &[22]),
+        ("a key update with more behind it", ApplicationData, &[24, 0, 0, 1, 0, 24, 22]),
+        ("half an alert", ApplicationData, &[1, 21]),
+        ("a change of cipher", ApplicationData, &[1, 20]),
+        ("an unknown type", ApplicationData, &[1, 99]),
+    ];
+    let wrong = cases.iter().filter(|(_, kind, inner)| {
+        verdicts_on(*kind, inner) != [const { Err(Alert::UnexpectedMessage) }; 2]
+    });
+    assert_eq!(Vec::from_iter(wrong.map(|case| case.0)), [""; 0]);
 }
 
 #[test]
