@@ -7,12 +7,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use onecopy_client::{Client, ClusterFile, Error, Options, Placement, Volume};
+use onecopy_client::{Client, ClusterFile, Error, Options, Placement, Version, Volume};
+use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 
 use crate::judge::{Call, Outcome, Record, Register, now};
 use crate::nbd::Nbd;
-use crate::rig::{Cli, Process};
+use crate::rig::{Cli, Process, Rig};
 
 pub const BLOCK: usize = 8192;
 pub const VOLUME: &str = "promises";
@@ -31,8 +32,12 @@ fn sector(number: u64) -> Register {
     Register { offset: number * 512, length: 512 }
 }
 
+pub fn hot_blocks() -> impl Iterator<Item = u64> {
+    (0..16).map(|stripe| FIRST_WHOLE + STRIPE * stripe)
+}
+
 fn hot_block() -> u64 {
-    FIRST_WHOLE + STRIPE * random_range(0..16)
+    hot_blocks().choose(&mut rand::rng()).unwrap()
 }
 
 fn some_block() -> u64 {
@@ -58,8 +63,11 @@ pub fn make_volume(cli: &Cli) -> Vec<u64> {
 }
 
 fn open(file: &Path) -> Volume {
-    let options = Options { cache: 1 << 20, ..Options::default() };
-    Client::connect(&ClusterFile::load(file).unwrap(), options).unwrap().volume(VOLUME).unwrap()
+    open_with(file, VOLUME, Options { cache: 1 << 20, ..Options::default() })
+}
+
+pub fn open_with(file: &Path, volume: &str, options: Options) -> Volume {
+    Client::connect(&ClusterFile::load(file).unwrap(), options).unwrap().volume(volume).unwrap()
 }
 
 /// Reads every register through a new node.
@@ -72,7 +80,7 @@ pub fn final_reads(file: &Path) -> Vec<Call> {
     caller.record.calls
 }
 
-struct Caller {
+pub struct Caller {
     node: Process,
     record: Record,
 }
@@ -82,69 +90,98 @@ impl Caller {
         Self { node, record: Record::default() }
     }
 
-    fn call(&mut self, register: Register, call: impl FnOnce() -> Outcome) -> bool {
+    fn call(&mut self, register: Register, call: impl FnOnce() -> Outcome) -> Outcome {
         let (start, outcome, end) = (now(), call(), now());
         self.record.calls.push(Call { node: self.node, register, start, end, outcome });
-        !matches!(outcome, Outcome::ReadFailed | Outcome::MayHaveWritten(_))
+        outcome
     }
 
-    fn read(&mut self, register: Register, read: impl FnOnce() -> Option<Vec<u8>>) -> bool {
+    fn read(&mut self, register: Register, read: impl FnOnce() -> Option<Vec<u8>>) -> Outcome {
         self.call(register, || read().map_or(Outcome::ReadFailed, |it| decode(register, &it)))
     }
 
-    /// `write` says whether the write was taken or refused, if it knows.
-    fn write(&mut self, register: Register, write: impl FnOnce(&[u8]) -> Option<bool>) -> bool {
+    /// `write` gives the kind of its outcome.
+    fn write(
+        &mut self,
+        register: Register,
+        write: impl FnOnce(&[u8]) -> fn(u64) -> Outcome,
+    ) -> Outcome {
         static VALUES: AtomicU64 = AtomicU64::new(1);
         let value = VALUES.fetch_add(1, Relaxed);
         let bytes = bytes_of(register, value);
-        self.call(register, || match write(&bytes) {
-            Some(true) => Outcome::Wrote(value),
-            Some(false) => Outcome::Refused(value),
-            None => Outcome::MayHaveWritten(value),
-        })
+        self.call(register, || write(&bytes)(value))
     }
 
     fn use_nbd(&mut self, socket: &Path, connection: &mut Option<Nbd>, writes: f64) {
+        let register =
+            if random_bool(0.05) { sector(random_range(0..SECTORS)) } else { block(some_block()) };
+        self.ask_nbd(socket, connection, register, random_bool(writes));
+    }
+
+    pub fn ask_nbd(
+        &mut self,
+        socket: &Path,
+        connection: &mut Option<Nbd>,
+        register: Register,
+        writes: bool,
+    ) {
         let Some(nbd) = connection else {
             thread::sleep(Duration::from_millis(50));
             return *connection = Nbd::connect(socket).ok();
         };
-        let register =
-            if random_bool(0.05) { sector(random_range(0..SECTORS)) } else { block(some_block()) };
-        let answered = if random_bool(writes) {
-            self.write(register, |bytes| nbd.write(register, bytes).ok().map(|()| true))
+        let outcome = if writes {
+            self.write(register, |bytes| match nbd.write(register, bytes) {
+                Ok(()) => Outcome::Wrote,
+                Err(_) => Outcome::MayHaveWritten,
+            })
         } else {
             self.read(register, || nbd.read(register).ok())
         };
-        connection.take_if(|_| !answered);
+        connection.take_if(|_| outcome.is_error());
     }
 
     fn use_library(&mut self, volume: &Volume) {
-        let number = some_block();
+        self.use_block(volume, some_block());
+    }
+
+    /// Gives the value and the version that it read.
+    pub fn read_block(&mut self, volume: &Volume, number: u64) -> Option<(u64, Version)> {
         let mut version = None;
-        self.read(block(number), || {
+        let outcome = self.read(block(number), || {
             let page = if random_bool(0.2) { volume.scan(number) } else { volume.read(number) };
             version = page.as_ref().ok().map(|page| page.version());
             page.ok().map(|page| page.to_vec())
         });
-        let (Some(version), choice @ 0..4) = (version, random_range(0..8)) else { return };
+        let Outcome::Read(value) = outcome else { return None };
+        Some((value, version?))
+    }
+
+    /// Reads it, and then may evict or write it.
+    pub fn use_block(&mut self, volume: &Volume, number: u64) {
+        let read = self.read_block(volume, number);
+        let (Some((old, version)), choice @ 0..4) = (read, random_range(0..8)) else { return };
         let placement = match choice {
             0 => return volume.evict(number),
             1 => Some(Placement::Evict),
             2 => Some(Placement::Uncached),
             _ => None,
         };
-        self.write(block(number), |bytes| {
+        let outcome = self.write(block(number), |bytes| {
             let bytes: &[u8; BLOCK] = bytes.try_into().unwrap();
             let result = match placement {
                 Some(placement) => volume.write_with(number, bytes, placement),
                 None => volume.write_if(number, bytes, version),
             };
             match result {
-                Err(Error::Conflict { .. }) => Some(false),
-                result => result.ok().map(|_| true),
+                Ok(_) => Outcome::Wrote,
+                Err(Error::Conflict { .. }) => Outcome::Refused,
+                Err(error) if error.is_outcome_unknown() => Outcome::MayHaveWritten,
+                Err(_) => Outcome::WriteFailed,
             }
         });
+        if let (None, Outcome::Wrote(new)) = (placement, outcome) {
+            self.record.swaps.insert(new, old);
+        }
     }
 
     /// Never waits for a server, so it sees whatever a node that is cut off would still answer.
@@ -178,35 +215,67 @@ impl Caller {
         }
         thread::sleep(Duration::from_millis(20));
     }
+
+    /// In the middle of a fault an audit may be incomplete, but may find nothing.
+    fn audit(&mut self, cli: &Cli) {
+        let audit = cli.json("audit");
+        self.record.audits.extend(audit.is_object().then_some(audit));
+        thread::sleep(Duration::from_millis(500));
+    }
 }
 
 #[derive(Default)]
 pub struct Load {
+    pub libraries: Vec<(Process, Volume)>,
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<Record>>,
 }
 
 impl Load {
-    /// Starts callers that never pause. The library's node uses `library_file`.
-    pub fn start(cli: &Cli, library_file: &Path, sockets: &[PathBuf]) -> Self {
-        let mut load = Self::default();
+    /// Starts callers that never pause.
+    pub fn start(rig: &Rig, sockets: &[PathBuf]) -> Self {
+        let mut load = Self::idle(rig);
         for (id, socket) in sockets.iter().enumerate() {
             for writes in [0.0, 0.3, 0.3, 0.8] {
                 let (socket, mut nbd) = (socket.clone(), None);
                 load.repeat(Process::Gateway(id), move |it| it.use_nbd(&socket, &mut nbd, writes));
             }
         }
-        let volume = open(library_file);
-        for step in [Caller::use_library, Caller::use_library, Caller::use_library, Caller::peek] {
-            let volume = volume.clone();
-            load.repeat(Process::Library, move |it| step(it, &volume));
+        for (node, volume) in load.libraries.clone() {
+            for step in
+                [Caller::use_library, Caller::use_library, Caller::use_library, Caller::peek]
+            {
+                let volume = volume.clone();
+                load.repeat(node, move |it| step(it, &volume));
+            }
         }
-        let cli = cli.clone();
-        load.repeat(Process::Library, move |it| it.count_copies(&cli));
+        for step in [Caller::count_copies, Caller::audit] {
+            let cli = rig.cli.clone();
+            load.repeat(Process::Library, move |it| step(it, &cli));
+        }
         load
     }
 
-    fn repeat(&mut self, node: Process, mut step: impl FnMut(&mut Caller) + Send + 'static) {
+    /// Adds a node that caches more blocks than an audit takes at a time.
+    pub fn hoard(&mut self, cli: &Cli) {
+        cli.ok("volume create hoard --size 1GiB");
+        let volume = open_with(&cli.file, "hoard", Options::default());
+        let refill = move || volume.read_many(0..4096).map(drop);
+        refill().unwrap();
+        assert!(cli.json("audit")["copies"].as_u64() >= Some(4096), "the audit missed some");
+        self.repeat(Process::Library, move |_| {
+            refill().ok();
+            thread::sleep(Duration::from_secs(1));
+        });
+    }
+
+    /// The nodes of this process, without callers.
+    pub fn idle(rig: &Rig) -> Self {
+        let libraries = [Process::Library, Process::Far].map(|it| (it, open(&rig.file_of(it))));
+        Self { libraries: libraries.into(), ..Self::default() }
+    }
+
+    pub fn repeat(&mut self, node: Process, mut step: impl FnMut(&mut Caller) + Send + 'static) {
         let stop = self.stop.clone();
         self.threads.push(thread::spawn(move || {
             let mut caller = Caller::new(node);
@@ -222,7 +291,9 @@ impl Load {
         let mut whole = Record::default();
         for part in self.threads.into_iter().map(|thread| thread.join().unwrap()) {
             whole.calls.extend(part.calls);
+            whole.swaps.extend(part.swaps);
             whole.copies.extend(part.copies);
+            whole.audits.extend(part.audits);
         }
         whole
     }

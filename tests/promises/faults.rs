@@ -3,11 +3,14 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use onecopy_client::{Error, Failure, Options, Placement};
 use rustix::process::Signal;
 
+use crate::callers::{BLOCK, open_with};
 use crate::judge::{Excused, Outage, now};
-use crate::rig::Process::{self, Coordinator, Gateway, Library, Server};
+use crate::rig::Process::{self, Coordinator, Far, Gateway, Library, Server};
 use crate::rig::{GATEWAYS, Rig};
+use crate::switch::Harm;
 use Fault::*;
 
 /// Longer than a failover may take, so that the fault's end cannot be what resumes service.
@@ -39,31 +42,36 @@ pub enum Fault {
     Deaf,
     Mute,
     Restart,
+    /// Its connections end at any byte, again and again.
+    Snaps,
+    /// A flood into another volume fills its disk.
+    FullDisk,
 }
 
 impl Fault {
-    pub const FEW: [Self; 6] =
-        [CutWithNode, EmptyDisk, FreezeWithLeader, OldDisk, KillGateway, Restart];
+    pub const FEW: [Self; 7] =
+        [CutWithNode, EmptyDisk, FreezeWithLeader, OldDisk, KillGateway, Restart, FullDisk];
     #[rustfmt::skip]
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 24] = [
         Kill, Freeze, Cut, OldDisk, KillWithLeader, Deaf, EmptyDisk, FreezeWithLeader, Mute, Flap,
         CutWithNode, OldLeaderDisk, KillGateway, Stall, CutFromServers, EmptyLeaderDisk,
-        FreezeGateway, CutFromNodes, Restart, CutWithLeader, FreezeCoordinators, CutNode,
+        FreezeGateway, CutFromNodes, Restart, CutWithLeader, FreezeCoordinators, CutNode, Snaps,
+        FullDisk,
     ];
 
     /// Injects the fault, aimed at server or gateway `id`, and undoes it.
     pub fn inject(self, rig: &mut Rig, id: usize) -> Outage {
         let (server, gateway) = (Server(id), Gateway(id % GATEWAYS));
         let victims = match self {
-            KillWithLeader | FreezeWithLeader | CutWithLeader => vec![server, leader(rig)],
-            OldLeaderDisk | EmptyLeaderDisk => vec![leader(rig)],
+            KillWithLeader | FreezeWithLeader | CutWithLeader => vec![server, rig.leader()],
+            OldLeaderDisk | EmptyLeaderDisk => vec![rig.leader()],
             KillGateway | FreezeGateway => vec![gateway],
             FreezeCoordinators => (0..3).map(Coordinator).collect(),
             CutWithNode => vec![server, Library],
             CutNode => vec![Library],
             _ => vec![server],
         };
-        let is_node = |it| matches!(it, Gateway(_) | Library);
+        let is_node = |it| matches!(it, Gateway(_) | Library | Far);
         let node = victims.iter().copied().find(|&it| is_node(it));
         let excused = node.map_or(Excused::Nobody, Excused::Node);
         let name = format!("{self:?} {victims:?}");
@@ -94,6 +102,11 @@ impl Fault {
             CutFromNodes => cut(rig, between(server, is_node)),
             Deaf => cut(rig, move |_, to| to == server),
             Mute => cut(rig, move |from, _| from == server),
+            Snaps => harm(rig, Harm::Snap, HOLD, between(server, |_| true)),
+            FullDisk => {
+                fill_disk(rig, server);
+                return Outage { name, start, end: now(), excused: Excused::Writers };
+            }
             Restart => {
                 rig.restart_cluster();
                 return Outage::of_everyone(start, now());
@@ -103,10 +116,17 @@ impl Fault {
     }
 }
 
-fn leader(rig: &Rig) -> Process {
-    let status = rig.cli.json("status");
-    let leader = status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == true);
-    Coordinator(leader.expect("a settled cluster has a leader")["id"].as_u64().unwrap() as usize)
+fn fill_disk(rig: &Rig, server: Process) {
+    rig.cli.ok("volume create flood --size 1TiB");
+    let size = rig.path(server, "data").join("blocks").metadata().unwrap().len();
+    rig.limit_files(server, Some(size));
+    let (volume, bytes) = (open_with(&rig.cli.file, "flood", Options::default()), [1; BLOCK]);
+    let burst = |turn: u64| (turn << 10..(turn + 1) << 10).map(|number| (number, &bytes[..]));
+    let error = (0..100).find_map(|turn| volume.write_many(burst(turn), Placement::Uncached).err());
+    assert!(matches!(error, Some(Error::Failed { cause: Failure::DiskFull, .. })), "{error:?}");
+    sleep(Duration::from_secs(1));
+    rig.cli.ok("volume delete flood");
+    rig.limit_files(server, None);
 }
 
 fn kill(rig: &mut Rig, victims: &[Process], hold: Duration, change_disk: fn(&Rig, Process)) {
@@ -125,11 +145,20 @@ fn freeze(rig: &Rig, victims: &[Process], hold: Duration) {
 }
 
 fn cut(rig: &Rig, cut: impl Fn(Process, Process) -> bool + Send + 'static) {
-    rig.switch.cut(cut);
-    sleep(HOLD);
+    harm(rig, Harm::Cut, HOLD, cut);
+}
+
+pub fn harm(
+    rig: &Rig,
+    harm: Harm,
+    hold: Duration,
+    routes: impl Fn(Process, Process) -> bool + Send + 'static,
+) {
+    rig.switch.harm(harm, routes);
+    sleep(hold);
     rig.switch.heal();
 }
 
-fn between(one: Process, others: fn(Process) -> bool) -> impl Fn(Process, Process) -> bool {
+pub fn between(one: Process, others: fn(Process) -> bool) -> impl Fn(Process, Process) -> bool {
     move |from, to| (from == one && others(to)) || (to == one && others(from))
 }

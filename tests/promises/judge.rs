@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use crate::rig::Process;
+use serde_json::Value;
+
+use crate::rig::{Process, is_clean};
 
 const FAILOVER: Duration = Duration::from_secs(5);
 
@@ -31,6 +33,18 @@ pub enum Outcome {
     Refused(u64),
     /// It failed, and may take effect at any later time.
     MayHaveWritten(u64),
+    /// It failed, and the error says that it changed nothing.
+    WriteFailed(u64),
+}
+
+impl Outcome {
+    pub fn is_error(self) -> bool {
+        self == Self::ReadFailed || self.is_failed_write()
+    }
+
+    fn is_failed_write(self) -> bool {
+        matches!(self, Self::MayHaveWritten(_) | Self::WriteFailed(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +59,9 @@ pub struct Call {
 #[derive(Default)]
 pub struct Record {
     pub calls: Vec<Call>,
+    /// For each value that a `write_if` wrote, the one at whose version it did so.
+    pub swaps: HashMap<u64, u64>,
+    pub audits: Vec<Value>,
     /// How many copies each answer of `where` listed.
     pub copies: Vec<usize>,
 }
@@ -62,6 +79,8 @@ pub struct Outage {
 pub enum Excused {
     Nobody,
     Node(Process),
+    /// They may fail, but not wait.
+    Writers,
     Everyone,
 }
 
@@ -71,7 +90,13 @@ impl Outage {
     }
 
     fn excuses(&self, call: &Call) -> bool {
-        (self.excused == Excused::Everyone || self.excused == Excused::Node(call.node))
+        let is_excused = match self.excused {
+            Excused::Nobody => false,
+            Excused::Node(node) => node == call.node,
+            Excused::Writers => call.outcome.is_failed_write() && call.end - call.start <= FAILOVER,
+            Excused::Everyone => true,
+        };
+        is_excused
             && call.start <= self.end + FAILOVER
             && (self.start..=self.end + FAILOVER).contains(&call.end)
     }
@@ -108,7 +133,7 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
     let (mut longest, mut failed) = (Duration::ZERO, 0);
     for call in &record.calls {
         histories.entry(call.register).or_default().push(call);
-        let fails = matches!(call.outcome, Outcome::ReadFailed | Outcome::MayHaveWritten(_));
+        let fails = call.outcome.is_error();
         failed += usize::from(fails);
         if !outages.iter().any(|outage| outage.excuses(call)) {
             longest = longest.max(call.end - call.start);
@@ -117,12 +142,17 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
         }
     }
     broken.truncate(20);
-    broken.extend(histories.values().filter_map(|calls| linearize(calls).err()).take(20));
+    let verdicts = histories.values().map(|calls| linearize(calls, &record.swaps));
+    broken.extend(verdicts.filter_map(Result::err).take(20));
+    let findings = record.audits.iter().filter(|audit| !is_clean(audit));
+    broken.extend(findings.map(|audit| format!("audit: {audit}")).take(3));
 
     let shard_of = |register: Register| shards[register.offset as usize / crate::callers::BLOCK];
     let shard_count = shards.iter().collect::<HashSet<_>>().len();
     let mut resumes = Vec::new();
-    for outage in outages.iter().filter(|it| it.excused != Excused::Everyone) {
+    for outage in
+        outages.iter().filter(|it| matches!(it.excused, Excused::Nobody | Excused::Node(_)))
+    {
         let resume = outage.resume(&record.calls, &shard_of, shard_count);
         println!("at {:7.1?} {:32} resumed in {resume:.2?}", outage.start, outage.name);
         broken.extend((resume > FAILOVER).then(|| format!("late: {resume:?} after {outage:?}")));
@@ -138,7 +168,10 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
         "{} calls, {writes} acknowledged writes, {failed} failures, longest unexcused wait {longest:.2?}",
         record.calls.len()
     );
-    println!("{} answers of `where`, {cached} with a copy", record.copies.len());
+    let busiest = histories.values().map(Vec::len).max().unwrap_or(0);
+    println!("{busiest} calls on the busiest block, {} conditional writes", record.swaps.len());
+    let (answers, audits) = (record.copies.len(), record.audits.len());
+    println!("{answers} answers of `where`, {cached} with a copy, and {audits} audits");
     if let Some(worst) = resumes.last() {
         let median = resumes[resumes.len() / 2];
         println!("{} faults, resumed in {median:.2?} (median), {worst:.2?} (worst)", outages.len());
@@ -154,10 +187,36 @@ struct Zone {
     last_start: Duration,
 }
 
+/// Nothing may come between a `write_if` and the value that it replaced, so the two make one zone.
+fn join_swaps(
+    calls: &[&Call],
+    swaps: &HashMap<u64, u64>,
+    zones: &mut HashMap<u64, Zone>,
+) -> Result<(), String> {
+    let swap = |call: &&Call| match call.outcome {
+        Outcome::Wrote(new) => Some((call.start, new, *swaps.get(&new)?)),
+        _ => None,
+    };
+    let mut latest_first = Vec::from_iter(calls.iter().filter_map(swap));
+    latest_first.sort_by(|one, other| other.cmp(one));
+    let mut replaced = HashSet::new();
+    for (_, new, old) in latest_first {
+        let newer = zones.remove(&new).expect("it was written");
+        let older = zones.get_mut(&old).filter(|_| replaced.insert(old));
+        let older = older.ok_or_else(|| format!("swapped: {old} twice, once for {new}"))?;
+        if newer.first_end < older.last_start {
+            return Err(format!("stale: {old} at {:?}, after its swap", older.last_start));
+        }
+        older.first_end = older.first_end.min(newer.first_end);
+        older.last_start = older.last_start.max(newer.last_start);
+    }
+    Ok(())
+}
+
 /// Gibbons and Korach's exact test for a register with unique values. A value must be current from
 /// its calls' first end to their last start, or else at some moment between the two. So such spans
 /// may not overlap, nor cover all the moments that another value could have.
-fn linearize(calls: &[&Call]) -> Result<(), String> {
+fn linearize(calls: &[&Call], swaps: &HashMap<u64, u64>) -> Result<(), String> {
     let zone = |value, start, first_end| {
         (value, Zone { value, written_from: start, first_end, last_start: start })
     };
@@ -179,6 +238,8 @@ fn linearize(calls: &[&Call]) -> Result<(), String> {
             _ => {}
         }
     }
+
+    join_swaps(calls, swaps, &mut zones)?;
 
     let (mut spans, moments): (Vec<_>, Vec<_>) =
         zones.into_values().partition(|zone| zone.first_end < zone.last_start);

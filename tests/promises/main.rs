@@ -11,21 +11,25 @@
 //! | Saved: an acknowledged write outlives any one disk | Disks are emptied or set back. At the end every process is killed, and new nodes read every block. |
 //! | Degraded: the survivor acknowledges, and its partner catches up | Writes go on in each fault. Then the partner leads, or is the only one left. |
 //! | Fresh: no stale read, and no value that flips back | Each register's history must be linearizable. |
+//! | The same for a hot block, and on a slow network | `crowd`: 30 threads on five nodes share a block of the server that fails. One node is far away. |
 //! | A block changes in one step | Every word of a value names its write and its place. |
-//! | A retried write applies once, and a refused one never | No read may see a `write_if` that got `Conflict`. |
+//! | A retried write applies once, and a refused one never | No read may see a write that got `Conflict`, or any error of known outcome. |
+//! | `write_if` writes only at its version | No other value may come between it and the one that it replaced. |
 //! | A write to part of a block undoes no other | Each sector of the first blocks is its own register. |
-//! | One copy | `where` on hot blocks throughout, and `audit` after each fault. |
+//! | One copy | `where` on hot blocks and `audit` throughout, and a complete `audit` after each fault. |
 //! | Best effort: a lost eviction costs only time | Caches are far smaller than the volume, and the load has no pause. |
 //! | Failover within 5 s, even as the coordinators' leader fails | Each shard is written, and no call waits, within 5 s. |
 //! | No error for a single failure | Only callers whose own node or whole cluster was hit are excused. |
 //! | A returning server needs no command | The cluster must settle after each fault, and no process may stop. |
+//! | A full disk fails writes, and reads go on | Only writes are excused, and only their errors. |
 //! | Without a current disk, a clear refusal | `refusals` |
-//! | Restarts, drains, re-mirroring and new credentials cost only a wait | `upkeep`, encrypted and with a disk behind flash |
+//! | Restarts, drains, re-mirroring, new credentials, new coordinators and changed bits cost only a wait | `upkeep`, encrypted and with a disk behind flash |
 //! | Damage that nobody reads is repaired | `scrub` |
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
 
 mod callers;
+mod crowd;
 mod faults;
 mod judge;
 mod nbd;
@@ -42,11 +46,12 @@ use std::time::Duration;
 use std::{env, thread};
 
 use callers::{Load, final_reads};
+use crowd::Crowd;
 use faults::Fault;
 use judge::{Outage, now};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rig::{Cli, GATEWAYS, Process, Rig, SERVERS};
+use rig::{Cli, GATEWAYS, Rig, SERVERS};
 use upkeep::Upkeep;
 
 fn setting(name: &str) -> Option<u64> {
@@ -73,12 +78,16 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
     let seed = setting("PROMISES_SEED").unwrap_or(1);
     let shards = callers::make_volume(&rig.cli);
     let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
-    let load = Load::start(&rig.cli, &rig.file_of(Process::Library), &sockets);
+    let mut load = Load::start(&rig, &sockets);
+    load.hoard(&rig.cli);
+    let crowd = Crowd::gather(&mut load, &sockets);
 
     let mut dice = StdRng::seed_from_u64(seed);
     let (mut outages, mut broken) = (Vec::new(), Vec::new());
     for fault in faults {
-        outages.push(inject(fault, &mut rig, dice.random_range(0..SERVERS)));
+        let id = dice.random_range(0..SERVERS);
+        crowd.move_to(&rig.cli, id);
+        outages.push(inject(fault, &mut rig, id));
         broken.extend(rig.cli.settle().and_then(|()| rig.cli.audit()).err());
         if !broken.is_empty() {
             break;
@@ -106,7 +115,8 @@ fn a_cluster_elsewhere() {
     let shards = callers::make_volume(&cli);
     let mut rig = Rig::beside(cli);
     let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
-    let (start, load) = (now(), Load::start(&rig.cli, &rig.cli.file, &sockets));
+    let (start, mut load) = (now(), Load::start(&rig, &sockets));
+    Crowd::gather(&mut load, &sockets);
     thread::sleep(Duration::from_secs(setting("PROMISES_SECONDS").unwrap_or(60)));
     let mut record = load.stop();
     let excused = setting("PROMISES_OUTAGES").map(|_| Outage::of_everyone(start, now()));

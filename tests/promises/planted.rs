@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use crate::callers::{BLOCK, Load, block, bytes_of, decode, final_reads, make_volume};
-use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, Wrote};
+use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, WriteFailed, Wrote};
 use crate::judge::{Call, Excused, Outage, Record, judge};
 use crate::rig::Process::{self, Coordinator, Gateway, Server};
 use crate::rig::{Rig, within_a_minute};
 
-/// The first word of each complaint about calls `(start, end, outcome)`, timed in seconds.
 fn verdict(calls: &[(u64, u64, Outcome)], copies: usize, outage: Option<Excused>) -> String {
+    verdict_with(Record { copies: vec![1, copies], ..Record::default() }, calls, outage)
+}
+
+/// The first word of each complaint about calls `(start, end, outcome)`, timed in seconds.
+fn verdict_with(rest: Record, calls: &[(u64, u64, Outcome)], outage: Option<Excused>) -> String {
     let time = Duration::from_secs;
     let call = |&(start, end, outcome)| {
         let (node, register) = (Gateway(0), block(0));
         Call { node, register, start: time(start), end: time(end), outcome }
     };
-    let record = Record { calls: calls.iter().map(call).collect(), copies: vec![1, copies] };
+    let record = Record { calls: calls.iter().map(call).collect(), ..rest };
     let outage =
         outage.map(|excused| Outage { name: "".into(), start: time(1), end: time(9), excused });
     let broken = judge(&record, outage.as_slice(), &[0]);
@@ -32,10 +36,25 @@ fn wrong_values_are_caught() {
     assert_eq!(check(&[one, unsure, (5, 6, Read(2)), (7, 8, Read(1))]), "stale", "a flip back");
     assert_eq!(check(&[one, two, (5, 6, Read(2)), (7, 8, Read(1))]), "stale", "applied twice");
     assert_eq!(check(&[(1, 2, Refused(1)), (3, 4, Read(1))]), "refused");
+    assert_eq!(check(&[(1, 2, WriteFailed(1)), (3, 4, Read(1))]), "refused");
     assert_eq!(check(&[(1, 2, Read(2)), two]), "refused", "read before it was sent");
 
     assert_eq!(check(&[one, unsure, (5, 6, Read(1)), (7, 8, Read(2))]), "");
     assert_eq!(check(&[(1, 4, Wrote(1)), (2, 3, Wrote(2)), (5, 6, Read(2))]), "");
+}
+
+#[test]
+fn a_conditional_write_over_another_value_is_caught() {
+    let check = |swaps: &[(u64, u64)], calls: &[_]| {
+        let swaps = swaps.iter().copied().collect();
+        verdict_with(Record { swaps, copies: vec![1], ..Record::default() }, calls, None)
+    };
+    let in_turn = [(1, 2, Wrote(1)), (3, 4, Wrote(2)), (5, 6, Wrote(3))];
+    assert_eq!(check(&[(2, 1), (3, 2)], &in_turn), "");
+    assert_eq!(check(&[(3, 1)], &in_turn), "stale");
+    assert_eq!(check(&[(2, 1), (3, 1)], &in_turn), "swapped");
+    assert_eq!(check(&[(2, 1), (3, 2)], &[&in_turn[..], &[(7, 8, Read(1))]].concat()), "stale");
+    assert_eq!(check(&[(3, 1)], &[in_turn[0], (3, 7, Wrote(2)), in_turn[2]]), "");
 }
 
 #[test]
@@ -57,6 +76,14 @@ fn second_copies_errors_and_waits_are_caught() {
     assert_eq!(verdict(&[(1, 7, Read(0))], 1, None), "slow");
     assert_eq!(verdict(&[(2, 3, Wrote(1)), (3, 4, ReadFailed)], 1, node(Gateway(1))), "error");
     assert_eq!(verdict(&[(20, 21, ReadFailed)], 1, Some(Excused::Everyone)), "error");
+    assert_eq!(verdict(&[(2, 3, WriteFailed(1))], 1, Some(Excused::Writers)), "");
+    assert_eq!(verdict(&[(2, 3, ReadFailed)], 1, Some(Excused::Writers)), "error");
+    assert_eq!(verdict(&[(2, 8, WriteFailed(1))], 1, Some(Excused::Writers)), "error slow");
+    let audits = vec![serde_json::json!({ "duplicates": 1 })];
+    assert_eq!(
+        verdict_with(Record { audits, copies: vec![1], ..Record::default() }, &[], None),
+        "audit"
+    );
     assert_eq!(verdict(&[(4, 7, Wrote(1))], 1, Some(Excused::Nobody)), "late");
     assert_eq!(verdict(&[(2, 3, Read(0))], 1, Some(Excused::Nobody)), "late");
     assert_eq!(verdict(&[(2, 5, Wrote(1))], 1, Some(Excused::Nobody)), "");
@@ -71,7 +98,7 @@ fn writes_that_a_real_cluster_lost_are_caught() {
     rig.kill(&all);
     all.iter().for_each(|&process| rig.save_disk(process));
     rig.restart_cluster();
-    let load = Load::start(&rig.cli, &rig.cli.file, &[]);
+    let load = Load::start(&rig, &[]);
     assert!(
         within_a_minute(|| rig.cli.json("status")["servers"][0]["writes"].as_u64() > Some(100))
     );
@@ -82,4 +109,33 @@ fn writes_that_a_real_cluster_lost_are_caught() {
     rig.restart_cluster();
     record.calls.extend(final_reads(&rig.cli.file));
     assert!(judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale")));
+}
+
+/// The callers do their nodes' work, so a check that is off on their threads is off in the nodes.
+#[test]
+#[cfg(debug_assertions)]
+fn a_crowd_catches_nodes_that_share_an_old_loan() {
+    use onecopy_protocol::guard::Guard;
+
+    use crate::crowd::Crowd;
+
+    let rig = Rig::start(2);
+    let (shards, mut record) = (make_volume(&rig.cli), Record::default());
+    for guard in [Guard::CheckNamesVersion, Guard::LoanForEarlierCallers] {
+        let is_caught = within_a_minute(|| {
+            let mut load = Load::idle(&rig);
+            let crowd = Crowd::gather(&mut load, &[]);
+            for (node, volume) in [&load.libraries[..]; 4].concat() {
+                let crowd = crowd.clone();
+                load.repeat(node, move |it| {
+                    guard.without(|| crowd.use_library(it, &volume, false))
+                });
+            }
+            std::thread::sleep(Duration::from_secs(1));
+            record.calls.extend(load.stop().calls);
+            judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale"))
+        });
+        assert!(is_caught, "{guard:?}");
+        record.calls.retain(|call| !matches!(call.outcome, Read(_)));
+    }
 }

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, thread};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::callers::VOLUME;
 use crate::nbd::Nbd;
 use crate::switch::Switch;
-use Process::{Coordinator, Gateway, Library, Server};
+use Process::{Coordinator, Far, Gateway, Library, Server};
 
 pub const SERVERS: usize = 4;
 pub const GATEWAYS: usize = 3;
@@ -26,8 +26,10 @@ pub enum Process {
     Server(usize),
     Coordinator(usize),
     Gateway(usize),
-    /// The node inside this test.
+    /// A node inside this test.
     Library,
+    /// Another, behind a slow network.
+    Far,
 }
 
 #[derive(Clone)]
@@ -69,12 +71,15 @@ impl Cli {
         let (mut audit, mut clean) = (Value::Null, false);
         let complete = within_a_minute(|| {
             audit = self.json("audit");
-            clean =
-                ["duplicates", "stale", "miscounted", "diverged"].iter().all(|it| audit[it] == 0);
+            clean = is_clean(&audit);
             !clean || audit["unreachable"].as_array().is_some_and(Vec::is_empty)
         });
         (clean && complete).then_some(()).ok_or_else(|| format!("audit: {audit}"))
     }
+}
+
+pub fn is_clean(audit: &Value) -> bool {
+    ["duplicates", "stale", "miscounted", "diverged"].iter().all(|it| audit[it] == 0)
 }
 
 pub fn within_a_minute(mut condition: impl FnMut() -> bool) -> bool {
@@ -149,6 +154,31 @@ impl Rig {
         self.members.iter().find(|member| member.0 == process).unwrap().1
     }
 
+    pub fn leader(&self) -> Process {
+        let status = self.cli.json("status");
+        let leader =
+            status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == true);
+        Coordinator(leader.expect("a settled cluster has a leader")["id"].as_u64().unwrap() as usize)
+    }
+
+    /// Gives the coordinator that takes the place of `old` in each process's next cluster file.
+    pub fn plan_successor(&mut self, old: Process) -> Process {
+        let ids = self.members.iter().map(|member| role(member.0)).filter(|it| it.0 == role(old).0);
+        let id = ids.map(|it| it.1).max().unwrap() + 1;
+        let member = self.members.iter_mut().find(|member| member.0 == old).unwrap();
+        *member = (Coordinator(id), (member.1.ip(), 7400 + id as u16).into());
+        for &process in self.running.keys() {
+            fs::remove_file(self.path(process, "toml")).ok();
+        }
+        Coordinator(id)
+    }
+
+    /// Lets no file of a server grow past `bytes`.
+    pub fn limit_files(&self, process: Process, bytes: Option<u64>) {
+        let limit = Rlimit { current: bytes, maximum: None };
+        prlimit(Some(Pid::from_child(&self.running[&process])), Resource::Fsize, limit).unwrap();
+    }
+
     pub fn log(&self, process: Process) -> String {
         fs::read_to_string(self.path(process, "log")).unwrap()
     }
@@ -185,6 +215,10 @@ impl Rig {
     /// Asks it to stop, and sees it do so in good order.
     pub fn stop(&mut self, process: Process) {
         self.signal(process, Signal::TERM);
+        self.see_stop(process);
+    }
+
+    pub fn see_stop(&mut self, process: Process) {
         let child = self.running.get_mut(&process).unwrap();
         assert!(within_a_minute(|| child.try_wait().unwrap().is_some()), "{process:?} runs on");
         let status = self.running.remove(&process).unwrap().wait().unwrap();
@@ -252,5 +286,6 @@ fn role(process: Process) -> (&'static str, usize) {
         Coordinator(id) => ("coordinator", id),
         Gateway(id) => ("nbd", id),
         Library => ("library", 0),
+        Far => ("library", 1),
     }
 }

@@ -1,4 +1,5 @@
 //! TCP relays between the processes. A cut holds bytes back, and delivers them when it heals.
+//! The way to and from [`Process::Far`] is slow, uneven, and delivers bytes in pieces.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -6,17 +7,28 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use rand::{random_bool, random_range};
+
 use crate::rig::Process;
 
-type Cut = Box<dyn Fn(Process, Process) -> bool + Send>;
+type Routes = Box<dyn Fn(Process, Process) -> bool + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    Cut,
+    /// Now and then a connection ends at any byte.
+    Snap,
+    /// Now and then a bit changes.
+    Garble,
+}
 
 #[derive(Clone, Default)]
-pub struct Switch(Arc<Mutex<Option<Cut>>>);
+pub struct Switch(Arc<Mutex<Option<(Harm, Routes)>>>);
 
 impl Switch {
-    /// Stops what goes from one process to another wherever `cut(from, to)` holds.
-    pub fn cut(&self, cut: impl Fn(Process, Process) -> bool + Send + 'static) {
-        *self.0.lock().unwrap() = Some(Box::new(cut));
+    /// Harms what goes from one process to another wherever `routes(from, to)` holds.
+    pub fn harm(&self, harm: Harm, routes: impl Fn(Process, Process) -> bool + Send + 'static) {
+        *self.0.lock().unwrap() = Some((harm, Box::new(routes)));
     }
 
     pub fn heal(&self) {
@@ -43,8 +55,12 @@ impl Switch {
         entrance
     }
 
+    fn harm_on(&self, from: Process, to: Process) -> Option<Harm> {
+        self.0.lock().unwrap().as_ref().filter(|it| it.1(from, to)).map(|it| it.0)
+    }
+
     fn wait(&self, from: Process, to: Process) {
-        while self.0.lock().unwrap().as_ref().is_some_and(|cut| cut(from, to)) {
+        while self.harm_on(from, to) == Some(Harm::Cut) {
             thread::sleep(Duration::from_millis(20));
         }
     }
@@ -61,7 +77,25 @@ impl Switch {
         loop {
             let length = source.read(&mut buffer).unwrap_or(0);
             self.wait(from, to);
-            if length == 0 || sink.write_all(&buffer[..length]).is_err() {
+            if length == 0 {
+                return sink.shutdown(Shutdown::Both);
+            }
+            let (bytes, at) = (&mut buffer[..length], random_range(0..length));
+            let harm = self.harm_on(from, to).filter(|_| random_bool(0.002));
+            if harm == Some(Harm::Garble) {
+                bytes[at] ^= 1 << random_range(0..8);
+            }
+            let sent = if harm == Some(Harm::Snap) {
+                sink.write_all(&bytes[..at]).and(Err(io::ErrorKind::ConnectionReset.into()))
+            } else if [from, to].contains(&Process::Far) {
+                [&bytes[..at], &bytes[at..]].into_iter().try_for_each(|piece| {
+                    thread::sleep(Duration::from_micros(random_range(100..1500)));
+                    sink.write_all(piece)
+                })
+            } else {
+                sink.write_all(bytes)
+            };
+            if sent.is_err() {
                 return sink.shutdown(Shutdown::Both);
             }
         }
