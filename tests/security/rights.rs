@@ -122,6 +122,12 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
     let caller = Caller::Server(Member { server: ServerId(0), incarnation: Incarnation(1) });
     wire.send(&frame::Hello { version: frame::WIRE_VERSION, cluster: file.id, caller });
     wire.expect_refusal("does not allow being server 0");
+
+    // Nor can server 0's inspect server 1.
+    let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(0)).unwrap());
+    let caller = Caller::Admin;
+    wire.send(&frame::Hello { version: frame::WIRE_VERSION, cluster: file.id, caller });
+    wire.expect_refusal("does not allow inspecting");
 }
 
 #[test]
@@ -132,7 +138,8 @@ fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
     let file = file_for(&cluster, &reader);
     let id_of = |name| Control::new(&file).volumes().unwrap().named(name).unwrap().id;
     let (shard, blocks) = (ShardId(0), 0..8);
-    let open = |_| Wire::open(&file, ServerId(1), Caller::Admin);
+    let writer_file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let open = |at| Wire::open([&file, &writer_file][at % 2], ServerId(1), Caller::Admin);
     let mut wires = Vec::from_iter((0..onecopy_server::MAX_LISTERS).map(open));
     for query in [
         Query::Status,
@@ -144,10 +151,13 @@ fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
         Query::PastEnd { shard, volume: id_of("db"), volumes_revision: 0 },
         Query::Stored { shard, volume: id_of("other"), blocks, after: None },
     ] {
-        wires[0].send(&query);
-        let answer = wires[0].receive();
-        let is_refused = matches!(&answer, Answer::Unavailable(why) if why.contains("not allow"));
-        assert!(is_refused, "{query:?} got {answer:?}");
+        for wire in &mut wires[..2] {
+            wire.send(&query);
+            let answer = wire.receive();
+            let is_refused =
+                matches!(&answer, Answer::Unavailable(why) if why.contains("not allow"));
+            assert!(is_refused, "{query:?} got {answer:?}");
+        }
     }
     Wire::greet(&file, ServerId(1), Caller::Admin).expect_refusal("limit of 64");
     cluster.onecopy("audit").ok();

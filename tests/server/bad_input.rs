@@ -7,8 +7,8 @@ use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION, fram
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
 use onecopy_wire::{
-    BlockAddr, ClusterId, Incarnation, Member, NodeId, ServerId, SessionId, ShardId, Term, Time,
-    Version, VolumeId,
+    BLOCK_SIZE, BlockAddr, Bytes, ClusterId, Incarnation, Member, NodeId, ServerId, SessionId,
+    ShardId, Term, Time, Token, Version, VolumeId, ZERO_BLOCK,
 };
 
 use crate::common::{TestCluster, eventually};
@@ -58,13 +58,21 @@ fn a_wrong_hello_is_refused_by_its_cause() {
 fn a_wrong_frame_ends_its_connection_by_its_cause() {
     let cluster = TestCluster::start(2);
     let file = cluster.file();
-    let short_block = (2u8, BlockAddr(0), 0u64, vec![u8::MAX; 8191]);
+    let lend = |length| framed(&(2u8, BlockAddr(0), Token(0), 0u8, Some(vec![0u8; length])));
+    let whole = ToServer::Lend {
+        addr: BlockAddr(0),
+        token: Token(0),
+        hits: 0,
+        bytes: Some(Bytes(&ZERO_BLOCK)),
+    };
+    assert_eq!(lend(BLOCK_SIZE), framed(&whole), "only its length may be wrong");
     let cases = [
         ((MAX_FRAME as u32 + 1).to_le_bytes().to_vec(), "is over the limit"),
         (framed(&()), "malformed frame"),
         (framed(&99u8), "malformed frame"),
         (framed(&(ToServer::Renew { asked: Time(1) }, "left over")), "malformed frame"),
-        (framed(&short_block), "malformed frame"),
+        (lend(BLOCK_SIZE - 1), "malformed frame"),
+        (lend(BLOCK_SIZE + 1), "malformed frame"),
         (framed(&(4u8, u64::MAX)), "malformed frame"),
     ];
     for (dial, (bytes, cause)) in (1..).zip(cases) {

@@ -50,7 +50,10 @@ fn a_local_file_can_be_attached_to_a_volume() {
     ));
     assert_eq!(said, "7");
     assert!(shell.run("PRAGMA locking_mode = EXCLUSIVE;").contains("NORMAL"));
-    assert!(shell.run("PRAGMA journal_mode = OFF;").contains("DELETE or TRUNCATE"));
+    for mode in ["MEMORY", "OFF", "WAL"] {
+        let said = shell.run(&format!("PRAGMA journal_mode = {mode};"));
+        assert!(said.contains("DELETE or TRUNCATE"), "{mode}: {said}");
+    }
 }
 
 #[test]
