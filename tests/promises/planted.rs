@@ -126,9 +126,9 @@ fn a_crowd_catches_nodes_that_share_an_old_loan() {
             let mut load = Load::idle(&rig);
             let crowd = Crowd::gather(&mut load, &[]);
             for (node, volume) in [&load.libraries[..]; 4].concat() {
-                let crowd = crowd.clone();
+                let (crowd, writes) = (crowd.clone(), node == Process::Library);
                 load.repeat(node, move |it| {
-                    guard.without(|| crowd.use_library(it, &volume, false))
+                    guard.without(|| crowd.use_library(it, &volume, writes))
                 });
             }
             std::thread::sleep(Duration::from_secs(1));
