@@ -17,8 +17,7 @@ meet a moving block twice, or not at all.
 The first scan yields suspicions that name tokens. Later scans look only at those, after pauses that double from 5 ms to
 500 ms. One that is absent once is cleared. A duplicate or a stale copy is proved by a second sighting. A row without its
 frame, a frame without its row and a difference between two disks are proved only after 4 s, which outlasts a dead node's
-lease and a hung disk. A sound cluster never waits those 4 s. A recheck asks for single blocks while they are few, and
-pages through the whole cache otherwise.
+lease and a hung disk. A sound cluster never waits those 4 s. A recheck asks for the suspected blocks only.
 
 Two disks are compared by the XOR of their region digests. A write that has reached both leaves that difference as it
 was, so real divergence keeps one value under load, while writes on their way give a new one each time. This costs 256
@@ -34,10 +33,35 @@ Release build, pinned to 8 cores of a machine that was busy with other work, so 
 | 36 servers, 12 nodes, `--rate 30000`, one server frozen and thawed, another killed and emptied | 56 audits with no finding. One of 41,000 copies took 0.13 s, and 3.1 s with the frozen server, which it named. `status` took 1.0 s then. |
 | 250 idle servers | `up` was ready in 1.2 s, `status` took 54 ms and `audit` 215 ms. |
 
-I had guessed 200 bytes of memory a copy. It is about 400 (85 MB for 220,000), since each copy is held as a frame, a
-directory row and a committed version, and again in the sets that compare them. That is too much for one machine at the
-full Larkspur size of 940 million copies. The way out is to audit a few shards at a time, which needs a `Scope` that
-filters by shard.
+## Bounded memory
+
+That version held its whole first scan. I had guessed 200 bytes of memory a copy, and it was 220 to 400, since each copy
+is held as a frame, a directory row and a committed version, and again in the sets that compare them. Larkspur at full
+size has 940 million copies.
+
+| option | verdict |
+|---|---|
+| A few shards at a time, filtered at the caches | Not built. Slots are in no order, so each part reads every slot: 376 passes for parts of 1 GB. |
+| Sum each side into a sketch, and compare the sums | Not built. A scan takes longer than a node keeps a block, so under load nearly everything differs. |
+| Sort on disk | Not built. It needs 40 GB of disk, and by the time it compares, every sighting is minutes old. |
+| Check each slice against the other side at once | Chosen (39cad2b). |
+
+Each slice of frames is looked up in the directories, and each slice of the directories in the caches. Two copies of a
+block seldom meet in one slice. But a directory lists one copy, so one of the two is unlisted, and only such blocks are
+looked for in every cache. So are those for which no primary answers, or that it lists twice. The directory is a
+witness here, and still not trusted: every frame and slot is read.
+
+6 servers and 4 NBD gateways on one machine, with caches filled by `nbdcopy` from unwritten volumes, and
+`/usr/bin/time onecopy audit`, twice each:
+
+| | copies | memory | time |
+|---|--:|--:|--:|
+| the whole scan | 3,480,000 | 760 MB | 4.8, 5.0 s |
+| in slices | 3,480,000 | 25 MB | 6.7, 6.9 s |
+| in slices | 870,000 | 25 MB | 1.4, 1.4 s |
+
+It is a third slower, as a node's frames are read twice. At that pace Larkspur at full size would take half an hour.
+The two sides are now read milliseconds apart, so `cleared` is far smaller.
 
 ## Decisions at the edges
 

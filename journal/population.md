@@ -37,8 +37,8 @@ server that is short of CPU looks the same as a narrow network, and gets reloads
 
 ## Evictions ride on reads
 
-An eviction waits up to 2 ms for a request to the same server, and leaves in its send (`LAZY_DELAY` in
-`crates/net/src/links/send.rs`). RAM hits, p50 / p99 in µs, single runs on the quiet machine:
+An eviction waits for a request to the same server, and leaves in its send. The wait was a fixed 2 ms at first, and now
+[follows the load](packets.md). RAM hits, p50 / p99 in µs, single runs on the quiet machine:
 
 | delay | at the peak | at half of it |
 |---|--:|--:|
