@@ -4,14 +4,13 @@ use std::num::NonZero;
 use std::time::Duration;
 use std::{env, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use onecopy_bench::{Report, Workload};
-use onecopy_launch::{LocalCluster, Spec};
+use onecopy_launch::{LocalCluster, Spec, Stop};
 use serde_json::json;
 
 use crate::global::Global;
 use crate::output::{or_dash, remark, table};
-use crate::stop::Stop;
 use crate::up::wait_until_serving;
 
 /// Small, so that the caches fill in seconds. The data and the nodes' caches follow from it.
@@ -46,7 +45,7 @@ pub fn run(global: &Global) -> Result<()> {
         ..Default::default()
     };
     let measure = |state, no_victim_cache| {
-        ensure!(!stop.is_asked(), "interrupted");
+        stop.check()?;
         remark(format!("Running {nodes} database nodes with the victim cache {state}."));
         let load = onecopy_bench::Options { no_victim_cache, ..load.clone() };
         onecopy_bench::measure(cluster.file_path(), &load)

@@ -20,7 +20,7 @@ mod output;
 mod plan;
 mod servers;
 mod status;
-mod stop;
+
 mod top;
 mod up;
 mod volume;

@@ -7,10 +7,9 @@ use std::{env, thread};
 use anyhow::{Context, Result};
 use onecopy_cluster::{parse_size, parse_time};
 use onecopy_inspect::Status;
-use onecopy_launch::{LaunchError, LocalCluster, Spec, cores};
+use onecopy_launch::{LaunchError, LocalCluster, Spec, Stop, cores};
 
 use crate::output::{remark, write_out};
-use crate::stop::Stop;
 
 /// How long `ready` waits for both copies of every shard. After that, serving is enough.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(20);

@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use onecopy_cluster::ClusterFile;
 use onecopy_inspect::Status;
+use onecopy_launch::Stop;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyEvent, KeyModifiers};
 
 use self::rates::View;
 use crate::global::Global;
-use crate::stop::Stop;
 
 const REFRESH: Duration = Duration::from_secs(1);
 const KEY_WAIT: Duration = Duration::from_millis(100);

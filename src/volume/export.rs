@@ -8,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use onecopy_client::{Request, Volume};
 use onecopy_cluster::ClusterFile;
 use onecopy_inspect::Lister;
+use onecopy_launch::Stop;
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use tempfile::NamedTempFile;
 
 use super::{BATCH, PATIENCE, progress};
-use crate::stop::Stop;
 
 /// Writes the volume to `path`, or to standard output for `-`. Returns how many blocks held data.
 pub fn run(file: &ClusterFile, name: &str, path: &Path) -> Result<u64> {
@@ -38,9 +38,7 @@ fn to_new_file(file: &ClusterFile, volume: &Volume, path: &Path) -> Result<u64> 
     let draft = NamedTempFile::with_prefix_in(".onecopy-export-", directory)?;
     let mut out = BufWriter::new(draft.as_file());
     let blocks = copy(file, volume, &mut out, |out, bytes| {
-        if stop.is_asked() {
-            return Err(io::Error::other("interrupted"));
-        }
+        stop.check()?;
         if bytes > 0 { out.seek(SeekFrom::Current(bytes as i64)).map(drop) } else { Ok(()) }
     })?;
     draft.as_file().set_len(out.stream_position()?)?;

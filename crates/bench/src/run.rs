@@ -1,17 +1,14 @@
 //! A whole run, from making the volume to deleting it.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Status, Verdict};
-use onecopy_launch::cores;
+use onecopy_launch::{Stop, cores};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::ClusterMap;
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::crew::Crew;
 use crate::meter::Meter;
@@ -41,10 +38,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let settings = Settings::of(&plan, &cluster, options);
     note(&settings.to_string());
 
-    let interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, interrupted.clone())?;
-    }
+    let stop = Stop::on_signal()?;
     let volume = ScratchVolume::create(&cluster, plan.volume_blocks)?;
     if options.no_victim_cache {
         volume.control.set_victim_cache(&volume.name, false)?;
@@ -59,7 +53,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
             Crew::start(plan.nodes, &Home { cluster: cluster.to_toml(), shared: shared.path() })?
         }
         Some(address) => {
-            let turn = || check(&interrupted);
+            let turn = || Ok(stop.check()?);
             Crew::joined(remote::gather(address, &cluster, plan.nodes, turn)?)?
         }
     };
@@ -71,7 +65,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         script: plan.script(node),
         other_shards: other_shards.clone(),
     })?;
-    let mut run = Run { plan: &plan, crew, interrupted, faults: Faults::default() };
+    let mut run = Run { plan: &plan, crew, stop, faults: Faults::default() };
 
     run.prepare()?;
     let (meter, tally) = Meter::during(&cluster, || run.phase("measuring", plan.measured));
@@ -109,11 +103,6 @@ fn shards_not_led_by(server: ServerId, map: &ClusterMap) -> Result<Vec<bool>> {
     Ok(others)
 }
 
-fn check(interrupted: &AtomicBool) -> Result<()> {
-    ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-    Ok(())
-}
-
 /// The cores that the servers keep off, if all of them are on this machine and can be seen.
 fn free_cores(status: &Status) -> Option<Vec<usize>> {
     let servers = status.servers.iter();
@@ -124,7 +113,7 @@ fn free_cores(status: &Status) -> Option<Vec<usize>> {
 struct Run<'a> {
     plan: &'a Plan,
     crew: Crew,
-    interrupted: Arc<AtomicBool>,
+    stop: Stop,
     /// Of all phases.
     faults: Faults,
 }
@@ -153,7 +142,7 @@ impl Run<'_> {
 
     fn collect(&mut self, mut turn: impl FnMut(u64)) -> Result<Tally> {
         let tally = self.crew.collect(|accesses| {
-            check(&self.interrupted)?;
+            self.stop.check()?;
             turn(accesses);
             Ok(())
         })?;

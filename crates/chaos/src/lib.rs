@@ -12,25 +12,18 @@ mod local;
 mod membership;
 mod network;
 mod node;
-mod nodes;
+mod node_process;
 mod options;
 mod record;
-mod recording;
+mod recorded_volume;
 mod stage;
 mod timeline;
 mod upkeep;
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use onecopy_check::{Evidence, Report};
-use onecopy_net::clock;
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::flag;
 
 pub use self::options::Options;
 use self::options::{CheckOptions, Command};
@@ -51,30 +44,4 @@ fn check(options: &CheckOptions) -> Result<Report> {
     timeline::draw(&evidence, &path).with_context(|| format!("cannot write {}", path.display()))?;
     eprintln!("the timeline is in {}", path.display());
     Ok(onecopy_check::check(&evidence))
-}
-
-/// The first SIGINT or SIGTERM asks for an early end, and a second ends the process.
-struct Interruption(Arc<AtomicBool>);
-
-impl Interruption {
-    fn watch() -> Result<Self> {
-        let asked = Arc::<AtomicBool>::default();
-        for signal in [SIGINT, SIGTERM] {
-            flag::register_conditional_default(signal, asked.clone())?;
-            flag::register(signal, asked.clone())?;
-        }
-        Ok(Self(asked))
-    }
-
-    fn has_come(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    /// Sleeps for `span`, or until it comes.
-    fn sleep(&self, span: Duration) {
-        let end = clock::now() + span;
-        while clock::now() < end && !self.has_come() {
-            thread::sleep(Duration::from_millis(50).min(end - clock::now()));
-        }
-    }
 }

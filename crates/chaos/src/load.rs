@@ -8,7 +8,7 @@ use onecopy_wire::block::STRIPE_BLOCKS;
 use rand::seq::IndexedRandom;
 use rand::{Rng, random_bool, random_range};
 
-use crate::recording::Recording;
+use crate::recorded_volume::RecordedVolume;
 
 /// Every block is read back at the end, so the volume must be small: 64 GiB.
 const MAX_BLOCKS: u64 = 1 << 23;
@@ -45,7 +45,7 @@ impl Load {
     }
 
     /// One caller's next operation.
-    pub fn call(&self, volume: &Recording) -> Result<()> {
+    pub fn call(&self, volume: &RecordedVolume) -> Result<()> {
         let block = if random_bool(HOT_SHARE) { self.hot_block() } else { self.cold_block() };
         match random_range(0..100) {
             0..60 => volume.read(block).map(drop),
@@ -61,17 +61,17 @@ impl Load {
     }
 
     /// Looks for an old copy in the node's own cache, even while every caller waits for storage.
-    pub fn peek(&self, volume: &Recording) -> Result<()> {
+    pub fn peek(&self, volume: &RecordedVolume) -> Result<()> {
         volume.peek(self.hot_block())
     }
 
     /// Reads from each shard in turn, which shows when reads resume.
-    pub fn probe_reads(&self, volume: &Recording, step: u64) -> Result<()> {
+    pub fn probe_reads(&self, volume: &RecordedVolume, step: u64) -> Result<()> {
         volume.scan(self.landmark(step) + UNWRITTEN, Via::Storage)
     }
 
     /// Writes to each shard in turn, which shows when writes resume.
-    pub fn probe_writes(&self, volume: &Recording, step: u64) -> Result<()> {
+    pub fn probe_writes(&self, volume: &RecordedVolume, step: u64) -> Result<()> {
         volume.write(self.landmark(step) + random_range(1..UNWRITTEN), Placement::Keep.into())
     }
 

@@ -4,14 +4,14 @@ use std::{fs, mem, path};
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_check::{Report, Verdict};
+use onecopy_launch::Stop;
 use onecopy_net::clock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::Interruption;
 use crate::inject::Injection;
 use crate::kind::Kind;
-use crate::nodes::NodeProcess;
+use crate::node_process::NodeProcess;
 use crate::options::{CheckOptions, LocalOptions};
 use crate::stage::Stage;
 
@@ -38,19 +38,19 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
     ensure!(is_new, "{} is not empty; remove it, or choose another --dir", dir.display());
     eprintln!("seed {seed}; records and logs are in {}", dir.display());
 
-    let interruption = Interruption::watch()?;
+    let stop = Stop::on_first_signal()?;
     let is_quiet = options.faults == Some(0);
     let stage = Stage::start(&dir, options, if is_quiet { &[] } else { &kinds })?;
     let mut run = Run { options, stage, audits: Verdict::on("P1, P4 audits"), audited: 0 };
     let mut recovery = Verdict::on("P2 recovery");
     recovery.examined = "every process ran on or came back, and every shard got in sync".into();
-    let injected = run.inject_all(&kinds, seed, &interruption);
+    let injected = run.inject_all(&kinds, seed, &stop);
     let steadiness = is_quiet.then(|| run.no_failover());
     let stopped = NodeProcess::finish(mem::take(&mut run.stage.nodes));
     if let Err(error) = injected.and(stopped).and_then(|()| run.read_back()) {
         recovery.violated(|| format!("{error:#}"));
     }
-    if interruption.has_come() {
+    if stop.is_asked() {
         recovery.not_checked = Some("the run was interrupted".into());
     }
     run.stage.cluster.stop();
@@ -66,12 +66,12 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
 }
 
 impl Run<'_> {
-    fn inject_all(&mut self, kinds: &[Kind], seed: u64, stop: &Interruption) -> Result<()> {
+    fn inject_all(&mut self, kinds: &[Kind], seed: u64, stop: &Stop) -> Result<()> {
         let LocalOptions { faults, calm, .. } = *self.options;
         let (count, mut rng) = (faults.unwrap_or(kinds.len()), StdRng::seed_from_u64(seed));
         let schedule = Kind::schedule(kinds, count, StdRng::from_rng(&mut rng));
         self.stage.settle()?;
-        for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.has_come())) {
+        for (number, kind) in (1..).zip(schedule.take_while(|_| !stop.is_asked())) {
             if kind.needs_proxies() && self.stage.has_old_files {
                 self.stage.restart_on_new_files().context("while processes got new files")?;
             }

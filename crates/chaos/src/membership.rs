@@ -12,7 +12,7 @@ use onecopy_net::clock;
 use onecopy_wire::ServerId;
 
 use crate::network::Party;
-use crate::nodes::NodeProcess;
+use crate::node_process::NodeProcess;
 use crate::stage::{SETTLE_PATIENCE, Stage};
 
 const PAUSE: Duration = Duration::from_millis(20);

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::load::Load;
 use crate::options::LoadOptions;
-use crate::recording::Recording;
+use crate::recorded_volume::RecordedVolume;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(2);
 const FINAL_PASS_THREADS: u64 = 16;
@@ -39,7 +39,7 @@ pub fn run(task: &Task) -> Result<()> {
     let client = Client::connect(&ClusterFile::load(&task.cluster_file)?, options)?;
     let writer = rand::random_range(1..=u32::MAX);
     let recorder = Recorder::create(&task.records, &task.name, Some((writer, task.subject)))?;
-    let volume = Recording::new(client.volume(&task.volume)?, recorder, writer);
+    let volume = RecordedVolume::new(client.volume(&task.volume)?, recorder, writer);
     match task.load {
         Some(options) => {
             apply(&Load::new(task.subject, volume.volume.blocks())?, options, &volume)?
@@ -50,10 +50,10 @@ pub fn run(task: &Task) -> Result<()> {
     volume.finish()
 }
 
-fn apply(load: &Load, options: LoadOptions, volume: &Recording) -> io::Result<()> {
+fn apply(load: &Load, options: LoadOptions, volume: &RecordedVolume) -> io::Result<()> {
     let period = (Duration::from_secs(1) * options.threads).checked_div(options.rate);
     let (stop, probes) = (AtomicBool::new(false), [const { AtomicU64::new(0) }; 2]);
-    let probe = |steps: &AtomicU64, step: fn(&Load, &Recording, u64) -> Result<()>| {
+    let probe = |steps: &AtomicU64, step: fn(&Load, &RecordedVolume, u64) -> Result<()>| {
         repeat(&stop, PROBE_PERIOD, || step(load, volume, steps.fetch_add(1, Relaxed)));
     };
     thread::scope(|scope| {
@@ -92,7 +92,7 @@ fn repeat(stop: &AtomicBool, period: Duration, step: impl Fn() -> Result<()>) {
     }
 }
 
-fn read_back(volume: &Recording) {
+fn read_back(volume: &RecordedVolume) {
     let blocks = volume.volume.blocks();
     thread::scope(|scope| {
         for first in 0..FINAL_PASS_THREADS {

@@ -6,13 +6,14 @@ use anyhow::{Context, Result, ensure};
 use onecopy_check::record::{Recorder, Subject};
 use onecopy_client::{Client, ClusterFile, Options, Request, Response, Volume};
 use onecopy_cluster::Control;
+use onecopy_launch::Stop;
 
+use crate::clock_sync;
 use crate::load::Load;
 use crate::node::Task;
-use crate::nodes::NodeProcess;
+use crate::node_process::NodeProcess;
 use crate::options::RecordOptions;
-use crate::recording::value_in;
-use crate::{Interruption, clock_sync};
+use crate::recorded_volume::value_in;
 
 const SCAN_BATCH: u64 = 512;
 
@@ -22,12 +23,12 @@ pub fn run(options: &RecordOptions, cluster_file: Option<&Path>) -> Result<()> {
     let recorder = Recorder::create(&options.dir, &name, None)?;
     let clock = clock_sync::start(options, recorder)?;
     let task = (options.nodes > 0).then(|| plan(options, name, cluster_file)).transpose()?;
-    let interruption = Interruption::watch()?;
+    let stop = Stop::on_first_signal()?;
     let nodes = (0..options.nodes).filter_map(|_| task.clone()).map(NodeProcess::start);
     let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
     NodeProcess::await_service(&Vec::from_iter(&nodes))?;
     eprintln!("recording in {}", options.dir.display());
-    interruption.sleep(options.duration);
+    stop.sleep(options.duration);
     NodeProcess::finish(nodes)?;
     task.map(NodeProcess::read_back).transpose()?;
     clock.finish()

@@ -16,7 +16,7 @@ use crate::kind::Kind;
 use crate::load::Load;
 use crate::network::{Network, Party};
 use crate::node::Task;
-use crate::nodes::NodeProcess;
+use crate::node_process::NodeProcess;
 use crate::options::LocalOptions;
 use crate::upkeep::hastened;
 

@@ -9,6 +9,7 @@ pub mod cores;
 mod directory;
 mod ports;
 mod spawner;
+mod stop;
 
 use std::io;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ pub use self::cluster::LocalCluster;
 pub use self::directory::Spec;
 pub use self::ports::Port;
 pub use self::spawner::{Process, spawn_tied};
+pub use self::stop::Stop;
 
 /// Why a local cluster did not do what was asked.
 #[derive(Debug, thiserror::Error)]

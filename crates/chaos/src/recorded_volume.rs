@@ -11,14 +11,14 @@ use onecopy_wire::{BlockAddr, Time, Version, ZERO_BLOCK};
 use parking_lot::Mutex;
 
 /// A volume and its record. A method fails only if the record cannot be written.
-pub struct Recording {
+pub struct RecordedVolume {
     pub volume: Volume,
     recorder: Mutex<Recorder>,
     writer: u32,
     writes: AtomicU32,
 }
 
-impl Recording {
+impl RecordedVolume {
     pub fn new(volume: Volume, recorder: Recorder, writer: u32) -> Self {
         Self { volume, recorder: Mutex::new(recorder), writer, writes: AtomicU32::new(0) }
     }
