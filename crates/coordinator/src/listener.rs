@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_cluster::messages::{Hello, Purpose, VERSION};
 use onecopy_net::Strangers;
-use onecopy_wire::frame::{self, FrameError};
+use onecopy_wire::frame::{self};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -112,8 +112,7 @@ impl Door {
     }
 
     fn check(&self, hello: &[u8]) -> Result<Purpose, Ended> {
-        // The rest of another version's hello may not decode.
-        let (version, _) = postcard::take_from_bytes::<u16>(hello).map_err(FrameError::from)?;
+        let version = frame::version_of(hello)?;
         if version != VERSION {
             return Err(Ended::Rejected(format!(
                 "it speaks version {VERSION}, and the caller {version}; \

@@ -4,9 +4,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Holder, Stream};
+use onecopy_wire::ServerId;
 use onecopy_wire::frame::{self, Caller, MAX_FRAME, PREFIX};
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::{Member, ServerId};
 use serde::Serialize;
 
 use crate::{NetError, handshake, socket};
@@ -18,7 +18,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Asks one server questions, one at a time. After an error, connect again.
 pub struct ServerClient {
     stream: Stream,
-    member: Member,
+
     timeout: Duration,
 }
 
@@ -36,12 +36,8 @@ impl ServerClient {
         let stream = Stream::dial(socket, credential, Holder::Server(server), deadline)?;
         let hello = handshake::hello(credential.cluster(), Caller::Admin);
         let greeting = exchange(&stream, &hello, handshake::MAX_FRAME, deadline)?;
-        Ok(Self { member: handshake::read_greeting(&greeting, server)?, stream, timeout })
-    }
-
-    /// The process that answered.
-    pub fn member(&self) -> Member {
-        self.member
+        handshake::read_greeting(&greeting, server)?;
+        Ok(Self { stream, timeout })
     }
 
     /// Sends a query and waits for its answer.
@@ -64,10 +60,8 @@ fn exchange(
     limit: usize,
     deadline: Instant,
 ) -> Result<Vec<u8>, NetError> {
+    stream.send(&frame::framed(message))?;
     let mut bytes = Vec::new();
-    frame::encode(message, &mut bytes);
-    stream.send(&bytes)?;
-    bytes.clear();
     while frame::body(&bytes, limit)?.is_none() {
         stream.receive(&mut bytes, deadline)?;
     }

@@ -2,7 +2,7 @@
 //! may end it later.
 
 use onecopy_auth::{AuthError, Credential, Holder};
-use onecopy_wire::frame::{self, Caller, FrameError, Greeting, Hello, WIRE_VERSION};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
 use onecopy_wire::{ClusterId, Member, ServerId};
 
 use crate::NetError;
@@ -33,8 +33,7 @@ pub fn hello(cluster: ClusterId, caller: Caller) -> Hello {
 /// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
 pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Caller, NetError> {
     let cluster = own.cluster();
-    // The rest of another version's hello may not decode.
-    let (version, _) = postcard::take_from_bytes(body).map_err(FrameError::from)?;
+    let version = frame::version_of(body)?;
     if version != WIRE_VERSION {
         return Err(NetError::WrongVersion(version));
     }

@@ -10,7 +10,7 @@ use onecopy_net::{LinkId, Links, Strangers};
 use crate::network::Remote;
 
 /// The most database nodes that a server is connected to.
-pub const MAX_NODES: usize = 4096;
+const MAX_NODES: usize = 4096;
 /// The most tools that a server is connected to.
 pub const MAX_TOOLS: usize = 128;
 /// The most tools with a node's credential. They are counted apart, to keep no administrator out.

@@ -23,7 +23,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use error::ServerError;
-pub use gate::{MAX_LISTERS, MAX_NODES, MAX_STRANGERS, MAX_TOOLS};
+pub use gate::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 use onecopy_cluster::{ClusterFile, DataDir, Role};
 use onecopy_wire::ServerId;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};

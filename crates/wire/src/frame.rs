@@ -60,6 +60,11 @@ pub fn decode<'a, M: Deserialize<'a>>(body: &'a [u8]) -> Result<M, FrameError> {
     }
 }
 
+/// The version with which a hello starts. The rest of another version's may not decode.
+pub fn version_of(hello: &[u8]) -> Result<u16, FrameError> {
+    Ok(postcard::take_from_bytes(hello)?.0)
+}
+
 /// The first frame of a connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -1,0 +1,85 @@
+//! A coordinator's threads, on which it runs one generation after another.
+//!
+//! Raft and the other coordinators have the calling thread to themselves. Other threads shake hands,
+//! serve callers and write the log, so neither a crowd nor a slow disk delays a heartbeat.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::log_file::Image;
+use crate::node::Node;
+use crate::{Error, leading, listener};
+
+/// What lasts from one generation to the next.
+pub struct Threads {
+    socket: TcpListener,
+    open_files: u64,
+    /// Apart from `handshakes`, so that a crowd there does not keep the next caller waiting.
+    accepts: Runtime,
+    handshakes: Runtime,
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl Threads {
+    pub fn start(socket: TcpListener, open_files: u64) -> io::Result<Self> {
+        let (accepts, handshakes) = (thread("accepts")?, thread("handshakes")?);
+        let listen = |kind| handshakes.block_on(async { signal(kind) });
+        let interrupt = listen(SignalKind::interrupt())?;
+        let terminate = listen(SignalKind::terminate())?;
+        Ok(Self { socket, open_files, accepts, handshakes, interrupt, terminate })
+    }
+
+    /// Runs one generation. Returns what the next starts from, or nothing after SIGINT or SIGTERM.
+    pub fn serve(&mut self, node: Node) -> Result<Option<Image>, Error> {
+        let (node, socket) = (Arc::new(node), self.socket.try_clone()?);
+        let raft = Builder::new_current_thread().enable_all().build()?;
+        let callers = thread("callers")?;
+        let runtimes = [&self.handshakes, &raft, &callers];
+        let [handshakes, peers, others] = runtimes.map(|it| it.handle().clone());
+        let accept =
+            listener::accept(node.clone(), socket, handshakes, peers, others, self.open_files);
+        let mut accepting = self.accepts.spawn(accept);
+
+        let mut is_stopping = false;
+        let stop = async {
+            tokio::select! {
+                _ = self.interrupt.recv() => {}
+                _ = self.terminate.recv() => {}
+            }
+            is_stopping = true;
+            leading::resign(&node).await;
+        };
+        let ended = raft.block_on(async {
+            tokio::select! {
+                result = node.live() => result.map(Some),
+                result = &mut accepting => result.expect("accepting does not panic").map(|()| None),
+                () = stop => Ok(None),
+            }
+        });
+
+        accepting.abort();
+        // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
+        // run on this thread, so none of them touches the store after this.
+        [callers, raft].into_iter().for_each(Runtime::shutdown_background);
+        Ok(ended?.filter(|_| !is_stopping))
+    }
+
+    /// For work between two generations.
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.handshakes.block_on(work)
+    }
+
+    /// Waits for none of them.
+    pub fn shut_down(self) {
+        [self.accepts, self.handshakes].into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn thread(name: &str) -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+}
