@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod show;
 mod shrink;
 
 use std::path::{Path, PathBuf};
@@ -12,12 +13,12 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use onecopy_client::{Access, EngineOptions, EngineVolume};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{Control, parse_size};
-use onecopy_wire::map::{Share, Volume};
-use onecopy_wire::{BLOCK_SIZE, VolumeId};
-use serde::Serialize;
+use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::map::Share;
 
+use self::show::Copied;
 use crate::global::Global;
-use crate::output::{confirm, is_interactive, remark, size, table};
+use crate::output::{confirm, is_interactive, remark, size};
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -96,33 +97,11 @@ pub enum Command {
     },
 }
 
-/// A volume, as `--json` shows it.
-#[derive(Serialize)]
-struct Row<'a> {
-    name: &'a str,
-    id: VolumeId,
-    size: u64,
-    blocks: u64,
-    victim_cache: bool,
-    /// A share from 0 to 1.
-    ram_limit: Option<f64>,
-    shrinking: bool,
-    attached_to: Option<String>,
-}
-
-/// The result of an export or an import.
-#[derive(Serialize)]
-struct Copied<'a> {
-    #[serde(flatten)]
-    volume: Row<'a>,
-    data_blocks: u64,
-}
-
 pub fn run(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
     let control = Control::new(&file);
     let (done, volume) = match command {
-        Command::List => return list(&control, global),
+        Command::List => return show::list(control.volumes()?, global),
         Command::Export { name, image } => {
             let volume = control.volume(&name)?;
             let blocks = export::run(&file, &name, &image)?;
@@ -167,28 +146,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("deleted", control.delete_volume(&name)?)
         }
     };
-    let Volume { name, blocks, .. } = &volume;
-    let (size, cache) = (size(*blocks), victim_cache(&volume));
-    let unit = if *blocks == 1 { "block" } else { "blocks" };
-    let text = format!("{done} {name}: {size}, {blocks} {unit}, victim cache {cache}");
-    global.print(&Row::of(&volume), text)
-}
-
-fn list(control: &Control, global: &Global) -> Result<()> {
-    let mut volumes = Vec::from_iter(control.volumes()?.by_id.into_values());
-    volumes.sort_by(|a, b| a.name.cmp(&b.name));
-    let cells = volumes.iter().map(|volume| {
-        let size = size(volume.blocks) + if volume.shrinking { " (shrinking)" } else { "" };
-        let cache = victim_cache(volume);
-        let name =
-            volume.name.clone() + if volume.attachment.is_some() { " (attached)" } else { "" };
-        [name, volume.id.to_string(), size, volume.blocks.to_string(), cache]
-    });
-    let text = match volumes.len() {
-        0 => "no volumes; make one with `onecopy volume create NAME --size SIZE`".into(),
-        _ => table(["name", "id", "size", "blocks", "victim cache"], 1, cells),
-    };
-    global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
+    show::one(done, &volume, global)
 }
 
 /// Counts the bytes of so many blocks, if standard error is a terminal.
@@ -207,45 +165,4 @@ fn progress(blocks: Option<u64>) -> Result<ProgressBar> {
 
 fn parse_blocks(text: &str) -> Result<u64, UnitError> {
     Ok(parse_size(text)?.div_ceil(BLOCK_SIZE as u64))
-}
-
-fn victim_cache(volume: &Volume) -> String {
-    match (volume.victim_cache, volume.ram_limit) {
-        (false, _) => "off".into(),
-        (true, None) => "on".into(),
-        (true, Some(limit)) => format!("on, up to {limit} of RAM"),
-    }
-}
-
-impl<'a> Row<'a> {
-    fn of(volume: &'a Volume) -> Self {
-        let &Volume { id, ref name, blocks, victim_cache, ram_limit, shrinking, .. } = volume;
-        let attached_to = volume.attachment.map(|it| it.node.to_string());
-        let ram_limit = ram_limit.map(Share::fraction);
-        Self {
-            name,
-            id,
-            size: blocks * BLOCK_SIZE as u64,
-            blocks,
-            victim_cache,
-            ram_limit,
-            shrinking,
-            attached_to,
-        }
-    }
-}
-
-impl<'a> Copied<'a> {
-    fn of(volume: &'a Volume, data_blocks: u64) -> Self {
-        Self { volume: Row::of(volume), data_blocks }
-    }
-
-    fn text(&self, done: &str) -> String {
-        let Row { name, blocks, .. } = self.volume;
-        format!("{done} {name}: {}, of which {} is data", size(blocks), size(self.data_blocks))
-    }
-
-    fn print(&self, done: &str, global: &Global) -> Result<()> {
-        global.print(self, self.text(done))
-    }
 }

@@ -7,6 +7,7 @@ mod clocks;
 mod evidence;
 mod faults;
 mod history;
+mod host;
 mod linearizable;
 mod one_copy;
 pub mod record;

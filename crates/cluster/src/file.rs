@@ -17,9 +17,6 @@ use crate::{
     Address, CREDENTIALS_DIR, CoordinatorEntry, FileError, Role, ServerEntry, replace_file,
 };
 
-/// Any less, and a takeover's fence would pass for an absence.
-const LEAST_REMIRROR_AFTER: Duration = Duration::from_secs(2);
-
 /// Everything that the processes of a cluster are told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -172,35 +169,6 @@ impl ClusterFile {
             .map_err(|cause| FileError::Write { path: path.into(), cause })
     }
 
-    /// Checks that it describes a cluster that can run.
-    pub fn validate(&self) -> Result<(), FileError> {
-        if self.credentials.to_str().is_none() {
-            return Err(FileError::NotText(self.credentials.clone()));
-        }
-        if ![1, 3, 5].contains(&self.coordinators.len()) {
-            return Err(FileError::CoordinatorCount(self.coordinators.len()));
-        }
-        if let Some(id) = repeated(self.coordinators.iter().map(|entry| entry.id)) {
-            return Err(FileError::DuplicateCoordinator(id));
-        }
-        let addresses = self.coordinators.iter().map(|entry| &entry.address);
-        if let Some(address) = repeated(addresses.chain(self.servers.iter().map(|it| &it.address)))
-        {
-            return Err(FileError::DuplicateAddress(address.clone()));
-        }
-        let flash_cache = (self.flash_cache > 0).then_some(("flash_cache", self.flash_cache));
-        let sizes = [("ram", self.ram), ("resync_rate", self.resync_rate)];
-        for (key, bytes) in sizes.into_iter().chain(flash_cache) {
-            if bytes < BLOCK_SIZE as u64 {
-                return Err(FileError::UnderOneBlock { key, bytes });
-            }
-        }
-        if self.remirror_after < LEAST_REMIRROR_AFTER {
-            return Err(FileError::HastyRemirror);
-        }
-        Ok(map_rules::check_servers(&self.failure_domains()?)?)
-    }
-
     /// The map that a new cluster of these servers starts with.
     pub fn initial_map(&self) -> Result<ClusterMap, FileError> {
         let mut map = map_rules::initial_map(&self.failure_domains()?)?;
@@ -269,7 +237,7 @@ impl ClusterFile {
         }
     }
 
-    fn failure_domains(&self) -> Result<Vec<(ServerId, String)>, FileError> {
+    pub(crate) fn failure_domains(&self) -> Result<Vec<(ServerId, String)>, FileError> {
         let any_named = self.servers.iter().any(|entry| entry.domain.is_some());
         let domain_of = |entry: &ServerEntry| match entry.plain_domain() {
             Some(domain) => Ok((entry.id, domain)),
@@ -284,9 +252,4 @@ fn directory_of(file: &Path) -> PathBuf {
     let mut path = path::absolute(file).unwrap_or_else(|_| file.into());
     path.pop();
     path
-}
-
-fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
-    let mut seen = BTreeSet::new();
-    items.find(|item| !seen.insert(*item))
 }

@@ -11,13 +11,13 @@ mod credentials;
 mod data_dir;
 mod entries;
 mod file;
-mod file_error;
 mod link;
 pub mod messages;
 mod race;
 mod roll_call;
 mod roster;
 pub mod units;
+mod validation;
 
 pub use onecopy_protocol::map_rules::{LossReport, Refusal, check_volume_name};
 
@@ -27,8 +27,8 @@ pub use self::credentials::CREDENTIALS_DIR;
 pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
 pub use self::entries::{CoordinatorEntry, ServerEntry};
 pub use self::file::ClusterFile;
-pub use self::file_error::FileError;
 pub use self::link::{Interest, MapLink};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::Panel;
 pub use self::units::{format_size, parse_size, parse_time};
+pub use self::validation::FileError;

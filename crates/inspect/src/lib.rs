@@ -19,6 +19,7 @@ mod status;
 mod trial;
 mod walk;
 mod warnings;
+mod words;
 
 pub use self::audit::{Audit, audit};
 pub use self::last_copies::last_copies;
@@ -27,4 +28,5 @@ pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
-pub use self::warnings::{Warning, count, name_some};
+pub use self::warnings::Warning;
+pub use self::words::{count, name_some};

@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::server_report::{ServerReport, ServerState};
-use crate::warnings::{Warning, printable, warnings};
+use crate::warnings::{Warning, warnings};
+use crate::words::printable;
 
 /// Longer than partners wait for each other, so a server that misses it has failed.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);

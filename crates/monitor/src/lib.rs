@@ -45,11 +45,8 @@ pub fn start(file: &ClusterFile, role: Role) {
             Some(serve(file, entry.metrics.as_ref()?, server::reader(file.clone(), entry.clone())))
         }),
         Role::Coordinator(id) => file.coordinator(id).ok().and_then(|entry| {
-            Some(serve(
-                file,
-                entry.metrics.as_ref()?,
-                coordinator::reader(file.clone(), entry.clone()),
-            ))
+            let address = entry.metrics.as_ref()?;
+            Some(serve(file, address, coordinator::reader(file.clone(), entry.clone())))
         }),
     };
     if let Some(Err(cause)) = started {

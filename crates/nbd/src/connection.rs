@@ -30,7 +30,7 @@ struct Connection {
     is_ending: bool,
 }
 
-/// Serves a client until it leaves. After any work, it polls for `spin` before it sleeps.
+/// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
 pub fn serve(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Result<()> {
     converse(stream, volume, file).or_else(|error| match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),

@@ -189,7 +189,7 @@ impl Jobs {
                 _ => target.fill(0),
             }
         }
-        let options = WriteOptions { if_version: Some(page.version()), ..Default::default() };
+        let options = WriteOptions::only_at(page.version());
         submit(&mut self.queue, &self.volume, pieces[0], Request::Write(block, &bytes, options));
         self.patches.insert(block, Patches { applied: pieces.len(), pieces });
     }
