@@ -228,9 +228,10 @@ impl Primary {
 
     /// Whether the block is at `version`, with no write on its way.
     pub(super) fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
-        self.transits.writes(addr).is_empty() && cx.disk.version(self.shard, addr) == version
- // The blocks of a deleted volume look unwritten again.
- && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
+        // The blocks of a deleted volume look unwritten again.
+        self.transits.writes(addr).is_empty()
+            && cx.disk.version(self.shard, addr) == version
+            && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
     }
 
     pub(super) fn is_absent(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
