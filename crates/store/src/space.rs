@@ -17,6 +17,7 @@ pub const RESERVE: u64 = 2048;
 const JOURNAL_RESERVE: i64 = 128;
 /// And one more for this many in use, so that the journal can always be rewritten.
 const USED_PER_RESERVED: i64 = 128;
+const SLOTS_PER_FREE: Slot = 8;
 const GROWTH: Slot = 256;
 /// There the caller's thread does it, at a few microseconds a slot.
 const GROWTH_IN_MEMORY: Slot = 16;
@@ -52,6 +53,7 @@ pub struct Space {
     /// The free slots below the frontier.
     free: SlotSet,
     holes: SlotSet,
+    cursor: Slot,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
     /// Counts the unfinished reads of a slot.
@@ -88,15 +90,28 @@ impl Space {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
         let (retired, pins) = Default::default();
-        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired, pins })
+        Ok(Self {
+            cursor: 0,
+            capacity,
+            frontier,
+            prepared: frontier,
+            free,
+            holes: hollow,
+            retired,
+            pins,
+        })
     }
 
-    /// The lowest free slot, which keeps the file small and reuses prepared space.
+    /// The next free slot in a circle, while enough are free for some to be neighbours.
     pub fn take(&mut self) -> Slot {
-        self.free.pop_first().unwrap_or_else(|| {
-            self.frontier += 1;
-            self.frontier - 1
-        })
+        if self.free.len() > self.frontier / SLOTS_PER_FREE
+            && let Some(slot) = self.free.pop_from(self.cursor)
+        {
+            self.cursor = slot;
+            return slot;
+        }
+        self.frontier += 1;
+        self.frontier - 1
     }
 
     /// If slots that were never written have been taken, the next ones to fill with zeros.
