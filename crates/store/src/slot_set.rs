@@ -29,9 +29,8 @@ impl SlotSet {
         self.add(slot / WORD, 1 << (slot % WORD));
     }
 
-    pub fn pop_from(&mut self, from: Slot) -> Option<Slot> {
-        let (&at, word) =
-            self.words.range(from / WORD..).next().or(self.words.first_key_value())?;
+    pub fn pop_first(&mut self) -> Option<Slot> {
+        let (&at, word) = self.words.first_key_value()?;
         let bit = word.trailing_zeros();
         self.take(at, 1 << bit);
         Some(at * WORD + bit)

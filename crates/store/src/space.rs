@@ -17,7 +17,6 @@ pub const RESERVE: u64 = 2048;
 const JOURNAL_RESERVE: i64 = 128;
 /// And one more for this many in use, so that the journal can always be rewritten.
 const USED_PER_RESERVED: i64 = 128;
-const SLOTS_PER_FREE: Slot = 8;
 const GROWTH: Slot = 256;
 /// There the caller's thread does it, at a few microseconds a slot.
 const GROWTH_IN_MEMORY: Slot = 16;
@@ -53,7 +52,6 @@ pub struct Space {
     /// The free slots below the frontier.
     free: SlotSet,
     holes: SlotSet,
-    cursor: Slot,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
     /// Counts the unfinished reads of a slot.
@@ -90,28 +88,15 @@ impl Space {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
         let (retired, pins) = Default::default();
-        Ok(Self {
-            cursor: 0,
-            capacity,
-            frontier,
-            prepared: frontier,
-            free,
-            holes: hollow,
-            retired,
-            pins,
-        })
+        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired, pins })
     }
 
-    /// The next free slot in a circle, while enough are free for some to be neighbours.
+    /// The lowest free slot, which keeps the file small and reuses prepared space.
     pub fn take(&mut self) -> Slot {
-        if self.free.len() > self.frontier / SLOTS_PER_FREE
-            && let Some(slot) = self.free.pop_from(self.cursor)
-        {
-            self.cursor = slot;
-            return slot;
-        }
-        self.frontier += 1;
-        self.frontier - 1
+        self.free.pop_first().unwrap_or_else(|| {
+            self.frontier += 1;
+            self.frontier - 1
+        })
     }
 
     /// If slots that were never written have been taken, the next ones to fill with zeros.
