@@ -105,6 +105,21 @@ fn each_workload_does_what_it_is_for() {
 }
 
 #[test]
+fn one_servers_shards_can_be_left_out_of_the_ram_hits() {
+    let cluster = small_cluster();
+    let run = |id| {
+        cluster.onecopy(&format!("bench --workload ram-hits --duration 500ms --apart-from {id}"))
+    };
+    let reports = [0, 1].map(|id| run(id).json());
+    assert!(reports.iter().all(|it| count(it, "other_shards") <= count(it, "ram_hit")));
+    let is_part = |it: &Value| (1..count(it, "ram_hit")).contains(&count(it, "other_shards"));
+    assert!(reports.iter().any(is_part), "{reports:#?}");
+    let refused = run(7).spawn().wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("server 7 leads no shard"));
+    assert!(!refused.status.success() && volume_names(&cluster).is_empty());
+}
+
+#[test]
 fn an_open_loop_makes_no_more_than_is_due() {
     let cluster = small_cluster();
     let report =
