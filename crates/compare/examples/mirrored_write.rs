@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p onecopy-compare --example mirrored_write -- DIR target/release/onecopy`
 //!
-//! Several binaries take turns. A disk's speed drifts, so the bare write is timed before each.
+//! Several binaries of one wire version take turns. A disk's speed drifts, so the bare write is timed before each.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
