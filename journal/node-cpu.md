@@ -46,6 +46,10 @@ Reloading takes a cold read of 8 KiB and its copy off the node, and gives the se
 where that costs 2 µs. On a disk it costs two thread hops, so the gain would be the test's and not the user's. `by-load`
 still waits for a standing queue.
 
+Two things cannot be switched while running, and took turns in five runs of 4 s each. Neither stands clear of the noise, so
+both are left out. The mean miss was 497 to 881 µs as it is, 439 to 640 with huge pages for the heap, and 384 to 678 with
+fat LTO in one codegen unit, which takes three times as long to build.
+
 ## Wrong guesses
 
 - **That a yield is unfair to the busier server.** Linux's scheduler gives two tasks equal time, so an idle server might

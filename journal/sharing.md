@@ -63,3 +63,6 @@ to how many servers share the hot one's core, but did not show it.
 
 Checks shorten the wait, and do not raise what one server can answer. They cost it a message for each caller, up to 8 for
 a loan, where a long round trip used to merge those into one. That was not measured on separate machines.
+
+On 12 + 36 with 32 EPYC cores, checks were [switched on and off within a run](node-cpu.md#changing-one-thing-while-it-runs).
+Without them the mean miss was 10% longer at the Larkspur peak, 4% at 350k, and 28% and 9% under `hot-block` at 300k and 450k.

@@ -93,7 +93,8 @@ fn each_workload_does_what_it_is_for() {
     assert_eq!(scan["audit"]["copies"], 0, "neither the fill nor a scan caches anything");
     assert!(number(&scan, "/latency_us/flash/p50") >= 250.0);
 
-    let ram_hits = run("ram-hits --nodes 1 --depth 1 --size 512KiB");
+    // The first round ends in any order, so the one frame may hold the next page until a warm-up.
+    let ram_hits = run("ram-hits --nodes 1 --depth 1 --size 512KiB --warmup 200ms");
     assert_eq!(ram_hits["accesses"], count(&ram_hits, "all_misses"));
     assert!(number(&ram_hits, "/ram_hit_share") > 0.95, "{ram_hits:#}");
 
