@@ -3,6 +3,7 @@
 mod driver;
 mod medium;
 mod model;
+mod tier_rig;
 
 mod damage;
 mod faults;

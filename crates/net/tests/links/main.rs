@@ -1,155 +1,17 @@
 //! Links, driven by hand against plain sockets and against each other.
 
+mod harness;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use onecopy_auth::{AuthError, Authority, Credential, Encryption, Holder, Stream};
-use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller, clock};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION, framed};
-use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId, Time};
+use onecopy_auth::{AuthError, Encryption};
+use onecopy_net::{NetError, Poller, clock};
+use onecopy_wire::frame::{Caller, MAX_FRAME, framed};
+use onecopy_wire::{ServerId, Time};
 
-const CLUSTER: ClusterId = ClusterId(7);
-const SERVER: Member = Member { server: ServerId(1), incarnation: Incarnation(2) };
-const PATIENCE: Duration = Duration::from_secs(30);
-
-#[derive(Debug)]
-enum Event {
-    Open,
-    Frame(Vec<u8>),
-    Closed(NetError),
-}
-
-/// A loop that lets every caller in and records what it sees. Its messages are `Some(bytes)`.
-struct Loop {
-    poller: Poller,
-    links: Links<()>,
-    inbox: Inbox,
-    listener: TcpListener,
-    credential: Credential,
-    admin: Credential,
-    seen: Vec<(LinkId, Event)>,
-    /// What it answers to each frame.
-    answer: Option<Vec<u8>>,
-}
-
-impl Loop {
-    fn new() -> Self {
-        Self::with(Encryption::Remote)
-    }
-
-    fn with(encryption: Encryption) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let authority = Authority::create(&dir.path().join("keys"), CLUSTER).unwrap();
-        let [credential, admin] =
-            [Holder::Server(SERVER.server), Holder::first_admin()].map(|holder| {
-                Credential::load(&authority.issue(holder, None).unwrap().0, CLUSTER, encryption)
-                    .unwrap()
-            });
-        let poller = Poller::new(Duration::ZERO).unwrap();
-        let links = Links::new(&poller, credential.clone());
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        Self {
-            poller,
-            links,
-            inbox: Inbox::default(),
-            listener,
-            credential,
-            admin,
-            seen: Vec::new(),
-            answer: None,
-        }
-    }
-
-    fn round(&mut self) {
-        let soon = clock::now() + Duration::from_millis(1);
-        self.links.begin_round(self.poller.wait(self.links.deadline().min(soon)).unwrap());
-        while let Some((link, (), event)) = self.links.next_event(&mut self.inbox) {
-            let event = match event {
-                LinkEvent::Connected(_) => Event::Open,
-                LinkEvent::Hello(_) => {
-                    self.links.welcome(link, SERVER, ());
-                    Event::Open
-                }
-                LinkEvent::Frame(body) => {
-                    if self.answer.is_some() {
-                        self.links.send(link, &self.answer);
-                    }
-                    Event::Frame(frame::decode::<Option<_>>(body).unwrap().unwrap())
-                }
-                LinkEvent::Closed(error) => Event::Closed(error),
-            };
-            self.seen.push((link, event));
-        }
-        self.links.flush(clock::now());
-    }
-
-    fn run_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
-        let deadline = clock::now() + PATIENCE;
-        while !done(self) {
-            assert!(clock::now() < deadline, "gave up after {} events", self.seen.len());
-            self.round();
-        }
-    }
-
-    fn next(&mut self) -> (LinkId, Event) {
-        self.run_until(|this| !this.seen.is_empty());
-        self.seen.remove(0)
-    }
-
-    fn next_error(&mut self) -> NetError {
-        match self.next() {
-            (_, Event::Closed(error)) => error,
-            other => panic!("expected an end, saw {other:?}"),
-        }
-    }
-
-    fn accept(&mut self) -> LinkId {
-        self.links.accept(self.listener.accept().unwrap().0, ())
-    }
-
-    /// A plain socket whose hello has been answered, and its link.
-    fn caller(&mut self) -> (TcpStream, LinkId) {
-        let socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
-        let (admin, deadline) = (self.admin.clone(), Instant::now() + PATIENCE);
-        let greeted = thread::spawn(move || {
-            let stream = Stream::dial(socket, &admin, Holder::Server(SERVER.server), deadline)?;
-            let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
-            stream.send(&framed(&Hello { version: WIRE_VERSION, cluster: CLUSTER, caller }))?;
-            let mut greeting = Vec::new();
-            while greeting != framed(&Greeting::Welcome(SERVER)) {
-                stream.receive(&mut greeting, deadline)?;
-            }
-            stream.socket().try_clone()
-        });
-        let link = self.accept();
-        assert!(matches!(self.next(), (_, Event::Open)));
-        (greeted.join().unwrap().unwrap(), link)
-    }
-
-    /// Dials its own listener by `host`, and gives the dialled and the accepted link.
-    fn dial_self(&mut self, host: &str, server: ServerId) -> [LinkId; 2] {
-        let address = format!("{host}:{}", self.listener.local_addr().unwrap().port());
-        let dialled = self.links.dial(&address, server, Caller::Server(SERVER), ());
-        self.run_until(|this| this.links.remote_address(dialled).is_some());
-        [dialled, self.accept()]
-    }
-
-    fn open_pair(&mut self) -> [LinkId; 2] {
-        let pair = self.dial_self("localhost", SERVER.server);
-        assert!(matches!([self.next().1, self.next().1], [Event::Open, Event::Open]));
-        pair
-    }
-
-    fn frames(&self) -> Vec<&[u8]> {
-        let frames = self.seen.iter().map(|(_, event)| match event {
-            Event::Frame(bytes) => &bytes[..],
-            other => panic!("expected a frame, saw {other:?}"),
-        });
-        frames.collect()
-    }
-}
+use crate::harness::{Event, Loop, PATIENCE, SERVER};
 
 /// Writes as much of `bytes` as the socket takes now, and keeps the rest.
 fn offer(mut socket: &TcpStream, bytes: &mut &[u8]) {
