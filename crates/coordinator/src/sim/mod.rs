@@ -115,8 +115,9 @@ fn run(seed: u64, without: Option<Guard>) -> Result<Totals, String> {
         })
     };
     let thread = thread::spawn(move || match without {
+        #[cfg(debug_assertions)]
         Some(guard) => guard.without(simulate),
-        None => simulate(),
+        _ => simulate(),
     });
     thread.join().unwrap_or_else(|_| Err("a panic".into()))
 }
@@ -145,6 +146,7 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 fn each_guard_is_missed_when_it_is_off() {
     // A request that crosses between sets splits the history in only one seed of a thousand.
     for (guard, failure) in [

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::SUSPECT;
 use onecopy_sim::Fault::*;
-use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Promise, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::{Duty, PAGE};
 use onecopy_wire::session::{Failure, Placement};
 
-use crate::guards::needs;
 use crate::script::*;
 
 const BLOCKS: u64 = 200;
@@ -61,8 +59,12 @@ fn writes_aimed_at_a_resync_leave_the_mirrors_equal() -> Verdict {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 fn a_newcomer_that_had_no_room_for_a_write_does_not_join_without_its_block() {
-    needs(Guard::CompleteHasNoGap, Promise::Saved, || {
+    use onecopy_protocol::guard::Guard;
+    use onecopy_sim::Promise;
+
+    crate::guards::needs(Guard::CompleteHasNoGap, Promise::Saved, || {
         let mut sim = returning(Config { sync_delay: ms(20), ..config() }, Crash(S1), 1)?;
         sim.inject(&[StallReads(0), SmallReserve(1), StallSyncs(1)])?;
         sim.run_to(|sim| sim.duty(1) == Duty::CatchingUp)?;

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use super::directories;
 use super::driver::block;
 use super::model::{Change, Model, SHARDS, shards};
-use super::tier_rig::{DISK, FLASH, FLASH_BLOCKS, Rig, STEP, options};
+use super::tier_rig::{DISK, FLASH, FLASH_BLOCKS, Rig, options};
 use crate::device::FILE_NAME;
 use crate::{DISK_DIR, StoreError, StoreOptions, TierOptions, Tiers};
 
@@ -125,7 +125,7 @@ fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
     }
     for number in 0..100 {
         rig.stage(Change::Write(block(number), (Version(1000 + number), None)));
-        rig.poll(STEP);
+        rig.poll(super::tier_rig::STEP);
         rig.publish_oldest();
     }
     rig.settle();
@@ -137,6 +137,7 @@ fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 fn discards_of_blocks_on_flash_reach_a_full_disk_past_the_blocks_that_cannot() {
     let dir = directory();
     let mut rig = Rig::filled(dir.path(), 200);
