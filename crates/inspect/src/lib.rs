@@ -1,5 +1,5 @@
-//! Looks into a running cluster: its health ([`status`]), one block's cached copy ([`locate`]), and
-//! every cached copy ([`audit`]).
+//! Looks into a running cluster: its health ([`status()`]), one block's cached copy ([`locate()`]),
+//! and every cached copy ([`audit()`]).
 //!
 //! Copies are found in the frames and slots themselves, and the directory is only checked against
 //! them. Nothing here changes the cluster or pauses it, no call waits without a limit, and a process
