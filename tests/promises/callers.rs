@@ -1,19 +1,18 @@
-//! The load: callers that use NBD, the library and the command line, and record every call.
+//! Callers that use NBD, the library and the command line, and record every call.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Client, ClusterFile, Error, Options, Placement, Version, Volume};
+use onecopy_client::{Client, ClusterFile, Error, Options, Placement, Request, Version, Volume};
 use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 
 use crate::judge::{Call, Outcome, Record, Register, now};
 use crate::nbd::Nbd;
-use crate::rig::{Cli, Process, Rig};
+use crate::rig::{Cli, Process};
 
 pub const BLOCK: usize = 8192;
 pub const VOLUME: &str = "promises";
@@ -62,7 +61,7 @@ pub fn make_volume(cli: &Cli) -> Vec<u64> {
     (0..BLOCKS / STRIPE).flat_map(|stripe| [shard(stripe * STRIPE); STRIPE as usize]).collect()
 }
 
-fn open(file: &Path) -> Volume {
+pub fn open(file: &Path) -> Volume {
     open_with(file, VOLUME, Options { cache: 1 << 20, ..Options::default() })
 }
 
@@ -80,13 +79,27 @@ pub fn final_reads(file: &Path) -> Vec<Call> {
     caller.record.calls
 }
 
+fn new_value() -> u64 {
+    static VALUES: AtomicU64 = AtomicU64::new(1);
+    VALUES.fetch_add(1, Relaxed)
+}
+
+fn kind_of<T>(write: Result<T, Error>) -> fn(u64) -> Outcome {
+    match write {
+        Ok(_) => Outcome::Wrote,
+        Err(Error::Conflict { .. }) => Outcome::Refused,
+        Err(error) if error.is_outcome_unknown() => Outcome::MayHaveWritten,
+        Err(_) => Outcome::WriteFailed,
+    }
+}
+
 pub struct Caller {
     node: Process,
-    record: Record,
+    pub record: Record,
 }
 
 impl Caller {
-    fn new(node: Process) -> Self {
+    pub fn new(node: Process) -> Self {
         Self { node, record: Record::default() }
     }
 
@@ -106,13 +119,12 @@ impl Caller {
         register: Register,
         write: impl FnOnce(&[u8]) -> fn(u64) -> Outcome,
     ) -> Outcome {
-        static VALUES: AtomicU64 = AtomicU64::new(1);
-        let value = VALUES.fetch_add(1, Relaxed);
+        let value = new_value();
         let bytes = bytes_of(register, value);
         self.call(register, || write(&bytes)(value))
     }
 
-    fn use_nbd(&mut self, socket: &Path, connection: &mut Option<Nbd>, writes: f64) {
+    pub fn use_nbd(&mut self, socket: &Path, connection: &mut Option<Nbd>, writes: f64) {
         let register =
             if random_bool(0.05) { sector(random_range(0..SECTORS)) } else { block(some_block()) };
         self.ask_nbd(socket, connection, register, random_bool(writes));
@@ -140,7 +152,7 @@ impl Caller {
         connection.take_if(|_| outcome.is_error());
     }
 
-    fn use_library(&mut self, volume: &Volume) {
+    pub fn use_library(&mut self, volume: &Volume) {
         self.use_block(volume, some_block());
     }
 
@@ -168,24 +180,29 @@ impl Caller {
         };
         let outcome = self.write(block(number), |bytes| {
             let bytes: &[u8; BLOCK] = bytes.try_into().unwrap();
-            let result = match placement {
+            kind_of(match placement {
                 Some(placement) => volume.write_with(number, bytes, placement),
                 None => volume.write_if(number, bytes, version),
-            };
-            match result {
-                Ok(_) => Outcome::Wrote,
-                Err(Error::Conflict { .. }) => Outcome::Refused,
-                Err(error) if error.is_outcome_unknown() => Outcome::MayHaveWritten,
-                Err(_) => Outcome::WriteFailed,
-            }
+            })
         });
         if let (None, Outcome::Wrote(new)) = (placement, outcome) {
             self.record.swaps.insert(new, old);
         }
     }
 
+    pub fn write_batch(&mut self, volume: &Volume, numbers: &[u64]) {
+        let values = Vec::from_iter(numbers.iter().map(|&number| (number, new_value())));
+        let bytes = Vec::from_iter(values.iter().map(|&(at, value)| bytes_of(block(at), value)));
+        let write = |at: usize| Request::Write(numbers[at], &bytes[at], Placement::Evict.into());
+        let (start, results, end) = (now(), volume.batch((0..numbers.len()).map(write)), now());
+        for ((number, value), result) in values.into_iter().zip(results) {
+            let (node, register, outcome) = (self.node, block(number), kind_of(result)(value));
+            self.record.calls.push(Call { node, register, start, end, outcome });
+        }
+    }
+
     /// Never waits for a server, so it sees whatever a node that is cut off would still answer.
-    fn peek(&mut self, volume: &Volume) {
+    pub fn peek(&mut self, volume: &Volume) {
         let number = hot_block();
         let (start, page, end) = (now(), volume.cached(number), now());
         let (node, register) = (self.node, block(number));
@@ -200,7 +217,7 @@ impl Caller {
         thread::sleep(Duration::from_millis(1));
     }
 
-    fn count_copies(&mut self, cli: &Cli) {
+    pub fn count_copies(&mut self, cli: &Cli) {
         match cli.run(&format!("where {VOLUME} {} --json", hot_block())) {
             Ok(json) => {
                 let answer: serde_json::Value = serde_json::from_slice(&json).unwrap();
@@ -217,84 +234,9 @@ impl Caller {
     }
 
     /// In the middle of a fault an audit may be incomplete, but may find nothing.
-    fn audit(&mut self, cli: &Cli) {
+    pub fn audit(&mut self, cli: &Cli) {
         let audit = cli.json("audit");
         self.record.audits.extend(audit.is_object().then_some(audit));
         thread::sleep(Duration::from_millis(500));
-    }
-}
-
-#[derive(Default)]
-pub struct Load {
-    pub libraries: Vec<(Process, Volume)>,
-    stop: Arc<AtomicBool>,
-    threads: Vec<JoinHandle<Record>>,
-}
-
-impl Load {
-    /// Starts callers that never pause.
-    pub fn start(rig: &Rig, sockets: &[PathBuf]) -> Self {
-        let mut load = Self::idle(rig);
-        for (id, socket) in sockets.iter().enumerate() {
-            for writes in [0.0, 0.3, 0.3, 0.8] {
-                let (socket, mut nbd) = (socket.clone(), None);
-                load.repeat(Process::Gateway(id), move |it| it.use_nbd(&socket, &mut nbd, writes));
-            }
-        }
-        for (node, volume) in load.libraries.clone() {
-            for step in
-                [Caller::use_library, Caller::use_library, Caller::use_library, Caller::peek]
-            {
-                let volume = volume.clone();
-                load.repeat(node, move |it| step(it, &volume));
-            }
-        }
-        for step in [Caller::count_copies, Caller::audit] {
-            let cli = rig.cli.clone();
-            load.repeat(Process::Library, move |it| step(it, &cli));
-        }
-        load
-    }
-
-    /// Adds a node that caches more blocks than an audit takes at a time.
-    pub fn hoard(&mut self, cli: &Cli) {
-        cli.ok("volume create hoard --size 1GiB");
-        let volume = open_with(&cli.file, "hoard", Options::default());
-        let refill = move || volume.read_many(0..4096).map(drop);
-        refill().unwrap();
-        assert!(cli.json("audit")["copies"].as_u64() >= Some(4096), "the audit missed some");
-        self.repeat(Process::Library, move |_| {
-            refill().ok();
-            thread::sleep(Duration::from_secs(1));
-        });
-    }
-
-    /// The nodes of this process, without callers.
-    pub fn idle(rig: &Rig) -> Self {
-        let libraries = [Process::Library, Process::Far].map(|it| (it, open(&rig.file_of(it))));
-        Self { libraries: libraries.into(), ..Self::default() }
-    }
-
-    pub fn repeat(&mut self, node: Process, mut step: impl FnMut(&mut Caller) + Send + 'static) {
-        let stop = self.stop.clone();
-        self.threads.push(thread::spawn(move || {
-            let mut caller = Caller::new(node);
-            while !stop.load(Relaxed) {
-                step(&mut caller);
-            }
-            caller.record
-        }));
-    }
-
-    pub fn stop(self) -> Record {
-        self.stop.store(true, Relaxed);
-        let mut whole = Record::default();
-        for part in self.threads.into_iter().map(|thread| thread.join().unwrap()) {
-            whole.calls.extend(part.calls);
-            whole.swaps.extend(part.swaps);
-            whole.copies.extend(part.copies);
-            whole.audits.extend(part.audits);
-        }
-        whole
     }
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 use onecopy_client::Volume;
 use rand::random_range;
 
-use crate::callers::{Caller, Load, VOLUME, block, hot_blocks};
+use crate::callers::{Caller, VOLUME, block, hot_blocks};
+use crate::load::Load;
 use crate::rig::{Cli, Process};
 
 const READERS: usize = 5;

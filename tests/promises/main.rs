@@ -32,6 +32,7 @@ mod callers;
 mod crowd;
 mod faults;
 mod judge;
+mod load;
 mod nbd;
 mod planted;
 mod refusals;
@@ -45,10 +46,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, thread};
 
-use callers::{Load, final_reads};
+use callers::final_reads;
 use crowd::Crowd;
 use faults::Fault;
 use judge::{Outage, now};
+use load::Load;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rig::{Cli, GATEWAYS, Rig, SERVERS};
@@ -79,6 +81,7 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
     let shards = callers::make_volume(&rig.cli);
     let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
     let mut load = Load::start(&rig, &sockets);
+    load.sweep(&shards);
     load.hoard(&rig.cli);
     let crowd = Crowd::gather(&mut load, &sockets);
 

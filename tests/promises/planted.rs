@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use crate::callers::{BLOCK, Load, block, bytes_of, decode, final_reads, make_volume};
+use crate::callers::{BLOCK, block, bytes_of, decode, final_reads, make_volume};
 use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, WriteFailed, Wrote};
 use crate::judge::{Call, Excused, Outage, Record, judge};
+use crate::load::Load;
 use crate::rig::Process::{self, Coordinator, Gateway, Server};
 use crate::rig::{Rig, within_a_minute};
 
