@@ -18,7 +18,7 @@ const JOURNAL_RESERVE: i64 = 128;
 /// And one more for this many in use, so that the journal can always be rewritten.
 const USED_PER_RESERVED: i64 = 128;
 const GROWTH: Slot = 256;
-/// There the caller's thread does it, at a few microseconds a slot.
+/// On tmpfs the caller's thread grows the file, at a few microseconds a slot.
 const GROWTH_IN_MEMORY: Slot = 16;
 /// Leaves numbers for slots that are taken before the file has them.
 const MAX_SLOTS: Slot = Slot::MAX - (1 << 24);
