@@ -56,3 +56,8 @@ which are out of room all the time.
 A second trap showed in the same test. A full disk got no resync, so one that was out of sync never heard of the discards
 that would have freed it, and its shards stayed unprotected for good. A whole resync would not do, since writes wait for
 a newcomer and would fail. It now gets a *relief*: the same comparison, but only the discards, and no writes meanwhile.
+
+Two more showed only on a real file system: a 300 MiB tmpfs under `up`, filled through NBD, restarted and then freed by a
+shrink. A restart takes unwritten space for a hole, and asking for the whole reserve at once then got none of it back, so
+the store falls back to steps. And the servers took the last byte, which stopped the coordinators beside them, so a growing
+file leaves 4 MiB. Only the first has a test, as the second needs a small file system. Refilling a hole may still take those 4 MiB.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek, statfs};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};
 use rustix::io::Errno;
 
 use super::aio::Aio;
@@ -18,6 +18,10 @@ use crate::error::Unusable;
 
 /// The file's name in the data directory.
 pub const FILE_NAME: &str = "blocks";
+
+/// What a growing file leaves of its file system. A coordinator may share that, and without it no
+/// volume could be deleted to make room.
+const LEFT_FOR_OTHERS: u64 = 4 << 20;
 
 /// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
 pub struct FileDevice {
@@ -78,6 +82,14 @@ impl Device for FileDevice {
     }
 
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {
+        let (growth, usage) = (slots.end.saturating_sub(self.slots()?), fstatvfs(&self.file)?);
+        // A file system with no limit reports no blocks.
+        let is_tight = usage.f_blocks > 0
+            && usage.f_bavail.saturating_mul(usage.f_frsize)
+                < byte_offset(growth) + LEFT_FOR_OTHERS;
+        if growth > 0 && is_tight {
+            return Err(Errno::NOSPC.into());
+        }
         self.allocate(FallocateFlags::empty(), slots)
     }
 
