@@ -6,9 +6,11 @@ mod credentials;
 mod nonsense;
 mod pests;
 mod privacy;
+mod raw_node;
 mod rights;
 mod rotation;
 mod timings;
+mod trust;
 #[path = "../server/wire.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]
 mod wire;

@@ -1,73 +1,20 @@
 //! Servers and coordinators hold each caller to its role, even one that does not use the library.
 
 use std::path::Path;
-use std::thread;
-use std::time::Duration;
 
-use onecopy_client::{Client, EngineOptions, EngineVolume, Placement, Source};
-use onecopy_cluster::{ClusterFile, Control};
+use onecopy_client::{EngineOptions, EngineVolume, Placement};
+use onecopy_cluster::Control;
 use onecopy_wire::frame::{self, Caller};
 use onecopy_wire::inspect::{Answer, Query, Scope};
-use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::session::{
-    Action, Failure, Grant, Notice, Reason, Reply, Request, ToNode, ToServer, Write,
-};
+use onecopy_wire::session::{Action, Failure, ToServer, Write};
 use onecopy_wire::{
-    BLOCK_SIZE, BlockAddr, Bytes, Content, Incarnation, Member, NodeId, ServerId, ShardId, Term,
-    Time, Version, ZERO_BLOCK,
+    BLOCK_SIZE, Content, Incarnation, Member, NodeId, ServerId, ShardId, Time, Version, ZERO_BLOCK,
 };
 
-use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::common::{pattern, server};
+use crate::raw_node::RawNode;
 use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, command_for, file_for, issue};
-
-/// A node that speaks the wire format by hand, about block 0 of one volume.
-struct RawNode {
-    wire: Wire,
-    map: ClusterMap,
-    addr: BlockAddr,
-}
-
-impl RawNode {
-    fn connect(file: &ClusterFile, volume: &str) -> Self {
-        let map = Control::new(file).map().unwrap();
-        let addr = BlockAddr::new(map.volumes.named(volume).unwrap().id, 0);
-        let primary = map.locate(addr).primary.unwrap().server;
-        Self { wire: Wire::open(file, primary, node(rand::random(), 1)), map, addr }
-    }
-
-    /// Repeats a request until it is answered, and gives the grant or the failure.
-    fn ask(&mut self, action: Action<'_>) -> Result<Option<Grant>, Failure> {
-        let (addr, term) = (self.addr, self.map.locate(self.addr).term);
-        let volumes_revision = self.map.volumes.revision;
-        let request = Request { id: 1, addr, term, volumes_revision, generation: None, action };
-        let mut answer = None;
-        eventually("an answer", || {
-            self.wire.send(&ToServer::Request(request));
-            loop {
-                let body = self.wire.next_body().unwrap();
-                let ToNode::Reply { grant, reply, .. } = frame::decode(&body).unwrap() else {
-                    continue;
-                };
-                answer = match reply {
-                    Reply::Busy => return false,
-                    Reply::Failed(failure) => Some(Err(failure)),
-                    _ => Some(Ok(grant)),
-                };
-                return true;
-            }
-        });
-        answer.unwrap()
-    }
-
-    /// Returns once the server has handled all that was sent.
-    fn sync(&mut self) {
-        self.wire.send(&ToServer::Renew { asked: Time(1) });
-        while !matches!(frame::decode(&self.wire.next_body().unwrap()), Ok(ToNode::Renewed { .. }))
-        {
-        }
-    }
-}
 
 fn write_zeros() -> Action<'static> {
     Action::Write(Write {
@@ -189,116 +136,4 @@ fn a_node_cannot_take_the_id_of_another() {
         wire.send(&ToServer::Renew { asked: Time(1) });
         wire.next_body().expect("both stay connected");
     }
-}
-
-/// Reclaims block 0 with the checksum of zeros, gives zeros back as its bytes, and returns what
-/// another node then reads. Any node could make other bytes fit the true checksum just as well.
-fn read_after_planting(cluster: &TestCluster, credential: &str, reason: Reason) -> Vec<u8> {
-    let file = file_for(cluster, &issue(cluster, credential).0);
-    let volume = cluster.client(0).volume("db").unwrap();
-    let version = volume.write_with(0, &pattern(0, 0), Placement::Uncached).unwrap();
-    let mut planter = RawNode::connect(&file, "db");
-    let reclaim = Action::Reclaim { version, checksum: Content::of(&ZERO_BLOCK).checksum };
-    let token = planter.ask(reclaim).unwrap().expect("the block has no other copy").token;
-    let (addr, bytes) = (planter.addr, Some(Bytes(&ZERO_BLOCK)));
-    planter.wire.send(&ToServer::Notice(Notice { addr, token, reason, hits: 9, bytes }));
-    planter.sync();
-    volume.scan(0).unwrap().to_vec()
-}
-
-#[test]
-fn a_reader_cannot_plant_bytes_by_an_eviction_or_a_surrender() {
-    let cluster = cluster_with_volumes();
-    for reason in [Reason::Evicted, Reason::Recalled, Reason::Scanned] {
-        let read = read_after_planting(&cluster, "node reports --volumes db --read-only", reason);
-        assert!(read == pattern(0, 0), "planted by {reason:?}");
-    }
-    let read = read_after_planting(&cluster, "node app --volumes db", Reason::Evicted);
-    assert!(read == ZERO_BLOCK, "the same steps work for a writer, so they test something");
-}
-
-#[test]
-fn a_reader_cannot_plant_bytes_by_a_lend() {
-    // Flash is so slow that the holder answers first.
-    let flash_latency = Some(Duration::from_millis(500));
-    let cluster = TestCluster::with(&onecopy_launch::Spec { flash_latency, ..Default::default() });
-    cluster.onecopy("volume create db --size 1MiB").ok();
-    let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
-    let volume = cluster.client(0).volume("db").unwrap();
-    let version = volume.write_with(0, &pattern(0, 0), Placement::Uncached).unwrap();
-    let mut planter = RawNode::connect(&file, "db");
-    let reclaim = Action::Reclaim { version, checksum: Content::of(&ZERO_BLOCK).checksum };
-    let token = planter.ask(reclaim).unwrap().expect("the block has no other copy").token;
-
-    let reading = thread::spawn(move || volume.scan(0).unwrap().to_vec());
-    let (addr, bytes) = (planter.addr, Some(Bytes(&ZERO_BLOCK)));
-    while !reading.is_finished() {
-        planter.wire.send(&ToServer::Lend { addr, token, hits: 0, bytes });
-        planter.sync();
-    }
-    assert!(reading.join().unwrap() == pattern(0, 0));
-}
-
-#[test]
-fn a_readers_evictions_still_reach_storage_ram() {
-    let cluster = cluster_with_volumes();
-    fill(&cluster.client(0).volume("db").unwrap(), 0..1, 0, Placement::Uncached);
-    let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
-    let volume = Client::connect(&file, Default::default()).unwrap().volume("db");
-    let volume = volume.unwrap();
-    assert_eq!(volume.read(0).unwrap().source(), Source::Flash);
-    eventually("it is reloaded", || {
-        volume.read(0).unwrap();
-        volume.evict(0);
-        cluster.onecopy("where db 0").ok().contains("in the RAM of server")
-    });
-    assert_eq!(volume.read(0).unwrap().source(), Source::Ram);
-    assert_holds(&volume, 0..1, 0);
-}
-
-#[test]
-fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
-    let mut cluster = cluster_with_volumes();
-    let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
-    let before = Control::new(&file).map().unwrap().shards;
-    let mut readers = Vec::from_iter((0..4).map(|id| Wire::open(&file, ServerId(0), node(id, 1))));
-    for _ in 0..20 {
-        readers.iter_mut().for_each(|wire| wire.send(&ToServer::CannotReach(ServerId(1))));
-        thread::sleep(Duration::from_millis(100));
-    }
-    let terms = |shards: &[ShardEntry]| Vec::from_iter(shards.iter().map(|it| it.term));
-    assert_eq!(terms(&Control::new(&file).map().unwrap().shards), terms(&before));
-
-    for (shard, entry) in (0..).map(ShardId).zip(&before) {
-        let seen = Version(Version::start_of(entry.term).0 + 1_000_000);
-        readers[0].send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
-    }
-    readers[0].send(&ToServer::Renew { asked: Time(1) });
-    readers[0].next_body().unwrap();
-    cluster.kill(server(1));
-    let volume = cluster.client(0).volume("db").unwrap();
-    fill(&volume, 0..1024, 0, Placement::Uncached);
-    cluster.restart(server(1)).unwrap();
-    cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
-}
-
-#[test]
-fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
-    let mut cluster = cluster_with_volumes();
-    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
-    let shards = || Control::new(&file).map().unwrap().shards;
-    cluster.kill(server(1));
-    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
-    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
-    let before = shards();
-    cluster.restart(server(0)).unwrap();
-    let reader = cluster.client(0).volume("db").unwrap();
-    assert_holds(&reader, 0..1, 0);
-
-    let mut witness = RawNode::connect(&file, "db");
-    let ShardEntry { shard, term, .. } = *witness.map.locate(witness.addr);
-    let seen = Version(Version::start_of(before[shard.0 as usize].term).0 + 1_000_000);
-    witness.wire.send(&ToServer::Witness { shard, term, seen });
-    witness.sync();
-    assert!(reader.read(0).unwrap_err().to_string().contains("missing acknowledged writes"));
 }

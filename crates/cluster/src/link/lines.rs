@@ -1,0 +1,120 @@
+//! A link's threads: each stays connected to one coordinator, and passes on what it says.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+
+use super::{Shared, send_or_hang_up};
+use crate::connection::{Connection, Failure, after};
+use crate::messages::{FromLink, KEEPALIVE, Mark, Purpose, ToLink};
+use crate::{ControlError, CoordinatorEntry};
+
+/// A coordinator that has been silent for this long is dialled again.
+const SILENCE: Duration = KEEPALIVE.saturating_mul(3);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+impl Shared {
+    /// Starts a thread for each coordinator that has none.
+    pub fn dial_members(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        for to in self.roster.panel().members {
+            state.failures.entry(to.id).or_insert_with(|| {
+                let (shared, entry) = (Arc::clone(self), to.clone());
+                thread::Builder::new()
+                    .name("map-link".into())
+                    .spawn(move || shared.stay_connected(&entry))
+                    .expect("the system can start a thread");
+                (to, Failure::Silent)
+            });
+        }
+    }
+
+    fn stay_connected(self: &Arc<Self>, to: &CoordinatorEntry) {
+        let mut pause = FIRST_PAUSE;
+        let mut warned = None;
+        loop {
+            let dialled = Instant::now();
+            let Err(failure) = self.listen(to) else { return };
+            if dialled.elapsed() >= SILENCE {
+                (pause, warned) = (FIRST_PAUSE, None);
+            }
+            if failure.needs_operator() && warned != Some(failure.to_string()) {
+                let CoordinatorEntry { id, address, .. } = to;
+                tracing::warn!("coordinator {id} at {address}: {failure}");
+                warned = Some(failure.to_string());
+            }
+            let is_member = self.roster.panel().ids().contains(&to.id);
+            // A call may have heard of this one's successor.
+            self.dial_members();
+            let mut state = self.state.lock();
+            state.lines.remove(&to.id);
+            if !is_member {
+                state.failures.remove(&to.id);
+                return;
+            }
+            state.failures.insert(to.id, (to.clone(), failure));
+            self.changed.notify_all();
+            // At random, so that a thousand links do not dial a restarted coordinator at once.
+            let wait = pause.mul_f64(rand::random_range(0.5..1.0));
+            self.changed.wait_while_for(&mut state, |state| !state.dropped, wait);
+            if state.dropped {
+                return;
+            }
+            pause = (pause * 5 / 4).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// Serves one connection until it fails, or the link is dropped.
+    fn listen(self: &Arc<Self>, to: &CoordinatorEntry) -> Result<(), Failure> {
+        let mut connection =
+            Connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
+        self.dial_members();
+        let stream = connection.stream();
+        self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
+        while !self.state.lock().dropped {
+            match connection.receive(after(SILENCE))? {
+                ToLink::Leading(reign) => {
+                    let mut state = self.state.lock();
+                    state.lines.insert(to.id, (Arc::clone(&stream), Some(reign)));
+                    let (seen, has_map) = (state.mark, state.first_map.is_some());
+                    let watch = FromLink::Watch { interest: self.interest, seen, has_map };
+                    send_or_hang_up(&stream, &watch);
+                }
+                ToLink::NotLeading(reason) => {
+                    let mut state = self.state.lock();
+                    state.lines.insert(to.id, (Arc::clone(&stream), None));
+                    state.failures.insert(to.id, (to.clone(), Failure::TryAgain(reason)));
+                }
+                ToLink::Update(mark, update) => self.deliver(mark, update),
+                ToLink::StillHere => {}
+                ToLink::SetBack => {
+                    self.state.lock().is_set_back = true;
+                    return Err(Failure::Rejected(ControlError::SetBack.to_string()));
+                }
+            }
+            self.state.lock().release_proposals(&stream);
+        }
+        Ok(())
+    }
+
+    fn deliver(&self, mark: Mark, update: MapUpdate) {
+        self.credential.note_revoked(&update.revoked);
+        let mut state = self.state.lock();
+        state.mark = state.mark.max(Some(mark));
+        if state.first_map.is_none() {
+            let MapUpdate { shards, volumes, servers, revoked } = update;
+            let (volumes, servers) = (volumes.unwrap_or_default(), servers.unwrap_or_default());
+            state.first_map = Some(ClusterMap { shards, volumes, servers, revoked });
+            self.changed.notify_all();
+        } else {
+            drop(state);
+            let mut on_update = self.on_update.lock();
+            // Read under that lock, so that the owner never sees it go back.
+            let mark = self.state.lock().mark.unwrap_or(mark);
+            on_update(mark, update);
+        }
+    }
+}
