@@ -151,3 +151,27 @@ fn a_batch_completes_through_its_descriptor() {
     assert!(discarded.is_ok() && matches!(short, Err(Error::WrongLength(5))));
     assert!(matches!(past_end, Err(Error::Failed { cause: Failure::OutOfRange { .. }, .. })));
 }
+
+#[test]
+fn a_full_queue_refuses_until_collected_and_a_flush_sends_it() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Shared).unwrap();
+    let mut queue = engine.queue(2).unwrap();
+    for block in 0..2 {
+        assert!(!queue.is_full());
+        let bytes = content(block, 1);
+        queue
+            .submit(block, EngineRequest::Write(block, &bytes, Placement::Uncached.into()))
+            .unwrap();
+    }
+    queue.flush();
+    let other = setup.pool();
+    eventually("another node sees both writes", || {
+        (0..2).all(|block| other.scan(block).unwrap()[..] == content(block, 1))
+    });
+
+    assert!(queue.is_full());
+    assert!(matches!(queue.submit(2, EngineRequest::Take(2)), Err(Error::QueueFull)));
+    queue.wait(PATIENCE).unwrap().result.unwrap();
+    assert!(!queue.is_full());
+}
