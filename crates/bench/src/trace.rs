@@ -9,6 +9,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use csv_core::{ReaderBuilder, Terminator};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use lzma_rust2::XzReader;
 use onecopy_wire::BlockAddr;
@@ -20,7 +21,7 @@ const HEADER: [&str; 3] = ["node", "op", "block"];
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
 /// No text starts with this byte, and every xz stream does.
 const XZ_FIRST_BYTE: u8 = 0xfd;
-const MAX_LINE_BYTES: u64 = 1024;
+const MAX_LINE_BYTES: usize = 1024;
 /// A trace is held in memory, and this many accesses take up to 8 GB.
 const MAX_ACCESSES: usize = 200_000_000;
 
@@ -116,12 +117,12 @@ fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
     let (mut rows, mut buffer, mut columns) = (Vec::new(), Vec::new(), None);
     for number in 1.. {
         buffer.clear();
-        if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut buffer)? == 0 {
+        if input.by_ref().take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut buffer)? == 0 {
             break;
         }
         let text = String::from_utf8_lossy(&buffer);
         let line = Line { number, text: text.trim_end_matches(['\r', '\n']) };
-        if buffer.len() as u64 == MAX_LINE_BYTES {
+        if buffer.len() == MAX_LINE_BYTES {
             return Err(line.expected("a short line that ends in LF or CRLF", line.text));
         } else if line.is_blank() {
             continue;
@@ -129,7 +130,7 @@ fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
             return Err(
                 line.expected("the end, as a trace has at most 200 million accesses", line.text)
             );
-        } else if let Some(columns) = &columns {
+        } else if let Some(columns) = &mut columns {
             rows.push(line.row(columns)?);
         } else {
             let found = SEPARATORS.into_iter().find_map(|separator| line.columns(separator));
@@ -142,10 +143,42 @@ fn read_rows(bytes: impl Read) -> Result<Vec<Row>, TraceError> {
 
 /// What the header says of the lines that follow.
 struct Columns {
-    separator: char,
+    splitter: Splitter,
     count: usize,
     /// The place of each of [`HEADER`].
     places: [usize; 3],
+}
+
+/// Takes one line at a time, so that errors have the right line and a stray quote swallows no other.
+struct Splitter {
+    reader: csv_core::Reader,
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Splitter {
+    fn new(separator: char) -> Self {
+        let reader = ReaderBuilder::new()
+            .delimiter(separator as u8)
+            .terminator(Terminator::Any(b'\n'))
+            .build();
+        Self { reader, bytes: Vec::new(), ends: vec![0; MAX_LINE_BYTES + 1] }
+    }
+
+    /// A line whose last quote is not closed has none.
+    fn fields(&mut self, line: &str) -> impl Iterator<Item = &str> {
+        let Self { reader, bytes, ends } = self;
+        bytes.resize(line.len() + 1, 0);
+        let (_, _, length, count) = reader.read_record(line.as_bytes(), bytes, ends);
+        let (_, _, _, last) = reader.read_record(b"\n", &mut bytes[length..], &mut ends[count..]);
+        let (bytes, mut start) = (&bytes[..], 0);
+        ends[..last * (count + 1)].iter().map(move |&end| {
+            let field = &bytes[std::mem::replace(&mut start, end)..end];
+            let field = str::from_utf8(field).expect("it was split at ASCII").trim();
+            // Quotes after a space are not CSV's, but people type them.
+            field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(field).trim()
+        })
+    }
 }
 
 struct Line<'a> {
@@ -159,28 +192,21 @@ impl Line<'_> {
         self.text.chars().all(|c| c.is_whitespace() || c == '"' || SEPARATORS.contains(&c))
     }
 
-    /// No field that counts holds a separator, and a line with one field too many is refused, so
-    /// splitting is all that CSV needs.
-    fn fields(&self, separator: char) -> impl Iterator<Item = &str> {
-        self.text.split(separator).map(str::trim).map(|field| {
-            field.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(field).trim()
-        })
-    }
-
     /// `None` unless it is a header that names each column once.
     fn columns(&self, separator: char) -> Option<Columns> {
-        let names = Vec::from_iter(self.fields(separator).map(str::to_ascii_lowercase));
+        let mut splitter = Splitter::new(separator);
+        let names = Vec::from_iter(splitter.fields(self.text).map(str::to_ascii_lowercase));
         let place = |name| {
             let first = names.iter().position(|it| it == name);
             first.filter(|_| first == names.iter().rposition(|it| it == name))
         };
         let [node, op, block] = HEADER.map(place);
-        Some(Columns { separator, count: names.len(), places: [node?, op?, block?] })
+        Some(Columns { splitter, count: names.len(), places: [node?, op?, block?] })
     }
 
-    fn row(&self, columns: &Columns) -> Result<Row, TraceError> {
+    fn row(&self, columns: &mut Columns) -> Result<Row, TraceError> {
         let (mut wanted, mut count) = ([""; 3], 0);
-        for field in self.fields(columns.separator) {
+        for field in columns.splitter.fields(self.text) {
             if let Some(index) = columns.places.iter().position(|&place| place == count) {
                 wanted[index] = field;
             }
@@ -236,6 +262,7 @@ mod tests {
             PLAIN.replace(',', "\t").into(),
             PLAIN.replace('\n', ",\n").into(),
             "note\tblock\top\tnode\n\t900\tR\t7\na, b\t5\tW\t2\n\t5\tS\t7\n".into(),
+            "node,op,block,note\n7,R,900,\"a, \"\"b\"\"\"\n2,W,5,\n7,S,5,c\n".into(),
             PLAIN.to_uppercase().into(),
             PLAIN.to_lowercase().into(),
             PLAIN.trim_end().into(),
@@ -253,7 +280,8 @@ mod tests {
     #[test]
     fn anything_else_names_its_line() {
         let long = format!("0,R,{}1", "0".repeat(2000));
-        let bad = ["0,X,1", "0,R", "0,R,1,2", "-1,R,1", "0,R,1.5", "0,R,1099511627776", &long];
+        let bad =
+            ["0,X,1", "0,R", "0,R,1,2", "-1,R,1", "0,R,1.5", "0,R,\"1", "0,R,1099511627776", &long];
         for line in bad {
             let text = format!("node,op,block\r\n\r\n0,R,1\r\n{line}\r\n");
             let error = Trace::read(text.as_bytes()).unwrap_err().to_string();
