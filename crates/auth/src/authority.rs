@@ -17,7 +17,7 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::credential::read_private;
 use crate::pass::CLAIMS_OID;
-use crate::{CredentialError, Holder, Pass, tls};
+use crate::{CredentialError, Holder, Pass, tls, write_whole};
 
 const KEY_FILE: &str = "authority.key";
 /// Every certificate that was issued, so that a replaced or lost one can still be revoked.
@@ -116,12 +116,6 @@ fn params(name: &str, host_names: impl IntoIterator<Item = String>) -> Certifica
 
 /// Replaces a file in one step. At no moment can another user read it.
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
-    let write = || -> io::Result<()> {
-        let draft = path.with_added_extension(format!("{:08x}", rand::random::<u32>()));
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)
-    };
-    write().map_err(|cause| CredentialError::Write { path: path.into(), cause })
+    write_whole(path, text.as_bytes(), 0o600)
+        .map_err(|cause| CredentialError::Write { path: path.into(), cause })
 }

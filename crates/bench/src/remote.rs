@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use onecopy_auth::{Credential, Holder, MAX_RECORD, Stream};
 use onecopy_cluster::{ClusterFile, Role};
-use onecopy_net::socket::{self, Port};
+use onecopy_net::socket::{self, ClosedPort};
 
 use crate::progress::note;
 
@@ -109,8 +109,8 @@ pub(crate) fn gather(
 ) -> Result<Vec<Line>> {
     let credential = cluster.credential_of(role(cluster)).context("--listen needs this key")?;
     socket::raise_open_files_limit()?;
-    let listener = Port::claim(address)
-        .and_then(Port::listen)
+    let listener = ClosedPort::claim(address)
+        .and_then(ClosedPort::listen)
         .with_context(|| format!("cannot listen on {address}; choose another --listen"))?;
     note(&format!("waiting for {nodes} nodes; start each with `onecopy bench --join HOST:PORT`"));
     let (sender, joined) = sync_channel(nodes as usize);

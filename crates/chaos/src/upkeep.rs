@@ -1,20 +1,18 @@
 //! The moves that an operator makes, and the background work that a run must not wait days for.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use onecopy_cluster::{ClusterFile, Role};
 use onecopy_inspect::Status;
-use onecopy_wire::{BLOCK_SIZE, ServerId};
+use onecopy_store::damage_one_in;
+use onecopy_wire::ServerId;
 
 use crate::kind::Kind;
 use crate::stage::{SETTLE_PATIENCE, Stage};
 
 /// One in so many of a disk's blocks rots.
-const ROT_GAP: usize = 50;
+const ROT_GAP: u64 = 50;
 
 /// `file`, with the times cut short that these kinds would wait for.
 pub fn hastened(file: &ClusterFile, kinds: &[Kind]) -> ClusterFile {
@@ -47,7 +45,7 @@ impl Stage {
     pub fn rot(&mut self, id: ServerId) -> Result<()> {
         let role = Role::Server(id);
         self.cluster.terminate(role)?;
-        let stored = spoil(&self.cluster.data_dir(role).join("blocks"))?;
+        let stored = damage_one_in(ROT_GAP, self.cluster.data_dir(role))?;
         self.cluster.restart(role)?;
         self.await_status(|status| status.settled)?;
         let mut goal = None;
@@ -57,21 +55,4 @@ impl Stage {
             scrubbed.is_some_and(|count| count >= *goal.get_or_insert(count + 3 * stored))
         })
     }
-}
-
-/// Flips a bit in some of a stopped store's blocks. Returns how many it may hold.
-fn spoil(path: &Path) -> Result<u64> {
-    let file = File::options().read(true).write(true).open(path)?;
-    let (mut slot, mut stored) = ([0; BLOCK_SIZE], 0);
-    for offset in (0..file.metadata()?.len()).step_by(BLOCK_SIZE) {
-        file.read_exact_at(&mut slot, offset)?;
-        // Heads and journal pages begin with a checksum and the format's name.
-        if !slot[4..].starts_with(b"1copy") && slot.iter().any(|&byte| byte != 0) {
-            if stored % ROT_GAP == 0 {
-                file.write_all_at(&[slot[0] ^ 1], offset)?;
-            }
-            stored += 1;
-        }
-    }
-    Ok(stored as u64)
 }

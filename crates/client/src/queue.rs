@@ -6,9 +6,8 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 use std::{fmt, io, mem};
 
-use onecopy_net::clock;
+use onecopy_net::{Bell, clock};
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{EventfdFlags, eventfd};
 
 use crate::engine::Recipient;
 use crate::hub::{Hub, Waiter, watch_sockets};
@@ -155,14 +154,15 @@ impl fmt::Debug for Queue {
 /// thread has read one for it.
 struct Doorbell {
     epoll: OwnedFd,
-    bell: OwnedFd,
+    bell: Bell,
 }
 
 impl Doorbell {
     fn new(hub: &Hub) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let bell = Bell::new()?;
         // It starts rung, as a `poll` from before it existed has not asked to be told.
-        let bell = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        bell.ring();
         epoll::add(&epoll, &bell, EventData::new_u64(0), EventFlags::IN)?;
         watch_sockets(&epoll, &hub.sockets)?;
         Ok(Self { epoll, bell })
@@ -170,8 +170,7 @@ impl Doorbell {
 
     fn take_or_ring_later(self: &Arc<Self>, mailbox: &Mailbox) -> Option<Delivery> {
         mailbox.take().or_else(|| {
-            // Fails if it has not rung.
-            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+            self.bell.silence();
             match mailbox.poll(&Waker::from(Arc::clone(self))) {
                 Poll::Ready(completion) => Some(completion),
                 Poll::Pending => None,
@@ -182,7 +181,6 @@ impl Doorbell {
 
 impl Wake for Doorbell {
     fn wake(self: Arc<Self>) {
-        // Fails only after 2^64 rings.
-        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        self.bell.ring();
     }
 }

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::{fmt, io};
 
+use onecopy_net::socket;
 use serde::{Deserialize, Serialize};
 
 /// A host name or an IP address, and a port. A name is looked up at every dial.
@@ -23,10 +24,9 @@ impl Address {
         &self.0
     }
 
-    /// Looks the host up, which may block. IPv4 is preferred, since that is where others listen.
+    /// Looks the host up, which may block.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let found = self.0.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-        found.ok_or_else(|| io::Error::other(format!("{self} has no IP address")))
+        socket::look_up(&self.0)
     }
 
     /// Where the owner of this address listens: on it if it is loopback, else on every interface.

@@ -1,12 +1,13 @@
 //! A data directory that belongs to one process of one cluster.
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
+use onecopy_auth::write_whole;
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -144,11 +145,7 @@ fn check_identity(
 
 /// Replaces the file at `path`, so that a crash leaves either the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(&draft, path)?;
+    write_whole(path, contents, 0o666)?;
     sync_parent(path)
 }
 

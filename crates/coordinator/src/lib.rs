@@ -30,7 +30,7 @@ mod threads;
 use std::path::Path;
 
 use onecopy_cluster::{ClusterFile, DataDir, Role};
-use onecopy_net::socket::{Port, raise_open_files_limit};
+use onecopy_net::socket::{ClosedPort, raise_open_files_limit};
 
 pub use self::error::Error;
 use self::node::Node;
@@ -46,8 +46,8 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let dir = DataDir::open(data, file.id, Role::Coordinator(id))?;
     let credential = file.credential_of(Role::Coordinator(id))?;
     credential.follow_file()?;
-    let listener = Port::claim(address.listen_on())
-        .and_then(Port::listen)
+    let listener = ClosedPort::claim(address.listen_on())
+        .and_then(ClosedPort::listen)
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;
     let store = Store::open(dir, &consensus::voters(file))?;

@@ -23,6 +23,7 @@
 //! ```
 
 pub mod admin;
+mod bell;
 pub mod clock;
 pub mod copy_log;
 mod error;
@@ -33,6 +34,7 @@ pub mod socket;
 pub mod spin;
 mod strangers;
 
+pub use bell::Bell;
 pub use error::NetError;
 pub use links::{HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
 pub use poller::{Poller, Ready, Waker};

@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::{clock, spin};
+use crate::{Bell, clock, spin};
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
@@ -36,7 +35,7 @@ pub struct Ready {
 
 struct Shared {
     epoll: OwnedFd,
-    bell: OwnedFd,
+    bell: Bell,
     state: AtomicU8,
 }
 
@@ -48,8 +47,7 @@ impl Waker {
     /// Ends the current wait, or else the next. It makes a system call only if the poller sleeps.
     pub fn wake(&self) {
         if self.0.state.swap(WOKEN, Ordering::AcqRel) == ASLEEP {
-            // Fails only after 2^64 rings.
-            let _ = rustix::io::write(&self.0.bell, &1u64.to_ne_bytes());
+            self.0.bell.ring();
         }
     }
 
@@ -74,7 +72,7 @@ impl Poller {
     /// A poller that spins for `spin` after each [`Self::stay_awake`].
     pub fn new(spin: Duration) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let bell = Bell::new()?;
         // Unlike a timeout on the wait, a timer has no slack and stays set across many sleeps.
         let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         watch_edges(&epoll, &bell, OWN_KEY)?;

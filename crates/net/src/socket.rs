@@ -17,16 +17,23 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// Looks up `host:port`, which may block. IPv4 comes first, as servers listen on `0.0.0.0`.
+pub fn look_up(address: &str) -> io::Result<SocketAddr> {
+    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| io::Error::other(format!("{address} has no IP address")))
+}
+
+/// [`look_up`], with an error that names the address.
 pub fn resolve(address: &str) -> Result<SocketAddr, NetError> {
-    let unresolved = |cause| NetError::Unresolved { address: address.to_owned(), cause };
-    let found = address.to_socket_addrs().map_err(|error| unresolved(error.to_string()))?;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unresolved("no address".to_owned()))
+    look_up(address).map_err(|error| NetError::Unresolved {
+        address: address.to_owned(),
+        cause: error.to_string(),
+    })
 }
 
 /// A port that is ours but still closed, so that a dial fails at once instead of waiting.
-pub struct Port(OwnedFd);
+pub struct ClosedPort(OwnedFd);
 
-impl Port {
+impl ClosedPort {
     /// Fails if another process listens on `address`.
     pub fn claim(address: SocketAddr) -> io::Result<Self> {
         let socket = open(address)?;

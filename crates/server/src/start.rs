@@ -49,7 +49,7 @@ pub fn start(
     let credential = file.credential_of(Role::Server(id))?;
     credential.follow_file()?;
     let cannot_listen = |cause| ServerError::Listen { address, cause };
-    let port = socket::Port::claim(address).map_err(cannot_listen)?;
+    let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
     let me = Member { server: id, incarnation: Incarnation(rand::random()) };
     let copy_log = CopyLog::from_env(Owner::Server(me))?;

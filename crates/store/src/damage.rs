@@ -1,13 +1,16 @@
 //! Damage on purpose, for tests of what happens next.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
-use onecopy_wire::BlockAddr;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 
 use crate::device::{Buffer, Device, FILE_NAME, FileDevice};
 use crate::error::{StoreError, Unusable};
+use crate::format::{HEAD_MAGIC, PAGE_MAGIC};
 use crate::index::Cursor;
 use crate::recovery::Recovered;
 use crate::store::SEAL_DELAY;
@@ -40,4 +43,22 @@ fn damage(path: &Path, addr: BlockAddr) -> Result<bool, Unusable> {
     device.write(&[slot], &buffer)?;
     device.sync()?;
     Ok(true)
+}
+
+/// For tests: flips a bit in one of every `gap` blocks of a stopped store. Returns how many blocks
+/// it may hold, as a freed slot looks like one.
+pub fn damage_one_in(gap: u64, dir: &Path) -> io::Result<u64> {
+    let file = File::options().read(true).write(true).open(dir.join(FILE_NAME))?;
+    let (mut slot, mut stored) = ([0; BLOCK_SIZE], 0);
+    for offset in (0..file.metadata()?.len()).step_by(BLOCK_SIZE) {
+        file.read_exact_at(&mut slot, offset)?;
+        let is_journal = [HEAD_MAGIC, PAGE_MAGIC].iter().any(|it| slot[4..].starts_with(it));
+        if !is_journal && slot != Buffer::ZERO.0 {
+            if stored % gap == 0 {
+                file.write_all_at(&[slot[0] ^ 1], offset)?;
+            }
+            stored += 1;
+        }
+    }
+    Ok(stored)
 }

@@ -21,8 +21,8 @@ pub const PAGES_AHEAD: usize = 16;
 pub const STRIPE: usize = STRIPE_BLOCKS as usize;
 
 const HEADER: usize = 56;
-const HEAD_MAGIC: [u8; 8] = *b"1copyHED";
-const PAGE_MAGIC: [u8; 8] = *b"1copyJNL";
+pub const HEAD_MAGIC: [u8; 8] = *b"1copyHED";
+pub const PAGE_MAGIC: [u8; 8] = *b"1copyJNL";
 
 /// Where a block's bytes are, and what they must add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,7 +32,7 @@ mod tests;
 mod tiers;
 mod workers;
 
-pub use damage::damage_block;
+pub use damage::{damage_block, damage_one_in};
 pub use error::StoreError;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};

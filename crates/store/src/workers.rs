@@ -1,14 +1,13 @@
 //! Does the device's blocking calls: on threads, or at once if the device is memory.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use onecopy_net::spin;
-use rustix::event::{EventfdFlags, eventfd};
+use onecopy_net::{Bell, spin};
 
 use crate::device::Device;
 use crate::journal::Group;
@@ -54,16 +53,16 @@ pub struct Workers {
     threads: Vec<JoinHandle<()>>,
     finish: Sender<Done>,
     finished: Receiver<Done>,
-    signal: Arc<OwnedFd>,
+    bell: Arc<Bell>,
 }
 
 impl Workers {
     /// The writer polls for `poll` after each job, as a sleeper would start the next one late.
     pub fn start(device: Arc<dyn Device>, poll: Duration) -> io::Result<Self> {
         let (finish, finished) = unbounded();
-        let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let bell = Arc::new(Bell::new()?);
         let mut workers =
-            Self { device, queues: None, threads: Vec::new(), finish, finished, signal };
+            Self { device, queues: None, threads: Vec::new(), finish, finished, bell };
         if !workers.device.is_memory() {
             let reads = workers.spawn("store-read", READERS, Duration::ZERO)?;
             workers.queues = Some(Queues { reads, writes: workers.spawn("store-write", 1, poll)? });
@@ -75,14 +74,13 @@ impl Workers {
         let (queue, jobs) = unbounded::<Job>();
         for _ in 0..count {
             let (jobs, finish) = (jobs.clone(), self.finish.clone());
-            let (device, signal) = (self.device.clone(), self.signal.clone());
+            let (device, bell) = (self.device.clone(), self.bell.clone());
             self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
                 let next =
                     || spin::until(poll, || jobs.try_recv().ok()).or_else(|| jobs.recv().ok());
                 while let Some(job) = next() {
                     finish.send(job.run(&*device)).expect("the store outlives its threads");
-                    rustix::io::write(&signal, &1u64.to_ne_bytes())
-                        .expect("the count is far from full");
+                    bell.ring();
                 }
             })?);
         }
@@ -114,7 +112,7 @@ impl Workers {
 
 impl AsFd for Workers {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.signal.as_fd()
+        self.bell.as_fd()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Starts, kills and freezes coordinators, and watches the map as a server would.
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
@@ -10,6 +10,7 @@ use onecopy_auth::Credential;
 use onecopy_cluster::{
     Address, ClusterFile, Control, CoordinatorEntry, CoordinatorState, Interest, MapLink, Role,
 };
+use onecopy_launch::{Process, spawn_tied};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use parking_lot::{Condvar, Mutex};
@@ -30,10 +31,6 @@ fn coordinator_process() {
         .with_ansi(false)
         .with_writer(io::stderr)
         .init();
-    thread::spawn(|| {
-        let _ = io::stdin().read_line(&mut String::new());
-        std::process::exit(2);
-    });
     if let Ok(limit) = env::var("OPEN_FILES").unwrap().parse() {
         setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
     }
@@ -53,8 +50,9 @@ pub struct Cluster {
     pub trust_disk: bool,
     /// Limits the descriptors of the coordinators started from now on.
     pub open_files: Option<u64>,
+    /// Before `dir`, so that they are killed before it is removed.
+    children: Vec<Option<Process>>,
     dir: TempDir,
-    children: Vec<Option<Child>>,
 }
 
 impl Cluster {
@@ -106,21 +104,21 @@ impl Cluster {
     }
 
     pub fn start_with(&mut self, id: u32, file_name: &str) {
-        let child = Command::new(env::current_exe().unwrap())
+        let mut command = Command::new(env::current_exe().unwrap());
+        command
             .args(["--ignored", "--nocapture", "--exact", "harness::coordinator_process"])
             .env("COORDINATOR_ID", id.to_string())
             .env("CLUSTER_FILE", file_name)
             .env("TRUST_DISK", self.trust_disk.to_string())
             .env("OPEN_FILES", self.open_files.map(|limit| limit.to_string()).unwrap_or_default())
             .current_dir(self.dir.path())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .spawn();
-        assert!(self.children[id as usize].replace(child.unwrap()).is_none());
+            .stdout(Stdio::null());
+        let child = Process(spawn_tied(command).unwrap());
+        assert!(self.children[id as usize].replace(child).is_none());
     }
 
     pub fn pid(&self, id: u32) -> Pid {
-        Pid::from_child(self.children[id as usize].as_ref().unwrap())
+        Pid::from_child(&self.children[id as usize].as_ref().unwrap().0)
     }
 
     pub fn freeze(&self, id: u32) {
@@ -133,9 +131,7 @@ impl Cluster {
 
     pub fn stop(&mut self, id: u32, signal: Signal) -> ExitStatus {
         kill_process(self.pid(id), signal).unwrap();
-        let mut child = self.children[id as usize].take().unwrap();
-        let _keeps_it_from_exiting_by_itself = child.stdin.take();
-        child.wait().unwrap()
+        self.children[id as usize].take().unwrap().0.wait().unwrap()
     }
 
     pub fn kill(&mut self, id: u32) {
@@ -168,15 +164,6 @@ impl Cluster {
 
     pub fn volume_names(&self) -> Vec<String> {
         self.control.volumes().unwrap().by_id.into_values().map(|volume| volume.name).collect()
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        for child in self.children.iter_mut().flatten() {
-            let _ = child.kill();
-            let _ = child.wait();
-        }
     }
 }
 

@@ -128,7 +128,7 @@ fn a_dial_to_a_closed_port_fails_without_a_timeout() {
     let mut node = Loop::new();
     let address = node.listener.local_addr().unwrap();
     node.listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let _closed = onecopy_net::socket::Port::claim(address).unwrap();
+    let _closed = onecopy_net::socket::ClosedPort::claim(address).unwrap();
     node.links.dial(&address.to_string(), SERVER.server, Caller::Admin, ());
     let error = node.next_error();
     assert!(matches!(&error, NetError::Io(io) if io.kind() == ErrorKind::ConnectionRefused));

@@ -1,12 +1,13 @@
 //! The device as one file.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Write};
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
+use onecopy_auth::write_whole;
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};
@@ -34,12 +35,7 @@ pub struct FileDevice {
 impl FileDevice {
     /// Makes a file that starts with `buffers`. A crash leaves all of it or none.
     pub fn create(path: &Path, buffers: &[Buffer]) -> io::Result<()> {
-        let draft = path.with_added_extension("new");
-        let mut file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        buffers.iter().try_for_each(|buffer| file.write_all(&buffer.0))?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
+        write_whole(path, &Vec::from_iter(buffers.iter().flat_map(|buffer| buffer.0)), 0o600)
     }
 
     /// Writes and syncs poll for `poll` before they sleep.

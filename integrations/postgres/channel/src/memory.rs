@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
-use onecopy_net::{clock, spin};
+use onecopy_net::{Bell, clock, spin};
 use onecopy_wire::Time;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::futex;
 
@@ -52,7 +52,7 @@ struct Shared {
 pub struct Channel {
     memory: File,
     map: MmapRaw,
-    doorbell: OwnedFd,
+    doorbell: Bell,
 }
 
 impl Channel {
@@ -60,7 +60,7 @@ impl Channel {
     pub fn create(buffers: usize) -> io::Result<Self> {
         let memory = File::from(memfd_create("onecopy", MemfdFlags::CLOEXEC)?);
         memory.set_len((size_of::<Shared>() + buffers) as u64)?;
-        Self::open([memory.into(), eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?])
+        Self::open([memory.into(), Bell::new()?.into()])
     }
 
     /// Joins the channel that these are the [`Self::descriptors`] of.
@@ -69,12 +69,12 @@ impl Channel {
         if memory.metadata()?.len() < size_of::<Shared>() as u64 {
             return Err(io::Error::other("there is no channel to PostgreSQL"));
         }
-        Ok(Self { map: MmapRaw::map_raw(&memory)?, memory, doorbell })
+        Ok(Self { map: MmapRaw::map_raw(&memory)?, memory, doorbell: doorbell.into() })
     }
 
     /// What another program needs to join.
     pub fn descriptors(&self) -> io::Result<[OwnedFd; 2]> {
-        Ok([self.memory.try_clone()?.into(), self.doorbell.try_clone()?])
+        Ok([self.memory.try_clone()?.into(), self.doorbell.as_fd().try_clone_to_owned()?])
     }
 
     /// A slot that holds `request`, unless all that it may use are taken.
@@ -165,7 +165,7 @@ impl<'a> Slot<'a> {
         shared.ring[place].store(index as u32 + 1, SeqCst);
         if shared.agent_sleeps.0.load(SeqCst) && shared.agent_sleeps.0.swap(false, SeqCst) {
             // Fails only after 2^64 rings.
-            let _ = rustix::io::write(&channel.doorbell, &1u64.to_ne_bytes());
+            channel.doorbell.ring();
         }
         Posted { channel, index }
     }
@@ -255,7 +255,7 @@ impl<'a> Inbox<'a> {
             let mut both =
                 [doorbell.as_fd(), other].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
             if poll(&mut both, Some(&NAP)).is_ok() && !both[0].revents().is_empty() {
-                let _ = rustix::io::read(doorbell, &mut [0; 8]);
+                doorbell.silence();
             }
         }
         sleeps.store(false, Relaxed);
