@@ -9,6 +9,7 @@ use std::time::Duration;
 use onecopy_protocol::disk::Ticket;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::{ServerId, Time};
+use slab::Slab;
 
 use crate::faults::Fault;
 use crate::model::network::End;
@@ -75,8 +76,7 @@ pub struct Timeline {
     scheduled: u64,
     due: BinaryHeap<Reverse<(Time, u64, usize)>>,
     /// Kept apart, so that the heap moves only small keys.
-    events: Vec<Option<Event>>,
-    free: Vec<usize>,
+    events: Slab<Event>,
 }
 
 impl Timeline {
@@ -85,23 +85,15 @@ impl Timeline {
     }
 
     pub fn after(&mut self, delay: Duration, event: Event) {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.events.push(None);
-            self.events.len() - 1
-        });
-        self.events[slot] = Some(event);
+        let slot = self.events.insert(event);
         self.scheduled += 1;
         self.due.push(Reverse((self.now + delay, self.scheduled, slot)));
     }
 
     /// Drops the faults that have yet to happen.
     pub fn cancel_faults(&mut self) {
-        self.due.retain(|&Reverse((_, _, slot))| {
-            let cancelled =
-                self.events[slot].take_if(|it| matches!(it, Event::Inject(_))).is_some();
-            self.free.extend(cancelled.then_some(slot));
-            !cancelled
-        });
+        self.events.retain(|_, event| !matches!(event, Event::Inject(_)));
+        self.due.retain(|&Reverse((_, _, slot))| self.events.contains(slot));
     }
 
     /// Moves to the next event, or to `limit` if none is due by then.
@@ -110,8 +102,7 @@ impl Timeline {
             Some(&Reverse((at, _, slot))) if at <= limit => {
                 self.due.pop();
                 self.now = at;
-                self.free.push(slot);
-                self.events[slot].take()
+                Some(self.events.remove(slot))
             }
             _ => {
                 self.now = limit;

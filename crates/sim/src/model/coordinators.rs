@@ -34,8 +34,10 @@ pub struct Coordinators {
     orders: u64,
     /// Calls that have reached them.
     pub calls: u64,
-    /// Proposals to change an in-sync set that were sent, and that were applied.
-    pub changes: (u64, u64),
+    /// Proposals to change an in-sync set that were sent.
+    pub proposed: u64,
+    /// Those that were applied.
+    pub applied: u64,
 }
 
 impl Coordinators {
@@ -52,7 +54,8 @@ impl Coordinators {
             in_flight: BTreeMap::new(),
             orders: 0,
             calls: 0,
-            changes: (0, 0),
+            proposed: 0,
+            applied: 0,
         };
         for (id, &cached) in (1..).zip(&config.volumes) {
             for edit in [VolumeEdit::Create(BlockAddr::MAX_BLOCKS), VolumeEdit::VictimCache(cached)]
@@ -89,7 +92,7 @@ impl World {
         self.trace(host, format_args!("proposes {proposals:?}"));
         self.machine_mut(host).sent += 1;
         let is_change = |proposal: &&Proposal| matches!(proposal.change, Change::Members { .. });
-        self.coordinators.changes.0 += proposals.iter().filter(is_change).count() as u64;
+        self.coordinators.proposed += proposals.iter().filter(is_change).count() as u64;
         let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
         if let (Some(process), false) = (self.process(host), lost) {
             *self.coordinators.in_flight.entry(host).or_default() += 1;
@@ -119,7 +122,7 @@ impl World {
             self.ledger.note_term(entry.shard, entry.term);
             self.trace(Host::Coordinators, format_args!("commits {:?}", Short(entry)));
         }
-        self.coordinators.changes.1 += update.shards.len() as u64;
+        self.coordinators.applied += update.shards.len() as u64;
         self.coordinators.past.push(Rc::new(update));
         let newest = self.coordinators.past.len() - 1;
         for host in self.config.hosts() {

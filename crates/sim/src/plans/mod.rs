@@ -16,6 +16,7 @@ use onecopy_wire::{BlockAddr, Time};
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::{Dice, ms};
+use crate::model::coordinators::Coordinators;
 use crate::{Config, Load, Op, Sim};
 
 /// The kinds of run.
@@ -143,8 +144,8 @@ fn quiet(sim: &mut Sim, load: &Load) -> Verdict {
 impl Sim {
     /// Runs for a while, in which no in-sync set may change.
     pub fn run_without_failover(&mut self, span: Duration) -> Verdict {
-        let before = self.world.coordinators.changes.1;
-        let changed = self.run_until(span, |sim| sim.world.coordinators.changes.1 != before)?;
+        let before = self.world.coordinators.applied;
+        let changed = self.run_until(span, |sim| sim.world.coordinators.applied != before)?;
         ensure(!changed, Promise::Progress, || "a healthy server was thrown out".into())
     }
 
@@ -179,7 +180,7 @@ impl Sim {
             steps: self.steps,
             calls: self.callers.calls(),
             faults: self.faults,
-            map_changes: self.world.coordinators.changes.1,
+            map_changes: self.world.coordinators.applied,
             longest_wait: self.callers.longest_wait,
             fingerprint: self.world.network.fingerprint,
         }
@@ -187,10 +188,10 @@ impl Sim {
 
     /// Runs to a moment when something is likely to be half done.
     fn await_tender_moment(&mut self, dice: &mut Dice, limit: Duration) -> Verdict {
-        let before = self.world.coordinators.changes;
+        let Coordinators { proposed, applied, .. } = self.world.coordinators;
         match dice.below(4) {
-            0 => self.run_until(limit, |sim| sim.world.coordinators.changes.0 != before.0)?,
-            1 => self.run_until(limit, |sim| sim.world.coordinators.changes.1 != before.1)?,
+            0 => self.run_until(limit, |sim| sim.world.coordinators.proposed != proposed)?,
+            1 => self.run_until(limit, |sim| sim.world.coordinators.applied != applied)?,
             2 => {
                 self.run_until(limit, |sim| sim.servers.iter().any(|it| it.disk.is_resyncing()))?
             }
