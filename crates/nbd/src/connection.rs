@@ -63,9 +63,7 @@ impl Connection {
             let now = clock::now();
             if progressed {
                 last_work = now;
-            } else if now - last_work < spin && spin::pays(now) {
-                spin::give_way(now);
-            } else {
+            } else if !spin::goes_on(now, last_work + spin) {
                 self.sleep()?;
             }
         }

@@ -44,6 +44,12 @@ pub fn give_way(now: Time) -> Time {
     back
 }
 
+/// For a loop that found nothing: gives way and says to poll again, unless it is `end` or polling
+/// does not pay. `now` must be a fresh reading.
+pub fn goes_on(now: Time, end: Time) -> bool {
+    (now < end && pays(now)).then(|| give_way(now)).is_some()
+}
+
 /// Asks `probe` until it answers, for at most `limit` and only while that pays.
 pub fn until<T>(limit: Duration, mut probe: impl FnMut() -> Option<T>) -> Option<T> {
     let mut now = clock::now();

@@ -147,11 +147,9 @@ impl Hub {
         self.contenders.fetch_add(1, Relaxed);
         let poll_until = clock::now() + self.poll;
         let engine = loop {
-            let now = clock::now();
-            if now >= poll_until || !spin::pays(now) {
+            if !spin::goes_on(clock::now(), poll_until) {
                 break self.engine.lock();
             }
-            spin::give_way(now);
             if let Some(engine) = self.engine.try_lock() {
                 break engine;
             }

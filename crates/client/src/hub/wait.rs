@@ -103,10 +103,9 @@ impl<'a> Waiter<'a> {
             let now = clock::now();
             if now >= deadline {
                 return false;
-            } else if now >= poll_until || !spin::pays(now) {
+            } else if !spin::goes_on(now, poll_until) {
                 return self.sleep(deadline);
             }
-            spin::give_way(now);
         }
     }
 

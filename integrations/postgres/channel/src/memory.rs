@@ -126,12 +126,7 @@ impl Channel {
 
     /// Offers the core to others and says yes, if a wait that began at `since` should still spin.
     pub fn spin(&self, since: Time) -> bool {
-        let now = clock::now();
-        let pays = now.0 < since.0 + self.shared().spin_ns.0.load(Relaxed) && spin::pays(now);
-        if pays {
-            spin::give_way(now);
-        }
-        pays
+        spin::goes_on(clock::now(), Time(since.0 + self.shared().spin_ns.0.load(Relaxed)))
     }
 
     fn shared(&self) -> &Shared {
