@@ -1,6 +1,7 @@
 # From one machine to a thousand
 
 The figures are in [docs/scale.md](../docs/scale.md). This is how we got them, and what we got wrong.
+The sections up to the second round are of 0.1.0.
 
 ## Driving many hosts
 
@@ -63,7 +64,42 @@ had the experiment compiled in. The runs at full load, and those of Larkspur's s
 - **Floors every 100 ms from lone primaries.** With 608 shards alone, the leader went from 8% of a core to 13%, and its
   machine, with the tunnel, from 47% to 85%. That is little room on one core, and it grows with the shards that are alone.
 
+## The second round
+
+The limit of 48 machines was packets, not bytes: see [packets.md](packets.md). `audit` now works [in slices](audit.md).
+
+**The tail at 200 machines was polling.** We cut a node's packets from 3,030 a second to 2,390, and p99 stayed at 25 ms, with nodes 12 ms
+late. So that guess was wrong twice. Then we set `poll = "0s"` on the same machines:
+
+| 200 machines, 1,000 reads/s a node | p50 / p99 of misses | late at p99 | a database machine's CPU | a server's |
+|---|--:|--:|--:|--:|
+| polling | 1.54 / 25 ms | 12.3 ms | 78% | 43% |
+| not polling | 1.49 / 13 ms | 1.5 ms | 41% | 22% |
+
+The tunnel needs the same one core, and outranks us. Its turns are short, so the rule that stops polling after long yields
+did not help. A machine with one processor now never polls (b7ab9ca). The growth runs are of da10645. We added bare TCP in the same
+pattern as a control, since a larger set of machines is likelier to have a slow one.
+
+**An idle node** spent a fifth of its time in the tick, looking at every shard of every link. A link now says when it next needs a look.
+With later renewals that took it from 7.0% of a core to 4.4%. On another set, 0.1.0 took 4.4%, and the later renewals alone 3.8%.
+We did not run 1,000 machines again.
+
+**The lost server at the goal's rate** ran six times, and the manual shows all six. Set A ran b7ab9ca, B 7daf00a and C a7c7bc9.
+When B fell far behind we suspected our own changes, and then polling:
+
+| on set B, `--rate 700k` for 15 s, no fault | reads/s |
+|---|--:|
+| as it was | 418,000 |
+| `poll = "0s"` | 428,000 |
+| two servers' machines replaced, whose hosts took 1 and 1.5 of their 4 cores | 506,000 |
+| then set A's code, twice | 484,000 and 434,000 |
+
+It was neither. B's third run with a loss came after that replacement. Bare TCP reached no more on B or C than we did flat out. We
+did not measure it on A. The nodes that fell behind differed from run to run, and used less CPU than the rest. That fits a hot
+row on a slow server, but we did not trace one.
+
 ## Not done
 
-- `audit` a part at a time. Filtering in the tool would read every cache once for each part, so it belongs in the query.
-- Just after forming, `status` once said HEALTHY above a warning that 205 shards were not yet in full service.
+- Several writes to one block in flight at once. Rule 4 forbids it, and each write must get its own version.
+- The coordinators' 8,192 connections, and passing map changes on. Raising the first is of no use until the second is solved.
+- Just after forming, `status` can say HEALTHY above a warning that some shards are not yet in full service.
