@@ -94,7 +94,7 @@ When B fell far behind we suspected our own changes, and then polling:
 | two servers' machines replaced, whose hosts took 1 and 1.5 of their 4 cores | 506,000 |
 | then set A's code, twice | 484,000 and 434,000 |
 
-It was neither. B's third run with a loss came after that replacement. Bare TCP reached no more on B or C than we did flat out. We
+It was neither. B's third run with a loss came after that replacement. On B and C, flat out, we came within 4% of bare TCP, checks included. We
 did not measure it on A. The nodes that fell behind differed from run to run, and used less CPU than the rest. That fits a hot
 row on a slow server, but we did not trace one.
 
