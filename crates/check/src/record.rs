@@ -17,7 +17,8 @@ use crate::{Error, Fault, Sample};
 
 /// How the name of a record ends.
 pub const EXTENSION: &str = "record";
-const MAGIC: &[u8] = b"onecopy record 1\n";
+/// Its number also stands for the format of the copy logs beside it.
+const MAGIC: &[u8] = b"onecopy record 2\n";
 /// Follows each entry, so that zeros which a power cut left in the file never pass for part of one.
 const SEAL: u8 = 0xff;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
