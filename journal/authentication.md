@@ -75,6 +75,19 @@ We had written here that we would rather not own a record layer. It is about 240
 records, a twentieth of what RFC 8446 allows. A busy link reaches that within a minute, so changing keys is routine: a run of 3.1 million
 hits over two links had no error.
 
+### On a processor without AVX-512
+
+All of that was on a Xeon. On an EPYC with Zen 3 cores, AWS-LC falls back to 128-bit AES, while ring has a 256-bit version. So
+we built the records on ring again (the tag `try-ring-records`), and the two took turns. Each figure is a median of three runs.
+
+| | clear | AWS-LC | ring |
+|---|--:|--:|--:|
+| one hit with an eviction, p50 | 24 to 30 | 35, 35, 34 | 38, 36, 33 |
+| batched hits a second for a server core | 128k to 163k | 93k, 64k, 82k | 102k, 104k, 91k |
+
+There the wait is the same, and about 30% over a clear hit's, and ring does a fifth more hits. On the Xeon AWS-LC won both. It
+stays, as newer processors of both makers have AVX-512. On another host of the Zen 3 kind, a hit went from 23 to 45.
+
 ## Strangers who flood
 
 `cargo test --test security pests -- --nocapture`: one thread dials as fast as it can, keeps 3,000 connections, and finishes no
