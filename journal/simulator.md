@@ -102,11 +102,6 @@ What grows with the cluster:
 - **Scans on the server's one thread,** which the simulator does not time: all of RAM for each shard
   given up, and all of a shard's grants for each session that ends.
 
-## The widest search
-
-At commit 33d7e6f, the first 100,000 seeds passed: 1,249,000 simulated seconds with 60 million calls and 1.2 million faults, in which no call
-waited over 3.94 s for a single failure. So did the first 15,000 of each of the three later ranges.
-
 ## What remains
 
 - A server with a single partner, which hears the coordinators and nothing else, can win the map while no node
