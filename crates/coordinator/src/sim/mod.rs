@@ -18,16 +18,17 @@ use std::time::Duration;
 use std::{env, thread};
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, Role};
+use onecopy_cluster::{ClusterFile, CoordinatorState, Role};
 use onecopy_protocol::guard::Guard;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use tokio::runtime::Builder;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::machine::Machine;
 use self::scheduler::Owner;
 use self::world::{WORLD, World, with};
+use crate::leading;
 
 /// After the last fault, a volume must be made and the set changed once more in this time.
 const HEALING: Duration = Duration::from_secs(30);
@@ -50,7 +51,7 @@ struct Totals {
     fingerprint: u64,
 }
 
-async fn scenario() {
+async fn start() {
     let first = with(|world| {
         let ids = (0..*[3, 3, 5].choose(&mut world.rng).unwrap()).collect();
         let file = world.file_of(&ids);
@@ -60,6 +61,10 @@ async fn scenario() {
     });
     first.into_iter().for_each(machine::start);
     operators::create_volume().await;
+}
+
+async fn scenario() {
+    start().await;
     repeat(Duration::from_secs(2), operators::create_volume);
     repeat(Duration::from_secs(2), operators::create_volume);
     repeat(Duration::from_secs(2), operators::list_volumes);
@@ -87,6 +92,33 @@ async fn scenario() {
     });
 }
 
+/// With no fault, each leader that resigns has a successor before an election could have ended.
+async fn resignations() {
+    with(|world| world.pace.1 = 0.0);
+    start().await;
+    let leader = || {
+        with(|world| {
+            let mut nodes = world.machines.values().filter_map(|it| it.node.clone());
+            nodes.find(|it| it.state().0 == CoordinatorState::Leader)
+        })
+    };
+    for _ in 0..5 {
+        sleep(Duration::from_secs(5)).await;
+        let node = leader().expect("a calm cluster has a leader");
+        let (id, began) = (node.id, Instant::now());
+        let resignation = async move { leading::resign(&node).await };
+        scheduler::spawn(Owner::Generation(id), resignation).await.unwrap();
+        machine::crash(id);
+        // The heir has its votes, and leads once a majority has answered it.
+        sleep(with(|world| world.pace.0 * 4)).await;
+        if leader().is_none() || began.elapsed() > Duration::from_millis(200) {
+            with(|world| world.broken(format!("no heir: {id}, after {:?}", began.elapsed())));
+        }
+        machine::start(id);
+    }
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
+
 fn repeat<T>(longest_pause: Duration, work: impl AsyncFn() -> T + 'static) {
     scheduler::spawn(Owner::Harness, async move {
         loop {
@@ -96,8 +128,16 @@ fn repeat<T>(longest_pause: Duration, work: impl AsyncFn() -> T + 'static) {
     });
 }
 
-/// On a thread of its own, which holds the world and whatever a panic leaves of it.
 fn run(seed: u64, without: Option<Guard>) -> Result<Totals, String> {
+    play(scenario, seed, without)
+}
+
+/// On a thread of its own, which holds the world and whatever a panic leaves of it.
+fn play<F: Future<Output = ()> + 'static>(
+    scenario: fn() -> F,
+    seed: u64,
+    without: Option<Guard>,
+) -> Result<Totals, String> {
     let simulate = move || {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.unwrap().block_on(async {
@@ -134,6 +174,11 @@ fn the_set_changes_under_faults_with_one_history_and_no_loss() {
     assert!(failed.is_empty(), "{} failed:\n{}", failed.len(), failed.join("\n"));
     let sum = |at: usize| runs.iter().flat_map(|it| &it.1).map(|it| it.counts[at]).sum::<u64>();
     println!("{} s, {} faults, {} changes of the set, {} volumes", sum(0), sum(1), sum(2), sum(3));
+}
+
+#[test]
+fn a_leader_that_resigns_always_leaves_an_heir() {
+    (0..20).for_each(|seed| assert_eq!(play(resignations, seed, None).err(), None, "seed {seed}"));
 }
 
 #[test]

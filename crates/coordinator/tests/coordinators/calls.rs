@@ -94,6 +94,7 @@ fn a_single_coordinator_stops_on_a_signal_and_keeps_its_map() {
 fn a_leader_that_is_stopped_leaves_another_behind() {
     let mut cluster = Cluster::running(3, 2);
     // On a loaded machine its heir may be too slow, but an election never ends this early.
+    // So this shows that the signal starts it, and the simulation that it works every time.
     eventually("a leader at the moment of its exit", || {
         let leader = cluster.settle()[0];
         assert!(cluster.stop(leader, Signal::TERM).success());
