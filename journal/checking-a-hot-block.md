@@ -26,3 +26,9 @@ the first, and with 100 it needs one or two.
 A failover counts as over once every shard has taken a write. On two cores the crowd left so few random writes that the
 last shard's turn came late by chance: up to 3.6 s, while no call had waited over 1.4 s. The limit of 5 s stays, and one
 caller now writes to every shard four times a second. The same faults then show 1.5 s at most.
+
+## What it found
+
+One audit in about 2,000, just after a cut, reported old versions in the cut server's RAM. No caller had read one. After the
+fast fence the new primary commits writes while the old one's lease runs on, and the audit, unlike any node, still listens to
+the old one. Such a finding must now last 4 s, like others that time can explain. Any other old version is proved at once.

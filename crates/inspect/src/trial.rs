@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::BlockAddr;
 
-use crate::findings::{Scan, Suspicion};
+use crate::findings::{Cache, CopyId, Scan, Suspicion};
 
 /// How long a grant, a notice or a mirrored write may be on its way. It is longer than a dead
 /// node's lease, and than a hung disk stays in service.
@@ -36,7 +36,8 @@ impl Trial {
         self.cleared += self.open.extract_if(.., |it, _| !recurring.contains(it)).count() as u64;
         let unlisted = self.unlisted().collect();
         let decided = self.open.extract_if(.., |suspicion, since| {
-            !may_be_in_flight(suspicion) || scan_began >= *since + IN_FLIGHT
+            !(may_be_in_flight(suspicion) || is_deposed(suspicion, scan))
+                || scan_began >= *since + IN_FLIGHT
         });
         self.proved.extend(decided.map(|(finding, _)| finding));
         unlisted
@@ -48,6 +49,15 @@ impl Trial {
             _ => None,
         })
     }
+}
+
+/// Whether it is an old version in the RAM of another server than the block's primary. After the
+/// fast fence no node listens to that one, but it shows its RAM until its lease ends.
+fn is_deposed(suspicion: &Suspicion, scan: &Scan) -> bool {
+    let Suspicion::Outdated(CopyId { addr, cache: Cache::Ram(server), .. }, _) = suspicion else {
+        return false;
+    };
+    scan.committed.get(addr).is_some_and(|(primary, _)| primary != server)
 }
 
 /// Whether a message on its way could explain it. If not, seeing it twice proves it.

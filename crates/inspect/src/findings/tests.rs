@@ -87,6 +87,17 @@ fn a_block_met_twice_in_every_scan_as_it_moves_is_no_duplicate() {
 }
 
 #[test]
+fn a_deposed_primarys_old_version_is_damage_only_once_it_has_outlived_a_lease() {
+    let mut scan = sound(copy(RAM, 1));
+    frame(&mut scan, RAM).version = Version(1);
+    let outdated = [Suspicion::Outdated(copy(RAM, 1), Version(1))];
+    assert_eq!(proved(&scan, &scan, Duration::ZERO), outdated);
+    scan.committed.insert(ADDR, (ServerId(1), COMMITTED));
+    assert_eq!(proved(&scan, &scan, IN_FLIGHT / 2), []);
+    assert_eq!(proved(&scan, &scan, IN_FLIGHT), outdated);
+}
+
+#[test]
 fn a_hidden_frame_is_no_copy_however_old() {
     let mut scan = scan(&[copy(A, 1), copy(B, 2)], &[copy(B, 2)]);
     frame(&mut scan, A).readable = false;
