@@ -29,7 +29,8 @@ Without `CoordinatorRecovers` or `LastEntryEndsSet`, the history splits within t
 
 The last three still rest on reasoning. `RequestsNameSet` is between: without it seed 200 split the history at a6449b3. Then an
 unrelated change of timing hid that for 2,000 seeds, and aiming the ends of faults as well as their starts brought it back only to
-one seed in 1,000. So the test now looks for the crossing request itself.
+one seed in 1,000. So the test looks for the crossing request itself. By 0.2.0 none of the first 4,000 seeds split, so a list of
+lucky seeds would not last. `sim/straggler.rs` scripts the case instead: it splits in 101 of 300 seeds without the guard, and in none with it.
 
 The code as it is passes the first 10,000 seeds: 263,503 simulated seconds, 140,590 faults, 61,985 changes of the set and
 598,862 volumes (`SEEDS=0..10000 cargo test -p onecopy-coordinator --lib the_set -- --nocapture`).

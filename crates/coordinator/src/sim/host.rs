@@ -55,7 +55,7 @@ impl Line {
             let is_foreign =
                 generation != node.panel.generation && !matches!(request, Request::Standing);
             let answer = peers::answer(&node, generation, request).await?;
-            if is_foreign {
+            if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));
             }
             Ok(postcard::to_stdvec(&answer).unwrap())

@@ -8,6 +8,7 @@ pub mod host;
 mod machine;
 mod operators;
 mod scheduler;
+mod straggler;
 mod world;
 
 use std::cell::Cell;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, CoordinatorState, Role};
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_protocol::guard::Guard;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
@@ -51,9 +52,13 @@ struct Totals {
     fingerprint: u64,
 }
 
-async fn start() {
+fn any_size() -> u32 {
+    with(|world| *[3, 3, 5].choose(&mut world.rng).unwrap())
+}
+
+async fn start(size: u32) {
     let first = with(|world| {
-        let ids = (0..*[3, 3, 5].choose(&mut world.rng).unwrap()).collect();
+        let ids = (0..size).collect();
         let file = world.file_of(&ids);
         world.machines.extend(ids.iter().map(|&id| (id, Machine::new(file.clone()))));
         world.sets.push(ids.clone());
@@ -64,7 +69,7 @@ async fn start() {
 }
 
 async fn scenario() {
-    start().await;
+    start(any_size()).await;
     repeat(Duration::from_secs(2), operators::create_volume);
     repeat(Duration::from_secs(2), operators::create_volume);
     repeat(Duration::from_secs(2), operators::list_volumes);
@@ -95,13 +100,8 @@ async fn scenario() {
 /// With no fault, each leader that resigns has a successor before an election could have ended.
 async fn resignations() {
     with(|world| world.pace.1 = 0.0);
-    start().await;
-    let leader = || {
-        with(|world| {
-            let mut nodes = world.machines.values().filter_map(|it| it.node.clone());
-            nodes.find(|it| it.state().0 == CoordinatorState::Leader)
-        })
-    };
+    start(any_size()).await;
+    let leader = || with(|world| world.leader());
     for _ in 0..5 {
         sleep(Duration::from_secs(5)).await;
         let node = leader().expect("a calm cluster has a leader");
@@ -191,22 +191,32 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn a_leader_that_misses_the_end_of_its_set_does_no_harm() {
+    (0..100).into_par_iter().for_each(|seed| {
+        assert_eq!(play(straggler::scenario, seed, None).err(), None, "seed {seed}");
+    });
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn each_guard_is_missed_when_it_is_off() {
-    // A request that crosses between sets splits the history in only one seed of a thousand.
-    for (guard, failure) in [
-        (Guard::CoordinatorRecovers, "two histories"),
-        (Guard::LastEntryEndsSet, "two histories"),
-        (Guard::RequestsNameSet, "crossed"),
-    ] {
-        let breaks = |seed: u32| {
-            Some((seed, run(seed.into(), Some(guard)).err().filter(|it| it.starts_with(failure))?))
-        };
-        let (seed, why) = (0..2000_u32)
-            .into_par_iter()
-            .by_exponential_blocks()
-            .find_map_first(breaks)
-            .unwrap_or_else(|| panic!("{guard:?} is idle"));
-        println!("without {guard:?}, seed {seed}: {why}");
-    }
+    needs(Guard::CoordinatorRecovers, "two histories", scenario);
+    needs(Guard::LastEntryEndsSet, "two histories", scenario);
+    needs(Guard::RequestsNameSet, "crossed", scenario);
+    needs(Guard::RequestsNameSet, "two histories", straggler::scenario);
+}
+
+/// Finds a seed that ends in `failure` without the guard.
+#[cfg(debug_assertions)]
+fn needs<F: Future<Output = ()> + 'static>(guard: Guard, failure: &str, scenario: fn() -> F) {
+    let breaks = |seed: u32| {
+        let why = play(scenario, seed.into(), Some(guard)).err()?;
+        why.starts_with(failure).then_some((seed, why))
+    };
+    let (seed, why) = (0..2000_u32)
+        .into_par_iter()
+        .by_exponential_blocks()
+        .find_map_first(breaks)
+        .unwrap_or_else(|| panic!("{guard:?} is idle"));
+    println!("without {guard:?}, seed {seed}: {why}");
 }

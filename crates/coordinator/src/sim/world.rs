@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_auth::Credential;
-use onecopy_cluster::ClusterFile;
 use onecopy_cluster::messages::Mark;
+use onecopy_cluster::{ClusterFile, CoordinatorState};
 use onecopy_wire::VolumeId;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::machine::Machine;
 use super::scheduler::Owner;
 use crate::consensus::LogId;
+use crate::node::Node;
 
 pub struct World {
     pub rng: StdRng,
@@ -31,6 +32,8 @@ pub struct World {
     pub cuts: Vec<(u32, u32)>,
     /// The longest usual delay of a message or a write, and how often one takes far longer.
     pub pace: (Duration, f64),
+    /// Whether a run goes on after a request has crossed between sets, to show what comes of it.
+    pub may_cross: bool,
     /// Indexed by generation.
     pub sets: Vec<BTreeSet<u32>>,
     pub acknowledged: BTreeMap<VolumeId, String>,
@@ -62,6 +65,7 @@ impl World {
             credential,
             machines: BTreeMap::new(),
             cuts: Vec::new(),
+            may_cross: false,
             sets: Vec::new(),
             acknowledged: BTreeMap::new(),
             history: BTreeMap::new(),
@@ -79,6 +83,11 @@ impl World {
 
     pub fn members(&self) -> &BTreeSet<u32> {
         self.sets.last().expect("a run starts with a set")
+    }
+
+    pub fn leader(&self) -> Option<Arc<Node>> {
+        let mut nodes = self.machines.values().filter_map(|it| it.node.clone());
+        nodes.find(|it| it.state().0 == CoordinatorState::Leader)
     }
 
     /// Up to `most`, and as likely to be a hundredth of it as a tenth.
