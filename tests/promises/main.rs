@@ -17,6 +17,7 @@
 //! | `write_if` writes only at its version | No other value may come between it and the one that it replaced. |
 //! | A write to part of a block undoes no other | Each sector of the first blocks is its own register. |
 //! | One copy | `where` on hot blocks and `audit` throughout, and a complete `audit` after each fault. |
+//! | A primary that was cut off or paused shows no old RAM | `deposed` |
 //! | Best effort: a lost eviction costs only time | Caches are far smaller than the volume, and the load has no pause. |
 //! | Failover within 5 s, even as the coordinators' leader fails | Each shard is written, and no call waits, within 5 s. |
 //! | No error for a single failure | Only callers whose own node or whole cluster was hit are excused. |
@@ -30,6 +31,7 @@
 
 mod callers;
 mod crowd;
+mod deposed;
 mod faults;
 mod judge;
 mod load;
