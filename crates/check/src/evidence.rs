@@ -175,8 +175,12 @@ impl Evidence {
             // Process ids are reused, so only a kill that follows the log's start is its own.
             let began = log.events.first().map_or(Time::ZERO, |&(time, _)| time);
             let kills = host.kills.iter().filter(|&&(pid, at)| pid == log.pid && at >= began);
-            let killed = kills.map(|&(_, at)| at).min().unwrap_or(Time::NEVER);
-            for (primary, until) in one_copy::accepted_terms(&log.events, killed) {
+            let killed = kills.map(|&(_, at)| at).min();
+            // Nobody records a power cut. Its victim refuses no term, but hears no more answers.
+            let last_sign = log.events.last().filter(|_| host.died.contains(&log.pid));
+            let gone = killed.or(last_sign.map(|&(time, _)| time)).unwrap_or(Time::NEVER);
+            let killed = killed.unwrap_or(Time::NEVER);
+            for (primary, until) in one_copy::accepted_terms(&log.events, gone) {
                 let until = if until == Time::NEVER { until } else { clock.earliest(until) };
                 let heeded = self.heeded.entry(primary).or_default();
                 *heeded = until.max(*heeded);

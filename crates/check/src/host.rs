@@ -25,6 +25,8 @@ pub struct Host {
     pub is_reference: bool,
     pub faults: Vec<Fault>,
     pub kills: Vec<(u32, Time)>,
+    /// The processes of the nodes whose records end early.
+    pub died: Vec<u32>,
 }
 
 impl Host {
@@ -57,6 +59,9 @@ impl Host {
             Entry::Killed { pid, at } => self.kills.push((pid, at)),
             Entry::Finished => finished = true,
         })?;
+        if !finished && header.subject.is_some() {
+            self.died.extend(record::pid_of(path));
+        }
         self.records.push(Record { header, events, finished });
         Ok(())
     }

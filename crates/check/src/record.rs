@@ -200,6 +200,11 @@ impl Recorder {
     }
 }
 
+/// The process that wrote the record at `path`.
+pub(crate) fn pid_of(path: &Path) -> Option<u32> {
+    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
+}
+
 /// Reads a record, handing each entry to `visit`. It may end in the middle of one.
 pub(crate) fn read(path: &Path, mut visit: impl FnMut(Entry)) -> Result<Header, Error> {
     let bytes = fs::read(path).map_err(Error::io(path))?;

@@ -1,7 +1,7 @@
 //! Made-up runs, written to files as real ones are, show that each check can fail.
 
-use std::fs;
 use std::time::Duration;
+use std::{fs, thread};
 
 use onecopy_check::record::{Entry, Outcome, Recorder, Subject, Value, Via};
 use onecopy_check::{Evidence, Excused, Fault, Report, Sample, check};
@@ -26,6 +26,7 @@ struct Host {
     start: Time,
     recorder: Recorder,
     logs: [CopyLog; 2],
+    lost_power: bool,
 }
 
 impl Host {
@@ -37,7 +38,7 @@ impl Host {
             log.record(CopyEvent::Lease(LEASE, Time::NEVER));
             log
         });
-        Self { dir, start: clock::now(), recorder, logs }
+        Self { dir, start: clock::now(), recorder, logs, lost_power: false }
     }
 
     fn at(&self, millis: u64) -> Time {
@@ -99,7 +100,9 @@ impl Host {
     }
 
     fn report(&mut self) -> Report {
-        self.add(Entry::Finished);
+        if !self.lost_power {
+            self.add(Entry::Finished);
+        }
         check(&Evidence::load(&[self.dir.path().into()], None).unwrap())
     }
 
@@ -138,6 +141,17 @@ fn a_deposed_primarys_ram_is_excused_only_once_every_node_refuses_its_term() {
     assert_eq!(Host::good().accept(1).hold(NODE, 1).accept(2).broken(), ["P3 no old copy"]);
     let overlap = Host::good().accept(1).hold(SERVER, 1).accept(2).hold(NODE, 2).broken();
     assert_eq!(overlap, ["P4 one copy"]);
+}
+
+#[test]
+fn a_node_that_lost_power_heeds_a_deposed_primary_until_its_log_ends() {
+    let mut host = Host { lost_power: true, ..Host::good() };
+    assert!(host.accept(1).hold(SERVER, 1).broken().is_empty());
+
+    let mut host = Host { lost_power: true, ..Host::new() };
+    host.accept(1).hold(SERVER, 1).write(0, 1, 2);
+    thread::sleep(Duration::from_millis(2));
+    assert_eq!(host.release(NODE).broken(), ["P3 no old copy"]);
 }
 
 #[test]
