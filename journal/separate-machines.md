@@ -3,7 +3,7 @@
 On one machine a kill keeps unsynced writes, all clocks agree, and no link or disk is narrow. These runs remove those
 comforts. They followed only `docs/operations.md` and `docs/chaos.md`. No run lost a write, gave a stale read, held a
 second copy or gave a caller an error. Two broke the 5 s limit, both through something slow rather than dead. Both causes are fixed,
-and [the last run](#the-last-run) passed.
+and [0.1.0](#the-last-run-of-010) and [0.2.0](#020) passed.
 
 ## Set-up
 
@@ -63,7 +63,7 @@ the time without any progress, not the age of a write. It is fixed: in the last 
 **On one machine: a lone survivor set back by under a second served old data** and called itself healthy. Since 7982993 the
 same steps end in a refusal. `docs/guarantees.md` states the window that remains.
 
-## The last run
+## The last run of 0.1.0
 
 Commit 5d333aa ran on the same set-up for 7 minutes, with encrypted traffic and 16 callers a node with no limit. The
 servers' machines were over 90% busy when sampled. One node's machine lost a quarter of its time to its host, and did half
@@ -100,7 +100,54 @@ directory, servers refused to serve the new map but obeyed its deletions. A tria
 deleting it erased that. A server now refuses to start on such a map, which `coordinators_that_lost_the_map_erase_nothing`
 checks. `docs/guarantees.md` states the case that remains.
 
+## 0.2.0
+
+Commit e45a1b8 ran on three such clusters side by side, three times each, with 3 cores for a node's machine. Traffic was
+encrypted, and each node had 16 or 64 callers with no limit, which kept the busiest servers' machines at 100%. The 63 faults
+included every kind above except the restart with a wrong clock.
+
+| check | examined | found |
+|---|--:|---|
+| `chaos check` | 33,389,630 operations, 26,672,842 copies | a fault in the checker itself, below; 36 errors, all excused on a node that was hit |
+| `tests/promises` | 11,992,261 calls, half of them on one block; 1,375 audits | nothing, and no failed call |
+| `bench`, as a flood beside them | 7,817,978 accesses | no wrong answer or error |
+
+| fault | reads | writes |
+|---|--:|--:|
+| power cut of one server: alone, silent, three times in 10 s, with the coordinators' leader | 0.81 | 0.91 |
+| power cut of all 12 machines, twice, from the restart | 3.25 | 3.37 |
+| a server cut off in 7 ways, two of them one-way | 1.02 | 1.25 |
+| a primary frozen for 60 s; cut off for 60 s; the same with a node | 0.80; 0.76; 0.69 | 0.85; 0.79; 1.40 |
+| a node frozen, cut off or without power, for the other nodes | 0.11 | 1.27 |
+| all coordinators frozen, or without power | 0.07 | 0.17 |
+| 8 wall clocks set an hour ahead or a day behind, then back; a freeze meanwhile | 0.07; 0.80 | 0.24; 0.86 |
+| one disk at 10 operations a second; at 1 MiB/s; all at 300 operations | 0.06; 0.05; 0.09 | 2.64; 1.28; 0.57 |
+| a freeze or power cut with round trips of 40 or 100 ms | 1.06 | 1.57 |
+| 2% of packets lost, with a power cut; 5% lost | 0.65; 1.47 | 0.90; 1.63 |
+| all servers at 100 Mbit/s, with an empty disk refilled or a freeze in a flood | 0.79 | 1.07 |
+| a server's machine destroyed and replaced; the coordinators' leader's | 0.69; 0.11 | 0.74; 0.13 |
+| all servers, then all coordinators, restarted in turn by SIGTERM | 0.07 | 0.15 |
+| a server added, one drained, a coordinator moved; a power cut during the drain | 0.09; 0.73 | 0.22; 1.08 |
+| one server loses 20% of what it sends | 2.89 | 3.51 |
+| one server at 20 Mbit/s; at 5; at 1 | 0.48; 1.58; 1.95 | 1.28; **4.93**; **4.67** |
+
+**One server on a very bad link comes close to the limit.** At 5 Mbit/s it was dropped, caught up, took its shards back
+and choked again, about every 6 s for the whole minute. Three times in 75 s it dropped a healthy partner instead. Losing 20% of its
+packets made it come and go too. Nothing makes a server wait longer after each such return, so a longer run may well pass 5 s.
+That is not fixed. At 20 Mbit/s nobody was dropped.
+
+**Other false failovers needed 5% of all packets lost:** 2 shards in 20 s, and 4 in a trial of 8d5d37e, each healed in about a second.
+There were none at 2%, on long round trips, under a flood, or with all links or all disks slow.
+
+**The checker took a dead node for one that still listened.** It reported 37 old copies in a cut-off server's RAM, though no read
+was stale. A node had lost power 76 s before, so it never logged that it refused that server's term, and only local runs record
+their kills. A run of just those two faults gave 54 more. Since 3c8077b such a node counts until its log ends, and both records pass.
+
+**A flood waits behind itself.** With 4,096 requests in flight at each of three nodes, `bench` waited up to 4.5 s with no
+fault, and 5.2 s with a freeze and a power cut. With 1,024 on the narrow network and a freeze, it waited 7.6 s. The recorded nodes
+beside it never waited over 1.07 s, so the failover was prompt, but the 5 s limit does not cover an overloaded node's own queue.
+
 ## Not shown
 
-Each fault ran once or a few times. The load was closed-loop, so even the narrow network shed no population. Clock
+Each fault ran once or a few times. The load was closed-loop, and no server shed a population for overload, even in the floods. Clock
 rates were not skewed, only wall clocks.
