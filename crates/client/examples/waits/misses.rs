@@ -42,7 +42,7 @@ pub fn measure(scratch: &Scratch) -> Result<()> {
     ];
     println!("| calls | driver | poll µs | p50 µs | p99 µs | reads/s | CPU µs a read | from RAM |");
     for (name, load) in loads {
-        for poll in [50, 0] {
+        for poll in [500, 50, 0] {
             for driver in [Driver::Caller, Driver::Background] {
                 print!("| {name} | {driver:?} | {poll} ");
                 let (cache, poll) = (256 * BLOCK_SIZE as u64, Some(Duration::from_micros(poll)));
