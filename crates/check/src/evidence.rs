@@ -141,7 +141,7 @@ impl Evidence {
     }
 
     fn add_records(&mut self, host: Host, clock: &Clock) {
-        for Record { header, events, finished } in host.records {
+        for Record { header, events, finished, .. } in host.records {
             let node = self.nodes.len() as u32;
             self.events.extend(events.into_iter().map(|event| Event {
                 call: clock.earliest(event.call),
@@ -177,8 +177,9 @@ impl Evidence {
             let kills = host.kills.iter().filter(|&&(pid, at)| pid == log.pid && at >= began);
             let killed = kills.map(|&(_, at)| at).min();
             // Nobody records a power cut. Its victim refuses no term, but hears no more answers.
-            let last_sign = log.events.last().filter(|_| host.died.contains(&log.pid));
-            let gone = killed.or(last_sign.map(|&(time, _)| time)).unwrap_or(Time::NEVER);
+            let last_sign = log.events.last().map(|&(time, _)| time);
+            let died = last_sign.filter(|&time| host.died(log.pid, time));
+            let gone = killed.or(died).unwrap_or(Time::NEVER);
             let killed = killed.unwrap_or(Time::NEVER);
             for (primary, until) in one_copy::accepted_terms(&log.events, gone) {
                 let until = if until == Time::NEVER { until } else { clock.earliest(until) };

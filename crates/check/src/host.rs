@@ -14,6 +14,7 @@ pub struct Record {
     pub header: Header,
     pub events: Vec<Event>,
     pub finished: bool,
+    pub pid: Option<u32>,
 }
 
 /// The records in one directory, on their own clock. There is at least one.
@@ -25,8 +26,6 @@ pub struct Host {
     pub is_reference: bool,
     pub faults: Vec<Fault>,
     pub kills: Vec<(u32, Time)>,
-    /// The processes of the nodes whose records end early.
-    pub died: Vec<u32>,
 }
 
 impl Host {
@@ -59,11 +58,15 @@ impl Host {
             Entry::Killed { pid, at } => self.kills.push((pid, at)),
             Entry::Finished => finished = true,
         })?;
-        if !finished && header.subject.is_some() {
-            self.died.extend(record::pid_of(path));
-        }
-        self.records.push(Record { header, events, finished });
+        self.records.push(Record { header, events, finished, pid: record::pid_of(path) });
         Ok(())
+    }
+
+    /// Whether the node that had `pid` at `time` left its record unfinished.
+    pub fn died(&self, pid: u32, time: Time) -> bool {
+        let nodes = self.records.iter().filter(|it| it.header.subject.is_some());
+        let begun = nodes.filter(|it| it.pid == Some(pid) && it.header.started <= time);
+        begun.max_by_key(|it| it.header.started).is_some_and(|it| !it.finished)
     }
 
     /// How this host's clock relates to the one that wrote `anchor`.

@@ -92,6 +92,13 @@ impl Host {
         self
     }
 
+    /// The node dies unrecorded, and the next has the same process id.
+    fn restart_node(&mut self) -> &mut Self {
+        self.recorder = Recorder::create(self.dir.path(), "a", Some((2, SUBJECT))).unwrap();
+        self.logs[NODE] = CopyLog::create(self.dir.path(), Owner::Node(NodeId(2))).unwrap();
+        self
+    }
+
     /// Two writes, and a final pass that finds the second.
     fn good() -> Self {
         let mut host = Self::new();
@@ -152,6 +159,24 @@ fn a_node_that_lost_power_heeds_a_deposed_primary_until_its_log_ends() {
     host.accept(1).hold(SERVER, 1).write(0, 1, 2);
     thread::sleep(Duration::from_millis(2));
     assert_eq!(host.release(NODE).broken(), ["P3 no old copy"]);
+}
+
+#[test]
+fn a_dead_node_excuses_nothing_that_its_successor_could_read() {
+    for (refuses, broken) in [(false, &["P3 no old copy"][..]), (true, &[])] {
+        let mut host = Host::good();
+        host.accept(1).hold(SERVER, 1).restart_node().accept(1);
+        if refuses {
+            host.accept(2);
+        }
+        assert_eq!(host.broken(), broken);
+    }
+}
+
+#[test]
+fn a_dead_nodes_own_old_copy_counts_until_its_lease_ends() {
+    let mut host = Host { lost_power: true, ..Host::good() };
+    assert_eq!(host.accept(1).hold(NODE, 1).broken(), ["P3 no old copy"]);
 }
 
 #[test]
