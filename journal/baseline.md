@@ -52,6 +52,17 @@ the runs' range. No answer was wrong in any.
 | | 0429bb5, the same code as 12fd183 | 488k to 495k | 0.29 to 0.45 ms | 1.3 to 1.7 ms | under 0.2 s |
 
 The second series looked like a regression from the first. The last one timed the commits from before and after those two
-changes side by side, and found none: the host alone moves the mean from 0.3 ms to over 20. The manual's table is the second
-series, the better of the two that have both `baseline` and the present code. In the worst run of the third, 1.25% of
+changes side by side, and found none: the host alone moves the mean from 0.3 ms to over 20. In the worst run of the third, 1.25% of
 populations were dropped.
+
+For 0.2.0, on two more hosts. The manual's table is the first of these series.
+
+| Series | Commit | Reads/s | Mean wait for a miss | RAM hit, p99 | CPU time lost to the host in a run |
+|---|---|--:|--:|--:|--:|
+| Somewhat busy host | `baseline` | 404k to 432k | 8.6 to 24 ms | 30 to 92 ms | 2 to 45 s |
+| | 0.2.0 | 488k to 492k | 0.57 to 1.09 ms | 2.4 to 5.6 ms | under 5 s |
+| Quiet host | 0.1.0 | 484k to 488k | 0.57 to 0.67 ms | 2.0 to 2.7 ms | under 1 s |
+| | 0.2.0 | 493k to 494k | 0.50 to 0.58 ms | 1.6 to 2.8 ms | under 3 s |
+
+So 0.2.0 gained about a tenth there, and the ranges touch. [Its changes one by one](node-cpu.md) had promised about a quarter.
+We have not found where the rest went. Part of the higher rate is that a check counts as a read.

@@ -76,4 +76,8 @@ the engine sends the list before unlocking.
 | **a list** (two runs, polling for 500 µs) | 46 to 50 / 95 to 110 | 76k to 83k | 121 to 131 / 245 | 121k to 130k |
 | a list, and only one waiting thread polls | 56 to 59 / 115 | 65k to 68k | 126 to 140 / 280 to 295 | 110k to 121k |
 
-A queue of 32 gets about 200k from one thread. More than that needs several engines, each with its share of the servers.
+That looked like twice the rate, but the rows differ in their polling too. On the EPYC, with 500 µs for both and three runs
+in turn, 16 threads went from 39k to 43k a second to 61k or 62k, and from 349 to 384 µs at p50 to 248 to 252. Four threads
+gained nothing. An I/O thread does better still with 16, at 69k to 78k, and worse with one thread or a queue, so it stays an option.
+
+A queue of 32 gets about 200k from one thread on the Xeon. More than that needs several engines, each with its share of the servers.
