@@ -12,7 +12,7 @@ use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
 use onecopy_wire::{
-    BlockAddr, Bytes, Content, ServerId, SessionId, Time, Token, Version, ZERO_BLOCK,
+    BlockAddr, Bytes, Content, ServerId, SessionId, Time, Token, UNREAD, Version, ZERO_BLOCK,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -43,7 +43,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         Action::Scan,
         Action::Check,
         Action::Claim,
-        Action::Reclaim { version, checksum: 0 },
+        Action::Reclaim { version, checksum: UNREAD },
     ];
     let volumes_revision = map.volumes.revision;
     let request = |action| {

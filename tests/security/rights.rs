@@ -8,7 +8,8 @@ use onecopy_wire::frame::{self, Caller};
 use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Action, Failure, ToServer, Write};
 use onecopy_wire::{
-    BLOCK_SIZE, Content, Incarnation, Member, NodeId, ServerId, ShardId, Time, Version, ZERO_BLOCK,
+    BLOCK_SIZE, Content, Incarnation, Member, NodeId, ServerId, ShardId, Time, UNREAD, Version,
+    ZERO_BLOCK,
 };
 
 use crate::common::{pattern, server};
@@ -40,7 +41,7 @@ fn a_node_reaches_only_its_volumes_and_a_reader_changes_nothing() {
     run(&writer, "write later 0").stdin(&pattern(0, 0)).ok();
 
     let [writer_file, reader_file] = [&writer, &reader].map(|it| file_for(&cluster, it));
-    let reclaim = Action::Reclaim { version: Version::ZERO, checksum: 0 };
+    let reclaim = Action::Reclaim { version: Version::ZERO, checksum: UNREAD };
     for action in [Action::Read, Action::Scan, Action::Check, Action::Claim, reclaim, write_zeros()]
     {
         assert_eq!(RawNode::connect(&writer_file, "other").ask(action), Err(Failure::Forbidden));

@@ -8,7 +8,7 @@ use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
 use onecopy_wire::{
     BLOCK_SIZE, BlockAddr, Bytes, ClusterId, Incarnation, Member, NodeId, ServerId, SessionId,
-    ShardId, Term, Time, Token, Version, VolumeId, ZERO_BLOCK,
+    ShardId, Term, Time, Token, UNREAD, Version, VolumeId, ZERO_BLOCK,
 };
 
 use crate::common::{TestCluster, eventually};
@@ -116,7 +116,7 @@ fn well_formed_nonsense_is_answered_or_ignored() {
     wire.send(&ToServer::Witness { shard, term: Term(u32::MAX), seen: version });
     wire.send(&ToServer::CannotReach(ServerId(u32::MAX)));
     wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
-    let (term, action) = (Term(u32::MAX), Action::Reclaim { version, checksum: 0 });
+    let (term, action) = (Term(u32::MAX), Action::Reclaim { version, checksum: UNREAD });
     wire.send(&ToServer::Request(Request {
         id: 1,
         addr,

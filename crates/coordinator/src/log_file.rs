@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 use onecopy_cluster::{DataDir, replace_file};
-use onecopy_wire::checksum;
+use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, PREFIX};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let body = frame::body(bytes, usize::MAX).ok()??;
     let (framed, rest) = bytes.split_at(PREFIX + body.len());
     let (stored, rest) = rest.split_first_chunk()?;
-    let whole = u32::from_le_bytes(*stored) == checksum(framed);
+    let whole = u32::from_le_bytes(*stored) == crc32c(framed);
     let record = whole.then(|| frame::decode(body))?.ok()?;
     *bytes = rest;
     Some(record)
@@ -125,7 +125,7 @@ fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 
 fn record(content: &impl Serialize) -> Vec<u8> {
     let mut bytes = frame::framed(content);
-    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes.extend(crc32c(&bytes).to_le_bytes());
     bytes
 }
 

@@ -11,7 +11,7 @@ use onecopy_pool::Pool;
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::block::mix;
-use onecopy_wire::{Block, BlockAddr, ShardId, Time, Token, Version, ZERO_BLOCK};
+use onecopy_wire::{Block, BlockAddr, ShardId, Time, Token, UNREAD, Version, ZERO_BLOCK};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
@@ -51,7 +51,14 @@ fn full_pool() -> Pool {
         let (addr, token) = (BlockAddr(block), Token(block));
         let page = pool.page(&ZERO_BLOCK);
         pool.install(
-            Frame { addr, version: Version::ZERO, checksum: 0, token, lease, is_proven: false },
+            Frame {
+                addr,
+                version: Version::ZERO,
+                checksum: UNREAD,
+                token,
+                lease,
+                is_proven: false,
+            },
             page,
         );
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use onecopy_pool::{Page, Pool};
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Time, Token, Version};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Time, Token, UNREAD, Version};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -19,7 +19,7 @@ fn leased_pool(capacity: usize) -> Pool {
 
 fn frame(block: u64, version: u64) -> Frame {
     let (addr, version) = (BlockAddr(block), Version(version));
-    Frame { addr, version, checksum: 0, token: Token(block), lease: LEASE, is_proven: false }
+    Frame { addr, version, checksum: UNREAD, token: Token(block), lease: LEASE, is_proven: false }
 }
 
 fn install(pool: &mut Pool, frame: Frame) {

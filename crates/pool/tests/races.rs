@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use onecopy_pool::{Pool, Reader};
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
-use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ShardId, Time, Token, Version};
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ShardId, Time, Token, UNREAD, Version};
 
 fn lease(epoch: u32) -> LeaseKey {
     LeaseKey { shard: ShardId(0), epoch }
@@ -27,7 +27,7 @@ fn replace(pool: &mut Pool, block: u64, version: u64, epoch: u32) {
         is_proven: false,
         addr,
         version: Version(version),
-        checksum: 0,
+        checksum: UNREAD,
         token: Token(0),
         lease: lease(epoch),
     };

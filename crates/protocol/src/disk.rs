@@ -3,7 +3,7 @@
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, Version, VolumeId, ZERO_BLOCK, checksum};
+use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, UNREAD, Version, VolumeId, ZERO_BLOCK};
 use serde::{Deserialize, Serialize};
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
@@ -83,9 +83,7 @@ impl<'a> Loaded<'a> {
         match self {
             Self::Data(content) => Some(content),
             Self::Zeros => None,
-            Self::Damaged => {
-                Some(Content { checksum: !checksum(&ZERO_BLOCK), bytes: Bytes(&ZERO_BLOCK) })
-            }
+            Self::Damaged => Some(Content { checksum: UNREAD, bytes: Bytes(&ZERO_BLOCK) }),
         }
     }
 }

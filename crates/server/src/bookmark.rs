@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use onecopy_cluster::messages::Mark;
 use onecopy_cluster::replace_file;
-use onecopy_wire::checksum;
+use onecopy_wire::crc32c;
 use onecopy_wire::map::MapUpdate;
 
 use crate::ServerError;
@@ -63,7 +63,7 @@ impl Bookmark {
 
 fn encode(Mark { position, author }: Mark) -> Vec<u8> {
     let mut bytes = [position, author].map(u64::to_le_bytes).concat();
-    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes.extend(crc32c(&bytes).to_le_bytes());
     bytes
 }
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use onecopy_protocol::disk::ShardState;
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Version, VolumeId, checksum};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Version, VolumeId, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Buffer, Slot};
@@ -173,7 +173,7 @@ fn seal(Buffer(bytes): &mut Buffer, magic: [u8; 8], payload: &[u8]) -> u32 {
     bytes[4..12].copy_from_slice(&magic);
     bytes[12..16].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
     bytes[HEADER..][..payload.len()].copy_from_slice(payload);
-    let sum = checksum(&bytes[4..]);
+    let sum = crc32c(&bytes[4..]);
     bytes[..4].copy_from_slice(&sum.to_le_bytes());
     sum
 }
@@ -181,7 +181,7 @@ fn seal(Buffer(bytes): &mut Buffer, magic: [u8; 8], payload: &[u8]) -> u32 {
 fn unseal(Buffer(bytes): &Buffer, magic: [u8; 8]) -> Result<&[u8], Unusable> {
     match u32_at(bytes, 12) {
         _ if bytes[4..12] != magic => Err(Unusable::Damaged("it does not start as a store does")),
-        FORMAT_VERSION if u32_at(bytes, 0) == checksum(&bytes[4..]) => Ok(&bytes[HEADER..]),
+        FORMAT_VERSION if u32_at(bytes, 0) == crc32c(&bytes[4..]) => Ok(&bytes[HEADER..]),
         FORMAT_VERSION => Err(Unusable::Damaged("neither head matches its checksum")),
         other => Err(Unusable::OtherFormat(other)),
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use onecopy_protocol::disk::Loaded;
-use onecopy_wire::{Bytes, Content, Time, checksum};
+use onecopy_wire::{Content, Time, crc32c};
 
 use crate::device::{Buffer, Device, Slot};
 use crate::format::Body;
@@ -26,9 +26,7 @@ impl FinishedRead {
     pub fn loaded(&self) -> Loaded<'_> {
         match (self.body, &self.buffer) {
             (Body::Zeros, _) => Loaded::Zeros,
-            (Body::At(location), Some(buffer)) => {
-                Loaded::Data(Content { checksum: location.checksum, bytes: Bytes(&buffer.0) })
-            }
+            (Body::At(_), Some(buffer)) => Loaded::Data(Content::of(&buffer.0)),
             (Body::At(_), None) | (Body::Spoiled, _) => Loaded::Damaged,
         }
     }
@@ -37,7 +35,7 @@ impl FinishedRead {
     pub(crate) fn load(mut self, device: &dyn Device) -> Self {
         if let (Body::At(location), Some(buffer)) = (self.body, &mut self.buffer) {
             match device.read(location.slot, buffer) {
-                Ok(()) if checksum(&buffer.0) == location.checksum => return self,
+                Ok(()) if crc32c(&buffer.0) == location.checksum => return self,
                 Ok(()) => tracing::warn!(location.slot, "a stored block fails its checksum"),
                 Err(cause) => tracing::warn!(location.slot, %cause, "cannot read a stored block"),
             }

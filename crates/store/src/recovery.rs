@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::{io, thread};
 
-use onecopy_wire::checksum;
+use onecopy_wire::crc32c;
 
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, Slot};
@@ -82,7 +82,7 @@ fn is_torn(device: &dyn Device, older: &Head, newer: &Head) -> Result<bool, Unus
     };
     let mut buffer = Box::new(Buffer::ZERO);
     Ok(blocks.iter().any(|block| match device.read(block.slot, &mut buffer) {
-        Ok(()) => checksum(&buffer.0) != block.checksum,
+        Ok(()) => crc32c(&buffer.0) != block.checksum,
         // An unreadable block is no sign of a tear. It stays, and reads as damaged.
         Err(cause) => cause.kind() == io::ErrorKind::UnexpectedEof,
     }))

@@ -1,10 +1,10 @@
-//! Blocks, their addresses and their checksums.
+//! Blocks and their addresses.
 
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{ShardId, Version, VolumeId};
+use crate::{Checksum, ShardId, Version, VolumeId, checksum};
 
 /// The size of every block, in bytes.
 pub const BLOCK_SIZE: usize = 8192;
@@ -18,14 +18,6 @@ pub type Block = [u8; BLOCK_SIZE];
 
 /// What an unwritten or discarded block reads as.
 pub static ZERO_BLOCK: Block = [0; BLOCK_SIZE];
-
-/// Stands for the checksum of a block that was claimed without its bytes. Those are never shipped.
-pub const UNREAD: u32 = 0;
-
-/// The CRC-32C that goes with a block from its writer to its readers.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
 
 /// Scrambles a number. Placement depends on it, so it is part of the disk format.
 pub const fn mix(mut x: u64) -> u64 {
@@ -115,8 +107,8 @@ impl<'de: 'a, 'a> Deserialize<'de> for Bytes<'a> {
 /// A block's bytes with the checksum that its writer computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content<'a> {
-    /// See [`checksum`].
-    pub checksum: u32,
+    /// See [`Checksum`].
+    pub checksum: Checksum,
     /// The block.
     #[serde(borrow)]
     pub bytes: Bytes<'a>,

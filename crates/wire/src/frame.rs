@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterId, Member, NodeId};
 
 /// The version of every message format in this crate.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 /// The longest frame that a storage server or a database node accepts.
 pub const MAX_FRAME: usize = 1 << 20;
 /// The length prefix, in bytes.

@@ -7,6 +7,7 @@
 pub mod activity;
 pub mod attachment;
 pub mod block;
+mod checksum;
 mod failure;
 pub mod frame;
 pub mod ids;
@@ -17,7 +18,8 @@ pub mod receipts;
 pub mod session;
 pub mod time;
 
-pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, UNREAD, ZERO_BLOCK, checksum};
+pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK};
+pub use checksum::{Checksum, UNREAD, checksum, crc32c};
 pub use ids::{
     ClusterId, Incarnation, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term, Token,
     Version, VolumeId,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::{ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
-use crate::{BlockAddr, Content, NodeId, ShardId, Term, Time, Version};
+use crate::{BlockAddr, Checksum, Content, NodeId, ShardId, Term, Time, Version};
 
 /// A message between partners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +169,7 @@ pub enum ToMirror<'a> {
     /// Nothing differs any more, except in the volumes that these show as deleted.
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.
-    Scrub(BlockAddr, Version, u32),
+    Scrub(BlockAddr, Version, Checksum),
     /// Replaces a block that a scrub found damaged.
     Mend(BlockAddr, Version, #[serde(borrow)] Content<'a>),
 }

@@ -6,7 +6,9 @@ use crate::attachment::{Attend, Attended};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::ShardEntry;
-use crate::{BlockAddr, Bytes, Content, ServerId, SessionId, ShardId, Term, Time, Token, Version};
+use crate::{
+    BlockAddr, Bytes, Checksum, Content, ServerId, SessionId, ShardId, Term, Time, Token, Version,
+};
 
 /// From a node to a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ pub enum Action<'a> {
         /// The frame's version.
         version: Version,
         /// The checksum that came with it.
-        checksum: u32,
+        checksum: Checksum,
     },
     /// A new version.
     Write(#[serde(borrow)] Write<'a>),

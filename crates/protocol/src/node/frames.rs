@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::ops::Deref;
 
-use onecopy_wire::{Block, BlockAddr, Time, Token, Version};
+use onecopy_wire::{Block, BlockAddr, Checksum, Time, Token, Version};
 
 use crate::copies::LeaseKey;
 
@@ -15,7 +15,7 @@ pub struct Frame {
     /// Its version.
     pub version: Version,
     /// Its checksum.
-    pub checksum: u32,
+    pub checksum: Checksum,
     /// The grant.
     pub token: Token,
     /// The frame is readable only while this is its shard's lease, and live.

@@ -1,7 +1,7 @@
 //! The callers who wait for one block, and the one request that is in flight for them.
 
 use onecopy_wire::session::Failure;
-use onecopy_wire::{ServerId, Time, Version};
+use onecopy_wire::{Checksum, ServerId, Time, Version};
 use smallvec::SmallVec;
 
 use super::checks::Check;
@@ -21,7 +21,7 @@ pub(super) struct Waiter<P> {
 #[derive(Clone, Copy)]
 pub(super) struct SentWrite {
     pub number: u64,
-    pub checksum: u32,
+    pub checksum: Checksum,
     /// A version that the shard had reached before the first attempt.
     pub after: Version,
     /// Attempts that a primary may have ordered.

@@ -1,7 +1,7 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
 use onecopy_wire::session::{Failure, Grant, Reason, Reply, Source};
-use onecopy_wire::{BlockAddr, Content, ServerId, UNREAD, Version, ZERO_BLOCK};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, UNREAD, Version, ZERO_BLOCK};
 
 use super::cache::release;
 use super::queue::{InFlight, Queue};
@@ -159,7 +159,7 @@ impl<F: Frames + ?Sized> Node<F> {
         &mut self,
         io: &mut Io<'_, F>,
         it: &mut Answered<F::Page>,
-        (version, checksum): (Version, u32),
+        (version, checksum): (Version, Checksum),
         page: F::Page,
     ) {
         if let Some(Grant { token, is_proven, .. }) = it.grant.take() {

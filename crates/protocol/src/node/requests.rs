@@ -203,7 +203,7 @@ impl<F: Frames + ?Sized> Node<F> {
             let number = self.next_number();
             let shard = self.shard(shard);
             shard.unconfirmed.push_back(number);
-            let checksum = page.as_deref().map_or(0, |bytes| checksum(bytes));
+            let checksum = page.as_deref().map(|bytes| checksum(bytes)).unwrap_or_default();
             SentWrite {
                 number,
                 checksum,

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use onecopy_wire::peer::{DiskSpeed, Record};
-use onecopy_wire::{BlockAddr, Content, ShardId, Term, Time, Version, ZERO_BLOCK};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
 
 use super::host::Cx;
@@ -40,7 +40,7 @@ pub(super) enum Purpose {
     /// To see that it is intact, and have the mirror compare its own.
     Scrub,
     /// To compare it with the primary's, which has this checksum.
-    Compare(u32),
+    Compare(Checksum),
     /// For the mirror, whose own copy is damaged.
     Mend,
 }

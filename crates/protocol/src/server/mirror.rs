@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+use onecopy_wire::{BlockAddr, Checksum, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use super::device::{Load, Purpose, stored_content};
 use super::fence::Legacy;
@@ -192,14 +192,14 @@ impl Mirror {
         self.tell(cx, ToPrimary::Fetched(load.addr, load.version, content));
     }
 
-    pub fn on_compared(&self, cx: &mut Cx<'_>, load: Load, checksum: u32, loaded: Loaded<'_>) {
+    pub fn on_compared(&self, cx: &mut Cx<'_>, load: Load, checksum: Checksum, loaded: Loaded<'_>) {
         cx.host.counters.scrubbed += 1;
         if !matches!(loaded, Loaded::Data(content) if content.checksum == checksum) {
             self.tell(cx, ToPrimary::Damaged(load.addr));
         }
     }
 
-    fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, checksum: u32) {
+    fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, checksum: Checksum) {
         if is_deleted(&cx.host.volumes, addr) || cx.host.device.is_swamped() {
             return;
         }

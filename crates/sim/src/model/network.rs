@@ -6,7 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use onecopy_wire::block::{checksum, mix};
+use onecopy_wire::block::mix;
+use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, Caller, Hello, WIRE_VERSION};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Time};
 use serde::{Deserialize, Serialize};
@@ -149,7 +150,7 @@ impl World {
         {
             *last ^= 1;
         }
-        let start = u64::from(checksum(&bytes[..bytes.len().min(64)]));
+        let start = u64::from(crc32c(&bytes[..bytes.len().min(64)]));
         self.network.fingerprint = mix(self.network.fingerprint ^ self.timeline.now().0 ^ start);
         self.machine_mut(self.network.host_of(from)).sent += 1;
         self.transmit(hold, from.far(), Packet::Frame(bytes));

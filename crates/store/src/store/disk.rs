@@ -6,7 +6,7 @@ use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{BlockAddr, Content, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Content, ShardId, Version, VolumeId, crc32c};
 
 use super::Store;
 use crate::catalog::Staged;
@@ -26,10 +26,10 @@ impl Store {
             None => Body::Zeros,
             // If it were stored, recovery would take its whole commit for torn.
             Some(content) if !content.is_intact() => Body::Spoiled,
-            Some(Content { checksum, bytes }) => {
+            Some(Content { bytes, .. }) => {
                 let slot = self.space.take();
                 self.journal.add_block(slot, bytes.0);
-                Body::At(Location { slot, checksum })
+                Body::At(Location { slot, checksum: crc32c(bytes.0) })
             }
         };
         let (place, commit) = (Place { version, body }, self.journal.open_commit());

@@ -121,7 +121,9 @@ fn bytes_staged_with_a_wrong_checksum_do_not_take_their_commit_with_them() {
     let medium = Medium::of(Image::default());
     let mut store = medium.open().unwrap();
     let bytes = bytes(1);
-    for (addr, checksum) in [(block(0), 7), (block(1), Content::of(&bytes).checksum)] {
+    for (addr, checksum) in
+        [(block(0), onecopy_wire::Checksum(7)), (block(1), Content::of(&bytes).checksum)]
+    {
         let content = Some(Content { checksum, ..Content::of(&bytes) });
         store.stage(addr.shard(SHARDS), &Record::Copy { addr, version: Version(1), content });
     }

@@ -1,6 +1,6 @@
 //! The format does not change by accident, for instance with a type of another crate.
 
-use onecopy_wire::{ShardId, Version, VolumeId, checksum};
+use onecopy_wire::{ShardId, Version, VolumeId, crc32c};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
@@ -18,5 +18,5 @@ fn a_known_history_gives_known_bytes() {
     driver.store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image), 0xe6761fe8, "{hint}");
+    assert_eq!(crc32c(&image), 0xe6761fe8, "{hint}");
 }

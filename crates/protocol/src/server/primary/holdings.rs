@@ -1,7 +1,7 @@
 //! The part of the directory that says which node holds a block.
 
 use onecopy_wire::inspect::DirectoryRow;
-use onecopy_wire::{BlockAddr, NodeId, Token, Version};
+use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 
 use super::Primary;
 use super::sharing::Rivalry;
@@ -16,11 +16,11 @@ pub(in crate::server) struct Holding {
     pub token: Token,
     /// The committed version, since no write commits while a grant is out.
     pub version: Version,
-    pub checksum: u32,
+    pub checksum: Checksum,
     pub(super) rivalry: Rivalry,
 }
 
-const _: () = assert!(size_of::<Option<Holding>>() == 40);
+const _: () = assert!(size_of::<Option<Holding>>() == 48);
 
 impl Holding {
     pub fn row(&self) -> DirectoryRow {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::session::Placement;
-use onecopy_wire::{Block, Bytes, Content, Version};
+use onecopy_wire::{Block, Bytes, Checksum, Content, Version};
 
 use crate::disk::Ticket;
 use crate::server::nodes::Caller;
@@ -21,7 +21,7 @@ pub(super) struct Pending {
     pub id: WriteId,
     pub ticket: Ticket,
     /// The checksum and bytes, kept to be sent again or put in RAM.
-    pub block: Option<(u32, Box<Block>)>,
+    pub block: Option<(Checksum, Box<Block>)>,
     pub placement: Placement,
     /// The latest attempt's request.
     pub caller: Caller,

@@ -2,7 +2,7 @@
 
 use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Demand, Reply, Source};
-use onecopy_wire::{BlockAddr, Content, UNREAD, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 
 use super::Primary;
 use super::sharing::Readership;
@@ -115,7 +115,7 @@ impl Primary {
         cx: &mut Cx<'_>,
         caller: Caller,
         version: Version,
-        checksum: u32,
+        checksum: Checksum,
     ) {
         if !self.may_cache(cx.now) || !self.hand_over.allows_grants() {
             return cx.turn_away(caller, Reply::Busy);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_wire::session::{Demand, Grant, Lease, ToNode};
-use onecopy_wire::{BlockAddr, Member, NodeId, SessionId, Time, Version};
+use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, SessionId, Time, Version};
 
 use super::Primary;
 use super::holdings::Holding;
@@ -112,7 +112,7 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         Caller { sender, addr, .. }: Caller,
-        (version, checksum): (Version, u32),
+        (version, checksum): (Version, Checksum),
     ) -> Option<Grant> {
         if !self.hand_over.allows_grants() || !cx.host.nodes.is_open(sender.conn) {
             return None;

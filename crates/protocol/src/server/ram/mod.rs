@@ -4,7 +4,7 @@
 mod quotas;
 
 use onecopy_wire::map::Volumes;
-use onecopy_wire::{Block, BlockAddr, Bytes, Content, ShardId, Token, Version};
+use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version};
 
 use self::quotas::Quotas;
 use super::index::Index;
@@ -24,12 +24,12 @@ pub(super) struct Resident {
     pub addr: BlockAddr,
     pub version: Version,
     pub token: Token,
-    pub checksum: u32,
+    pub checksum: Checksum,
     /// Set while several nodes read the block, which then stays here.
     pub readership: Option<Readership>,
 }
 
-const _: () = assert!(size_of::<Option<Resident>>() == 32);
+const _: () = assert!(size_of::<Option<Resident>>() == 40);
 
 /// Where a newcomer goes.
 enum Room {
