@@ -43,3 +43,8 @@ fn the_tour_runs_with_either_library() {
 fn every_call_works_and_refuses_bad_input() {
     assert_eq!(build_and_run("tests/c/calls.c", "libonecopy.so"), "");
 }
+
+#[test]
+fn every_forked_child_that_connects_has_its_write_stored() {
+    assert_eq!(build_and_run("tests/c/children.c", "libonecopy.so"), "");
+}

@@ -12,6 +12,7 @@ mod credential;
 mod error;
 mod file;
 mod pass;
+pub mod random;
 mod stream;
 mod tls;
 mod token;

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fmt, io};
 
-use onecopy_auth::Credential;
+use onecopy_auth::{Credential, random};
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
@@ -69,7 +69,7 @@ impl Client {
             let _ = sender.send(update);
             waker.wake();
         });
-        let seed = NodeId(rand::random());
+        let seed = NodeId(random::number());
         let id = credential.holder().node_id(seed);
         let map = link.first_map(options.connect_timeout)?;
         let (doubt, doubts) = mpsc::sync_channel(1);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::Credential;
+use onecopy_auth::{Credential, random};
 use onecopy_protocol::map_rules::{
     Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, check_volume_name,
 };
@@ -111,7 +111,7 @@ impl Control {
     /// has moved, this fails with [`Refusal::Stale`].
     pub fn finish_shrink(&self, name: &str, revision: u64) -> Result<Volume, ControlError> {
         let action = volume_action(name, VolumeEdit::FinishShrink)?;
-        let order = Order { id: rand::random(), basis: revision, action };
+        let order = Order { id: random::number(), basis: revision, action };
         as_volume(self.execute(order, self.deadline())?)
     }
 
@@ -210,13 +210,14 @@ impl Control {
     /// Carries out `action` on whatever the map is by then.
     fn order(&self, action: Action) -> Result<Outcome, ControlError> {
         let deadline = self.deadline();
-        let mut order = Order { id: rand::random(), basis: self.basis(&action, deadline)?, action };
+        let mut order =
+            Order { id: random::number(), basis: self.basis(&action, deadline)?, action };
         loop {
             match self.execute(order.clone(), deadline) {
                 Err(ControlError::Refused(Refusal::Stale)) => {}
                 result => return result,
             }
-            thread::sleep(MAX_BACKOFF.mul_f64(rand::random()));
+            thread::sleep(MAX_BACKOFF.mul_f64(random::fraction()));
             let basis = self.basis(&order.action, deadline)?;
             // The order may have applied unseen, and its receipt be gone by now.
             if basis.abs_diff(order.basis) >= RECEIPTS as u64 {

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_auth::{Encryption, TokenDigest};
+use onecopy_auth::{Encryption, TokenDigest, random};
 use onecopy_protocol::map_rules;
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};
@@ -110,7 +110,7 @@ impl ClusterFile {
         let server =
             |(id, address)| ServerEntry { id: ServerId(id), address, domain: None, metrics: None };
         Self {
-            id: ClusterId(rand::random()),
+            id: ClusterId(random::number()),
             credentials: default_credentials(),
             credential: None,
             encryption: Encryption::default(),

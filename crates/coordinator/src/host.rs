@@ -3,10 +3,10 @@
 use std::time::SystemTime;
 
 use onecopy_auth::Credential;
+pub use onecopy_auth::random::number as random;
 use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
 use onecopy_cluster::{CoordinatorEntry, Panel};
 pub use openraft::TokioRuntime as Runtime;
-pub use rand::random;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;

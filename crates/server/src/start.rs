@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::Credential;
+use onecopy_auth::{Credential, random};
 use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
@@ -51,7 +51,7 @@ pub fn start(
     let cannot_listen = |cause| ServerError::Listen { address, cause };
     let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
-    let me = Member { server: id, incarnation: Incarnation(rand::random()) };
+    let me = Member { server: id, incarnation: Incarnation(random::number()) };
     let copy_log = CopyLog::from_env(Owner::Server(me))?;
     let arena =
         arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use onecopy_auth::random;
 use onecopy_client::{Placement, Version, Volume, WriteOptions};
 use onecopy_net::clock;
 use onecopy_wire::Time;
@@ -36,7 +37,7 @@ impl Seat {
     pub fn new(volume: Volume) -> Result<Self> {
         let (beat, control, version, seen, written, silences) = Default::default();
         let mut seat =
-            Self { volume, id: rand::random(), beat, control, version, seen, written, silences };
+            Self { volume, id: random::number(), beat, control, version, seen, written, silences };
         seat.refresh()?;
         Ok(seat)
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_auth::random;
 use onecopy_cluster::ControlError;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::Refusal;
@@ -31,9 +32,10 @@ impl EngineVolume {
         let mut checker = None;
         // The pool stays empty: the engine's buffers are the cache.
         let client = Client::start(file, &Options { cache: 0, ..node }, |_, shards| {
-            let register = Register::new(capacity, shards, rand::random(), move |addr, grant| {
-                let _ = recall.as_ref().map(|it| it.try_send((addr.block(), grant)));
-            })?;
+            let register =
+                Register::new(capacity, shards, random::number(), move |addr, grant| {
+                    let _ = recall.as_ref().map(|it| it.try_send((addr.block(), grant)));
+                })?;
             checker = Some(register.checker());
             Ok(Box::new(register))
         })?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_auth::random;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::{Shared, send_or_hang_up};
@@ -58,7 +59,7 @@ impl Shared {
             state.failures.insert(to.id, (to.clone(), failure));
             self.changed.notify_all();
             // At random, so that a thousand links do not dial a restarted coordinator at once.
-            let wait = pause.mul_f64(rand::random_range(0.5..1.0));
+            let wait = pause.mul_f64(0.5 + random::fraction() / 2.0);
             self.changed.wait_while_for(&mut state, |state| !state.dropped, wait);
             if state.dropped {
                 return;

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
+use onecopy_auth::random;
 use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version};
 
 /// The patch knows this name too.
@@ -39,7 +40,7 @@ impl Stamp {
     }
 
     pub fn renew(&mut self, volume: &EngineVolume) -> Result<()> {
-        let next = format!("{:032x}", rand::random::<u128>());
+        let next = format!("{:032x}", u128::from_ne_bytes(random::bytes()));
         let both = format!("{}\n{next}\n", self.0);
         onecopy_cluster::replace_file(Path::new(FILE), both.as_bytes()).context(FILE)?;
         let label = format!("{:BLOCK_SIZE$}", format!("{MAGIC}{next}"));
