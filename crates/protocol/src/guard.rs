@@ -40,6 +40,10 @@ pub enum Guard {
     ShippedBytesChecked,
     /// 10: a node's lease runs out.
     NodeLeaseExpires,
+    /// 10: a holder's lease ends before its giver's, whatever their clocks' rates.
+    LeaseAllowsForDrift,
+    /// 10: a holder whose wall clock jumps ahead gives its leases up.
+    JumpEndsLeases,
     /// 11 (F3): a primary answers only under a lease from its mirror.
     PrimaryNeedsLease,
     /// 12: a new primary waits out the old term's leases.
@@ -66,6 +70,8 @@ pub enum Guard {
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.
     BehindDiskRefuses,
+    /// 18: a lone primary commits only what another process knows to be on its disk.
+    LoneCommitWitnessed,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
     CoordinatorRecovers,
     /// 19: a set of coordinators applies nothing after the entry that names the next.
