@@ -36,12 +36,11 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
 fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
     let (volume, progress) = (crate::block::open(file, &shrunk.name)?, progress(None)?);
     ensure!(volume.id() == shrunk.id, "the volume was deleted meanwhile");
-    let mut lister = Lister::new(file, PATIENCE)?;
-    for shard in lister.shards() {
+    Lister::new(file, PATIENCE)?.each_shard(|lister, shard| {
         loop {
             let left = lister.past_end(shard, shrunk.id, revision)?;
             if left.is_empty() {
-                break;
+                return Ok(());
             }
             // If this process stalls, another may finish the shrink and grow the volume again.
             let discards = left.iter().map(|&(addr, at)| Request::DiscardIf(addr.block(), at));
@@ -51,6 +50,5 @@ fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
             })?;
             progress.inc((left.len() * BLOCK_SIZE) as u64);
         }
-    }
-    Ok(())
+    })
 }

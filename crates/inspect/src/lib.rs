@@ -23,7 +23,7 @@ mod words;
 
 pub use self::audit::{Audit, audit};
 pub use self::last_copies::last_copies;
-pub use self::lister::{ListError, Lister};
+pub use self::lister::{ListError, Lister, Listing};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};

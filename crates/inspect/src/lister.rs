@@ -10,12 +10,14 @@ use onecopy_cluster::{ClusterFile, Control, ControlError};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version, VolumeId};
 use roaring::RoaringTreemap;
 
 use crate::census::{Silence, dial};
 
 const RETRY: Duration = Duration::from_millis(50);
+/// How often a shard is visited while its primary keeps changing.
+const VISITS: usize = 10;
 
 /// Why a volume's blocks cannot be listed.
 #[derive(Debug, thiserror::Error)]
@@ -23,8 +25,39 @@ const RETRY: Duration = Duration::from_millis(50);
 pub enum ListError {
     #[error("the primary of shard {0} does not answer ({1}); see `onecopy status`")]
     Silent(ShardId, String),
+    #[error("shard {0} keeps changing its primary; see `onecopy status`")]
+    Unsteady(ShardId),
+    #[error("the volume was deleted meanwhile; `onecopy volume list` shows what is left")]
+    Deleted,
     #[error(transparent)]
     Control(#[from] ControlError),
+}
+
+/// Which blocks of a range hold data, and enough of their versions to notice a change.
+pub struct Listing {
+    /// The blocks that hold data.
+    pub with_data: RoaringTreemap,
+    shards: Vec<ShardSummary>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct ShardSummary {
+    digest: u64,
+    /// Of the blocks that hold data.
+    newest: Version,
+}
+
+impl Listing {
+    /// Whether no block was written or discarded between the two listings. A discarded block keeps
+    /// a version and no version recurs, so a change that was undone shows too.
+    pub fn is_same_as(&self, later: &Self) -> bool {
+        self.shards == later.shards
+    }
+
+    /// Whether a block that holds this version has surely been written since.
+    pub fn predates(&self, addr: BlockAddr, version: Version) -> bool {
+        self.shards[addr.shard(self.shards.len()).0 as usize].newest < version
+    }
 }
 
 /// Lists blocks. It follows a shard to its next primary.
@@ -44,31 +77,60 @@ impl Lister {
         Ok(Self { file: file.clone(), control, patience, map, links: BTreeMap::new() })
     }
 
-    /// Every shard of the cluster.
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.map.shards.len() as u32).map(ShardId)
-    }
-
     /// Those of `blocks` that hold data. Each of the others read as zeros at some time in the call.
     pub fn with_data(
         &mut self,
         volume: VolumeId,
         blocks: Range<u64>,
     ) -> Result<RoaringTreemap, ListError> {
-        let mut found = RoaringTreemap::new();
-        for shard in self.shards() {
-            let mut after = None;
+        Ok(self.list(volume, blocks)?.with_data)
+    }
+
+    /// Sees each of `blocks` as it was at some time in the call.
+    pub fn list(&mut self, volume: VolumeId, blocks: Range<u64>) -> Result<Listing, ListError> {
+        let shards = vec![ShardSummary::default(); self.map.shards.len()];
+        let mut listing = Listing { with_data: RoaringTreemap::new(), shards };
+        self.each_shard(|lister, shard| {
+            let (mut summary, mut after) = (ShardSummary::default(), None);
             loop {
                 let query = Query::Stored { shard, volume, blocks: blocks.clone(), after };
-                let (rows, last) = self.ask(shard, &query)?;
-                found.extend(rows.iter().map(|(addr, _)| addr.block()));
+                let Page { rows, last, digest } = lister.ask(shard, volume, &query)?;
+                summary.digest ^= digest;
+                for (addr, version) in rows {
+                    listing.with_data.insert(addr.block());
+                    summary.newest = summary.newest.max(version);
+                }
                 after = last;
                 if after.is_none() {
-                    break;
+                    listing.shards[shard.0 as usize] = summary;
+                    return Ok::<_, ListError>(());
                 }
             }
+        })?;
+        Ok(listing)
+    }
+
+    /// Visits every shard, and again if it got another primary meanwhile: a deposed one goes on
+    /// answering tools until its lease ends, while its successor already takes writes.
+    pub fn each_shard<E: From<ListError>>(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, ShardId) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut left = Vec::from_iter(self.map.shards.iter().map(|entry| entry.shard));
+        for _ in 0..VISITS {
+            let mut visited = Vec::new();
+            for shard in left {
+                visited.push((shard, self.term(shard)));
+                visit(self, shard)?;
+            }
+            self.map = self.control.map().map_err(ListError::from)?;
+            visited.retain(|&(shard, term)| term != self.term(shard));
+            left = visited.into_iter().map(|(shard, _)| shard).collect();
+            if left.is_empty() {
+                return Ok(());
+            }
         }
-        Ok(found)
+        Err(ListError::Unsteady(left[0]).into())
     }
 
     /// Some of a shard's blocks that hold data past the end of a volume that has shrunk.
@@ -78,14 +140,19 @@ impl Lister {
         volume: VolumeId,
         volumes_revision: u64,
     ) -> Result<Vec<(BlockAddr, Version)>, ListError> {
-        Ok(self.ask(shard, &Query::PastEnd { shard, volume, volumes_revision })?.0)
+        Ok(self.ask(shard, volume, &Query::PastEnd { shard, volume, volumes_revision })?.rows)
     }
 
-    fn ask(&mut self, shard: ShardId, query: &Query) -> Result<Page, ListError> {
+    fn term(&self, shard: ShardId) -> Term {
+        self.map.shards[shard.0 as usize].term
+    }
+
+    fn ask(&mut self, shard: ShardId, volume: VolumeId, query: &Query) -> Result<Page, ListError> {
         let started = Instant::now();
         loop {
             match self.ask_primary(shard, query) {
                 Ok(page) => return Ok(page),
+                Err(_) if self.map.volumes.is_deleted(volume) => return Err(ListError::Deleted),
                 Err(_) if started.elapsed() < self.patience => thread::sleep(RETRY),
                 Err(why) => return Err(ListError::Silent(shard, why.to_string())),
             }
@@ -106,11 +173,15 @@ impl Lister {
             }
         };
         match link.ask(query)? {
-            Answer::Blocks { rows, last } => Ok((rows, last)),
+            Answer::Blocks { rows, last, digest } => Ok(Page { rows, last, digest }),
             other => Err(other.into()),
         }
     }
 }
 
-/// Some blocks, and where to go on from.
-type Page = (Vec<(BlockAddr, Version)>, Option<BlockAddr>);
+/// See [`Answer::Blocks`].
+struct Page {
+    rows: Vec<(BlockAddr, Version)>,
+    last: Option<BlockAddr>,
+    digest: u64,
+}

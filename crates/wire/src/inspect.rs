@@ -87,6 +87,8 @@ pub enum Answer {
         rows: Vec<(BlockAddr, Version)>,
         /// Where it ended, if more may follow.
         last: Option<BlockAddr>,
+        /// The XOR of [`BlockAddr::digest`] over the page's stretch, discarded blocks included.
+        digest: u64,
     },
     /// Why there is no answer just now.
     Unavailable(String),

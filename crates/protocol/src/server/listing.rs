@@ -25,8 +25,7 @@ impl Server {
         self.host.volumes.by_id.get(&volume)?;
         self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
         let page = Vec::from_iter(walk(io.disk, shard, volume, blocks, after).take(PAGE));
-        let rows = page.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version)).collect();
-        Some(Answer::Blocks { rows, last: page.get(PAGE - 1).map(|it| it.addr) })
+        Some(blocks_answer(&page, page.get(PAGE - 1).map(|it| it.addr)))
     }
 
     /// `None` while the answer could still change without another request.
@@ -41,9 +40,14 @@ impl Server {
         self.primary(shard)
             .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
         let left = walk(io.disk, shard, volume, end..u64::MAX, None).filter(|it| !it.discarded);
-        let rows = left.take(PAGE).map(|it| (it.addr, it.version)).collect();
-        Some(Answer::Blocks { rows, last: None })
+        Some(blocks_answer(&Vec::from_iter(left.take(PAGE)), None))
     }
+}
+
+fn blocks_answer(page: &[Stored], last: Option<BlockAddr>) -> Answer {
+    let rows = page.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version)).collect();
+    let digest = page.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
+    Answer::Blocks { rows, last, digest }
 }
 
 /// The blocks in a range that a shard has a version of: region by region, and each in order.
