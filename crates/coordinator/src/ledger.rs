@@ -10,7 +10,7 @@ use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{Interest, Panel};
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId};
+use onecopy_wire::{Member, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{LogId, Vote};
@@ -41,6 +41,8 @@ pub enum Command {
     Barrier,
     /// Ends this generation of coordinators, and names the next.
     Reseat(Panel),
+    /// The result of an earlier release's command: the parts that changed, and all lost members.
+    Overwrite(MapUpdate, BTreeSet<Member>),
 }
 
 impl fmt::Display for Stamped {
@@ -48,6 +50,7 @@ impl fmt::Display for Stamped {
         match &self.command {
             Command::Form(map) => write!(f, "Form({} shards)", map.shards.len()),
             Command::Propose(proposals) => write!(f, "Propose({})", proposals.len()),
+            Command::Overwrite(update, _) => write!(f, "Overwrite({})", update.shards.len()),
             short => write!(f, "{short:?}"),
         }
     }
@@ -98,6 +101,15 @@ impl Ledger {
         }
     }
 
+    /// One that takes every part of `state` to have changed at `applied`. It has no voters yet.
+    pub fn at(applied: LogId, state: MapState, authors: VecDeque<Mark>) -> Self {
+        let mut ledger = Self { applied, authors, ..Self::blank(BTreeSet::new()) };
+        ledger.form(state);
+        ledger.shard_moved.iter_mut().for_each(|(position, _)| *position = applied.index);
+        ledger.note_changes(&ledger.state.map().clone().into());
+        ledger
+    }
+
     /// The entry that a blank ledger stands for.
     pub fn origin() -> LogId {
         LogId::new(*Vote::new(0, 0).leader_id(), 0)
@@ -142,10 +154,10 @@ impl Ledger {
                 self.panel = panel;
             }
             Command::Form(_) if self.is_formed() => {}
-            Command::Form(map) => {
-                self.shard_changed = vec![0; map.shards.len()];
-                self.shard_moved = map.shards.iter().map(|entry| (0, involved(entry))).collect();
-                self.state = MapState::new(map);
+            Command::Form(map) => self.form(MapState::new(map)),
+            Command::Overwrite(update, lost) => {
+                self.note_changes(&update);
+                self.overwrite(update, lost);
             }
             Command::Propose(proposals) => {
                 let update = self.state.propose(&proposals, unix_seconds);
@@ -175,6 +187,24 @@ impl Ledger {
             servers: (self.servers_changed > since).then(|| servers.clone()),
             revoked: revoked.iter().copied().take_while(|_| self.revoked_changed > since).collect(),
         }
+    }
+
+    fn form(&mut self, state: MapState) {
+        let shards = &state.map().shards;
+        self.shard_changed = vec![0; shards.len()];
+        self.shard_moved = shards.iter().map(|entry| (0, involved(entry))).collect();
+        self.state = state;
+    }
+
+    fn overwrite(&mut self, update: MapUpdate, lost: BTreeSet<Member>) {
+        let mut map = self.state.map().clone();
+        for entry in update.shards {
+            map.shards[entry.shard.0 as usize] = entry;
+        }
+        map.volumes = update.volumes.unwrap_or(map.volumes);
+        map.servers = update.servers.unwrap_or(map.servers);
+        map.revoked.extend(update.revoked);
+        self.state = MapState::with_lost(map, lost);
     }
 
     fn execute(&mut self, order: &Order, unix_seconds: u64) -> Result<Outcome, Refusal> {

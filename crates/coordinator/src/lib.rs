@@ -8,6 +8,7 @@
 mod calls;
 mod consensus;
 mod error;
+mod format1;
 mod framed;
 #[cfg(not(test))]
 mod host;

@@ -1,7 +1,7 @@
 //! The one file that holds a coordinator's vote, snapshot and log.
 //!
 //! ```text
-//! file   = "onecopyC" format:u32 record*
+//! file   = "onecopyC" format:u32 crc32c(both):u32 record*
 //! record = length:u32 postcard[length] crc32c(length, postcard):u32
 //! ```
 //!
@@ -22,13 +22,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::Error;
 use crate::consensus::{Entry, LogId, Vote};
 use crate::ledger::Ledger;
+use crate::{Error, format1};
 
 pub const NAME: &str = "map.log";
 const MAGIC: &[u8; 8] = b"onecopyC";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+const HEADER: usize = 16;
+/// Format 1's has no checksum.
+const OLD_HEADER: usize = 12;
 /// When this many writes wait for a hung disk, Raft stalls, and another coordinator leads.
 pub const QUEUE: usize = 256;
 
@@ -96,24 +99,40 @@ pub fn read(path: &Path) -> Result<Found, Error> {
     }
 }
 
+/// Only a header that passes its checksum names another release. Under any other, the records'
+/// own checksums decide.
 pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
-    let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-    let Some((format, mut rest)) = header else { return Ok(Found::Damaged) };
-    match u32::from_le_bytes(*format) {
-        FORMAT => {}
-        found => return Err(Error::Format { path: path.into(), found }),
+    let Some((start, mut rest)) = bytes.split_at_checked(HEADER) else { return Ok(Found::Damaged) };
+    let found = u32::from_le_bytes(start[MAGIC.len()..OLD_HEADER].try_into().expect("4 bytes"));
+    if found != FORMAT && start == header(found) {
+        return Err(Error::Format { path: path.into(), found });
     }
-    let Some(mut image) = take_record::<Image>(&mut rest) else { return Ok(Found::Damaged) };
-    while let Some(edit) = take_record(&mut rest) {
-        image.edit(edit);
-    }
+    let image = take_image(&mut rest).or_else(|| {
+        rest = &bytes[OLD_HEADER..];
+        format1::take_image(&mut rest)
+    });
+    let Some(image) = image else { return Ok(Found::Damaged) };
     if !rest.is_empty() {
         tracing::warn!("ignoring {} torn or corrupt bytes at the end of {path:?}", rest.len());
     }
     Ok(Found::Image(image.into()))
 }
 
-fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+fn header(format: u32) -> Vec<u8> {
+    let mut bytes = [MAGIC, &format.to_le_bytes()[..]].concat();
+    bytes.extend(crc32c(&bytes).to_le_bytes());
+    bytes
+}
+
+fn take_image(bytes: &mut &[u8]) -> Option<Image> {
+    let mut image: Image = take_record(bytes)?;
+    while let Some(edit) = take_record(bytes) {
+        image.edit(edit);
+    }
+    Some(image)
+}
+
+pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let body = frame::body(bytes, usize::MAX).ok()??;
     let (framed, rest) = bytes.split_at(PREFIX + body.len());
     let (stored, rest) = rest.split_first_chunk()?;
@@ -144,7 +163,7 @@ impl Change {
         let mut trimmed = Image::of(image.vote, image.snapshot.clone());
         let after_snapshot = image.entries.range(image.snapshot.position() + 1..);
         trimmed.entries.extend(after_snapshot.map(|(index, entry)| (*index, entry.clone())));
-        Self::Replace([MAGIC, &FORMAT.to_le_bytes()[..], &record(&trimmed)].concat())
+        Self::Replace([header(FORMAT), record(&trimmed)].concat())
     }
 }
 

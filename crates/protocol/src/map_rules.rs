@@ -136,6 +136,11 @@ impl MapState {
         Self { map, ..Self::default() }
     }
 
+    /// Goes on from `map`, in which the `lost` members may never be in sync again.
+    pub fn with_lost(map: ClusterMap, lost: BTreeSet<Member>) -> Self {
+        Self { map, lost, ..Self::default() }
+    }
+
     /// The current map.
     pub fn map(&self) -> &ClusterMap {
         &self.map

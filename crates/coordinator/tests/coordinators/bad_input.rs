@@ -96,6 +96,8 @@ fn a_coordinator_refuses_a_directory_that_it_must_not_use() {
 
     let mut log = fs::read(cluster.log(0)).unwrap();
     log[8] = 7;
+    let sum = onecopy_wire::crc32c(&log[..12]);
+    log[12..16].copy_from_slice(&sum.to_le_bytes());
     fs::write(cluster.log(0), &log).unwrap();
     refuses(&file, 0, "format 7");
     assert_eq!(fs::read(cluster.log(0)).unwrap(), log);

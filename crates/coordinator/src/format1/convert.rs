@@ -1,0 +1,95 @@
+//! Format 1's types as today's. A new field of the map gets its value for old clusters here.
+//!
+//! Every coordinator converts alone and at its own point of the log, so a value may depend on the
+//! old map and on nothing else.
+
+use std::collections::BTreeSet;
+
+use onecopy_cluster::messages::Mark;
+use onecopy_cluster::{CoordinatorEntry, Panel};
+use onecopy_protocol::map_rules::MapState;
+use onecopy_wire::attachment::Attachment;
+use onecopy_wire::map::{ClusterMap, Seat, Servers, ShardEntry, Share, Volume, Volumes};
+use onecopy_wire::{
+    Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
+};
+
+use super::types as old;
+use crate::ledger::Ledger;
+
+/// The receipts are left behind, since no command of an earlier release can ask again.
+pub fn ledger(old: &old::Ledger) -> Ledger {
+    let state = MapState::with_lost(map(&old.state.map), lost(&old.state));
+    let authors = old.authors.iter().map(|&(position, author)| Mark { position, author });
+    let mut ledger = Ledger::at(old.applied, state, authors.collect());
+    ledger.voters.clone_from(&old.voters);
+    (ledger.panel, ledger.highest_id) = (panel(&old.panel), old.highest_id);
+    ledger
+}
+
+pub fn panel(old: &old::Panel) -> Panel {
+    let entry = |(id, address, metrics)| CoordinatorEntry { id, address, metrics };
+    Panel { generation: old.generation, members: old.members.iter().cloned().map(entry).collect() }
+}
+
+pub fn lost(old: &old::MapState) -> BTreeSet<Member> {
+    old.lost.iter().copied().map(member).collect()
+}
+
+pub fn map(old: &old::ClusterMap) -> ClusterMap {
+    let volumes = old.volumes.by_id.values().map(volume).map(|it| (it.id, it));
+    let seats = old.servers.by_id.iter().map(|(&id, it)| (ServerId(id), seat(it)));
+    ClusterMap {
+        shards: old.shards.iter().map(shard).collect(),
+        volumes: Volumes {
+            revision: old.volumes.revision,
+            last_id: VolumeId(old.volumes.last_id),
+            by_id: volumes.collect(),
+        },
+        servers: Servers { revision: old.servers.revision, by_id: seats.collect() },
+        revoked: old.revoked.iter().copied().map(Serial).collect(),
+    }
+}
+
+fn shard(old: &old::ShardEntry) -> ShardEntry {
+    ShardEntry {
+        shard: ShardId(old.shard),
+        revision: old.revision,
+        term: Term(old.term),
+        home: old.home.map(ServerId),
+        newcomer: old.newcomer.map(ServerId),
+        primary: old.primary.map(member),
+        mirror: old.mirror.map(member),
+        floor: Version(old.floor),
+        loss_accepted_below: Term(old.loss_accepted_below),
+        generation: old.generation,
+        unprotected_since: old.unprotected_since,
+    }
+}
+
+fn member(old: old::Member) -> Member {
+    Member { server: ServerId(old.server), incarnation: Incarnation(old.incarnation) }
+}
+
+fn volume(old: &old::Volume) -> Volume {
+    let attachment =
+        |old: old::Attachment| Attachment { node: NodeId(old.node), generation: old.generation };
+    Volume {
+        id: VolumeId(old.id),
+        name: old.name.clone(),
+        blocks: old.blocks,
+        victim_cache: old.victim_cache,
+        ram_limit: old.ram_limit.map(Share),
+        shrinking: old.shrinking,
+        attachment: old.attachment.map(attachment),
+    }
+}
+
+fn seat(old: &old::Seat) -> Seat {
+    Seat {
+        address: old.address.clone(),
+        domain: old.domain.clone(),
+        is_draining: old.is_draining,
+        is_absent: old.is_absent,
+    }
+}
