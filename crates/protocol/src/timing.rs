@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 
+use crate::guard::Guard;
+
 /// How long a mirror promises not to take over. A node's lease lies inside its primary's, so this is
 /// also the whole fence, and the longest that a dead node can delay others.
 pub const LEASE: Duration = Duration::from_millis(1250);
@@ -20,9 +22,18 @@ pub const REDIAL: Duration = Duration::from_secs(2);
 /// How often the machines' `tick` must be called.
 pub const TICK: Duration = Duration::from_millis(25);
 
-/// The part of a lease that its holder may use. Safe while clock rates differ by under 3%.
+/// Linux lets a clock run at 0.9 to 1.1 times the true rate. So while the quickest counts the second
+/// of these, the slowest counts more than the first.
+const RATES: (u32, u32) = (13, 16);
+
+/// The part of a lease that its holder may use, so that it has ended when its giver says so.
 pub fn after_drift(lease: Duration) -> Duration {
-    lease - lease / 32
+    if Guard::LeaseAllowsForDrift.holds() { lease * RATES.0 / RATES.1 } else { lease }
+}
+
+/// How long a giver must wait for the end of a lease that its holder uses in full.
+pub fn before_drift(lease: Duration) -> Duration {
+    if Guard::LeaseAllowsForDrift.holds() { lease * RATES.1 / RATES.0 } else { lease }
 }
 
 /// Notices when this process itself did not run, so that it does not blame others for the silence.

@@ -131,7 +131,7 @@ impl Config {
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
             backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
-            drift_ppm: dice.pick(&[0, 14_900]),
+            drift_ppm: dice.pick(&[0, 100_000]),
             inspections: 0.02,
             trace: false,
         }

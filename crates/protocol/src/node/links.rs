@@ -12,9 +12,9 @@ use crate::timing::REDIAL;
 
 /// A lease is renewed once less than this is left. Any later, and the server would no longer count
 /// the node as heard lately.
-const RENEW_BELOW: Duration = Duration::from_millis(625);
+const RENEW_BELOW: Duration = Duration::from_millis(525);
 /// With less than this left, the renewal goes along with a request, and so needs no packet.
-const RENEW_ALONG_BELOW: Duration = Duration::from_millis(950);
+const RENEW_ALONG_BELOW: Duration = Duration::from_millis(800);
 /// The least time between renewals, which also test a connection that has requests waiting.
 const RENEW_GAP: Duration = Duration::from_millis(150);
 /// A session is left once its lease has been out for this long.

@@ -11,7 +11,6 @@ use super::reclaim::Hidden;
 use super::{Frames, Io, Node};
 use crate::copies::{CopyEvent, LeaseKey};
 use crate::guard::Guard;
-use crate::timing::after_drift;
 
 #[derive(Clone, Copy)]
 pub(super) struct Session {
@@ -107,7 +106,7 @@ impl<F: Frames + ?Sized> Node<F> {
         const STEP: Duration = Duration::from_millis(10);
 
         let until = match Guard::NodeLeaseExpires.holds() {
-            true => asked + after_drift(Duration::from_micros(lease.micros.into())),
+            true => asked + Duration::from_micros(lease.micros.into()),
             false => Time::NEVER,
         };
         let shard = &mut self.shards[shard.0 as usize];

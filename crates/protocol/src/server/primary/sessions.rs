@@ -14,7 +14,7 @@ use crate::guard::Guard;
 use crate::server::ConnId;
 use crate::server::host::Cx;
 use crate::server::nodes::{Caller, Sender};
-use crate::timing::{LEASE, RECALL_PATIENCE, after_drift};
+use crate::timing::{LEASE, RECALL_PATIENCE, after_drift, before_drift};
 
 /// How long an expired session that is in nobody's way is kept, in case its node renews it.
 const GRACE: Duration = Duration::from_secs(2);
@@ -94,9 +94,10 @@ impl Primary {
         if session.is_stalled || session.is_ending {
             return None;
         }
-        session.expires = session.expires.max(self.leased_until);
-        let micros = (self.leased_until - cx.now).as_micros() as u32;
-        Some(Lease { session: session.id, micros })
+        // What is left has been cut for the slowest clock already, so the node uses all of it.
+        let left = self.leased_until - cx.now;
+        session.expires = session.expires.max(cx.now + before_drift(left));
+        Some(Lease { session: session.id, micros: left.as_micros() as u32 })
     }
 
     /// Whether a grant of the block to `node` would be given, once it has no other copy.
