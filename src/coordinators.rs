@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use onecopy_auth::Holder;
+use onecopy_auth::{Holder, durable};
 use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, Panel, replace_file};
 use onecopy_inspect::name_some;
 use serde_json::json;
@@ -76,7 +76,8 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     if is_change {
         control.change_coordinators(next.clone())?;
     }
-    fs::rename(&draft, path).with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
+    durable::rename(&draft, path)
+        .with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
     let stop = name_some("coordinator", drain).map(|names| format!("stop {names}, and "));
     let text = format!(
         "the cluster now has {}\nnext: {}give every host {} before its next start",

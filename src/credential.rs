@@ -92,7 +92,11 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Revoke { serial } => {
             let pass = file.authority()?.issued()?.into_iter().find(|pass| pass.serial == serial);
             let pass = pass.with_context(|| {
-                format!("no credential has serial {serial}; see `onecopy credential list`")
+                format!(
+                    "no credential has serial {serial}; see `onecopy credential list`, or copy \
+                     that credential's file into {}",
+                    file.credentials.display()
+                )
             })?;
             ensure!(
                 !matches!(pass.holder, Holder::Admin(_))

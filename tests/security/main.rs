@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;
+mod durable;
 mod nonsense;
 mod pests;
 mod privacy;
@@ -10,6 +11,8 @@ mod raw_node;
 mod rights;
 mod rotation;
 mod timings;
+#[path = "../common/trace.rs"]
+mod trace;
 mod trust;
 #[path = "../server/wire.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]

@@ -1,8 +1,7 @@
 //! Issues a cluster's credentials.
 
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,16 +11,13 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, DnType, IsCa, KeyPair,
     KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
 };
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
 use crate::credential::read_private;
 use crate::pass::CLAIMS_OID;
-use crate::{CredentialError, Holder, Pass, tls, write_whole};
+use crate::register::Register;
+use crate::{CredentialError, Holder, Pass, durable, tls};
 
 const KEY_FILE: &str = "authority.key";
-/// Every certificate that was issued, so that a replaced or lost one can still be revoked.
-const REGISTER: &str = "issued.crt";
 
 /// The key that signs a cluster's credentials, and the directory that they are written to.
 pub struct Authority {
@@ -33,12 +29,30 @@ pub struct Authority {
 impl Authority {
     /// Makes the directory `dir`, which must not exist, with a new authority in it.
     pub fn create(dir: &Path, cluster: ClusterId) -> Result<Self, CredentialError> {
-        DirBuilder::new().mode(0o700).create(dir).map_err(|cause| match cause.kind() {
-            io::ErrorKind::AlreadyExists => CredentialError::Exists(dir.into()),
-            _ => CredentialError::Write { path: dir.into(), cause },
-        })?;
-        write_private(&dir.join(KEY_FILE), &new_key().serialize_pem())?;
-        Self::open(dir, cluster)
+        Self::create_with(dir, cluster, [])
+    }
+
+    /// As [`Self::create`], with a credential for each of `holders`. The directory appears whole,
+    /// or not at all.
+    pub fn create_with(
+        dir: &Path,
+        cluster: ClusterId,
+        holders: impl IntoIterator<Item = Holder>,
+    ) -> Result<Self, CredentialError> {
+        if dir.symlink_metadata().is_ok() {
+            return Err(CredentialError::Exists(dir.into()));
+        }
+        let failed = |cause| CredentialError::Write { path: dir.into(), cause };
+        let draft = dir.with_added_extension(format!("{cluster}.draft"));
+        // Nothing that an interrupted run left there was handed out.
+        let _ = fs::remove_dir_all(&draft);
+        DirBuilder::new().mode(0o700).create(&draft).map_err(failed)?;
+        write_private(&draft.join(KEY_FILE), &new_key().serialize_pem())?;
+        let authority = Self::open(&draft, cluster)?;
+        let passes = holders.into_iter().map(|holder| Pass::new(cluster, holder, None));
+        authority.write_credentials(&Vec::from_iter(passes))?;
+        durable::rename(&draft, dir).map_err(failed)?;
+        Ok(Self { dir: dir.into(), ..authority })
     }
 
     /// Opens the authority in `dir`.
@@ -64,41 +78,47 @@ impl Authority {
         holder: Holder,
         valid_for: Option<Duration>,
     ) -> Result<(PathBuf, Pass), CredentialError> {
-        let is_dialled = matches!(holder, Holder::Server(_) | Holder::Coordinator(_));
-        let mut params = params(&holder.to_string(), is_dialled.then(|| tls::NAME.to_owned()));
-        params.extended_key_usages = vec![ClientAuth];
-        params.extended_key_usages.extend(is_dialled.then_some(ServerAuth));
         let pass = Pass::new(self.cluster, holder, valid_for);
-        params.serial_number = Some(pass.serial.0.into());
-        if let Some(expires) = pass.expires().filter(|&expires| expires < params.not_after) {
-            params.not_after = expires.into();
-        }
-        let claims = postcard::to_stdvec(&pass).expect("it serializes into memory");
-        params.custom_extensions.push(CustomExtension::from_oid_content(CLAIMS_OID, claims));
-
-        let key = new_key();
-        let certificate = params.signed_by(&key, &self.issuer).expect("the parameters are valid");
-        self.register(&certificate.pem())?;
-        let path = self.dir.join(pass.holder.file_name());
-        write_private(&path, &(certificate.pem() + &self.issuer.pem() + &key.serialize_pem()))?;
-        Ok((path, pass))
+        self.write_credentials(std::slice::from_ref(&pass))?;
+        Ok((self.dir.join(pass.holder.file_name()), pass))
     }
 
     /// Everything that it has issued, oldest first.
     pub fn issued(&self) -> Result<Vec<Pass>, CredentialError> {
-        let path = self.dir.join(REGISTER);
-        let register =
-            fs::read(&path).map_err(|cause| CredentialError::Unreadable { path, cause })?;
-        // An entry that a crash tore was never handed out.
-        let certificates = CertificateDer::pem_slice_iter(&register).flatten();
-        Ok(certificates.filter_map(|certificate| Pass::of(&certificate)).collect())
+        let register = Register::read(&self.dir)?;
+        Ok(register.passes().filter(|pass| pass.cluster == self.cluster).collect())
     }
 
-    fn register(&self, certificate: &str) -> Result<(), CredentialError> {
-        let path = self.dir.join(REGISTER);
-        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path);
-        let written = file.and_then(|mut file| file.write_all(certificate.as_bytes()));
-        written.map_err(|cause| CredentialError::Write { path, cause })
+    /// The register comes first, so no credential exists that cannot be revoked.
+    fn write_credentials(&self, passes: &[Pass]) -> Result<(), CredentialError> {
+        let path = self.dir.join(KEY_FILE);
+        let lock = File::open(&path).and_then(|key| key.lock().map(|()| key));
+        let _lock = lock.map_err(|cause| CredentialError::Unreadable { path, cause })?;
+        let signed = Vec::from_iter(passes.iter().map(|pass| self.sign(pass)));
+        let mut register = Register::read(&self.dir)?;
+        signed.iter().for_each(|(certificate, _)| register.add(certificate));
+        register.save(&self.dir)?;
+        passes.iter().zip(signed).try_for_each(|(pass, (certificate, key))| {
+            let text = certificate + &self.issuer.pem() + &key.serialize_pem();
+            write_private(&self.dir.join(pass.holder.file_name()), &text)
+        })
+    }
+
+    /// A new key, and its certificate as PEM.
+    fn sign(&self, pass: &Pass) -> (String, KeyPair) {
+        let is_dialled = matches!(pass.holder, Holder::Server(_) | Holder::Coordinator(_));
+        let mut params = params(&pass.holder.to_string(), is_dialled.then(|| tls::NAME.to_owned()));
+        params.extended_key_usages = vec![ClientAuth];
+        params.extended_key_usages.extend(is_dialled.then_some(ServerAuth));
+        params.serial_number = Some(pass.serial.0.into());
+        if let Some(expires) = pass.expires().filter(|&expires| expires < params.not_after) {
+            params.not_after = expires.into();
+        }
+        let claims = postcard::to_stdvec(pass).expect("it serializes into memory");
+        params.custom_extensions.push(CustomExtension::from_oid_content(CLAIMS_OID, claims));
+        let key = new_key();
+        let certificate = params.signed_by(&key, &self.issuer).expect("the parameters are valid");
+        (certificate.pem(), key)
     }
 }
 
@@ -116,6 +136,6 @@ fn params(name: &str, host_names: impl IntoIterator<Item = String>) -> Certifica
 
 /// Replaces a file in one step. At no moment can another user read it.
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
-    write_whole(path, text.as_bytes(), 0o600)
+    durable::replace(path, text.as_bytes(), 0o600)
         .map_err(|cause| CredentialError::Write { path: path.into(), cause })
 }

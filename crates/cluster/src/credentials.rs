@@ -25,9 +25,8 @@ impl ClusterFile {
     /// Makes the directory of credentials, which must not exist, with a new authority and a
     /// credential for each process and for an administrator.
     pub fn create_credentials(&self) -> Result<(), CredentialError> {
-        let authority = Authority::create(&self.credentials, self.id)?;
-        let mut holders = self.roles().map(Holder::from).chain([Holder::first_admin()]);
-        holders.try_for_each(|holder| authority.issue(holder, None).map(drop))
+        let holders = self.roles().map(Holder::from).chain([Holder::first_admin()]);
+        Authority::create_with(&self.credentials, self.id, holders).map(drop)
     }
 
     /// Makes a token for `/metrics` among the credentials, in place of the last. Returns its file,

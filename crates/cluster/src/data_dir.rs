@@ -1,13 +1,13 @@
 //! A data directory that belongs to one process of one cluster.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use onecopy_auth::write_whole;
+use onecopy_auth::durable;
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +80,7 @@ impl DataDir {
     ) -> Result<Self, DataDirError> {
         let path = path.as_ref().to_owned();
         let failed = |cause| DataDirError::Io { path: path.clone(), cause };
-        DirBuilder::new().recursive(true).mode(PRIVATE).create(&path).map_err(failed)?;
+        durable::create_dirs(&path, PRIVATE).map_err(failed)?;
         let lock = File::create(path.join(LOCK)).map_err(failed)?;
         let locked = lock_soon(&lock);
         // A wrong directory is the likelier mistake, so it is named even if it is also in use.
@@ -100,7 +100,7 @@ impl DataDir {
         if !claimed {
             let text = toml::to_string(&Identity { cluster, role }).expect("it has a TOML form");
             replace_file(&path.join(IDENTITY), text.as_bytes()).map_err(failed)?;
-            sync_parent(&path).map_err(failed)?;
+            durable::sync_parent(&path).map_err(failed)?;
         }
         Ok(Self { path, _lock: lock })
     }
@@ -145,11 +145,5 @@ fn check_identity(
 
 /// Replaces the file at `path`, so that a crash leaves either the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    write_whole(path, contents, 0o666)?;
-    sync_parent(path)
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = path.canonicalize()?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
+    durable::replace(path, contents, 0o666)
 }

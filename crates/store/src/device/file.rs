@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_auth::write_whole;
+use onecopy_auth::durable;
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};
@@ -35,7 +35,7 @@ pub struct FileDevice {
 impl FileDevice {
     /// Makes a file that starts with `buffers`. A crash leaves all of it or none.
     pub fn create(path: &Path, buffers: &[Buffer]) -> io::Result<()> {
-        write_whole(path, &Vec::from_iter(buffers.iter().flat_map(|buffer| buffer.0)), 0o600)
+        durable::replace(path, &Vec::from_iter(buffers.iter().flat_map(|buffer| buffer.0)), 0o600)
     }
 
     /// Writes and syncs poll for `poll` before they sleep.

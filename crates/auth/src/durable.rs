@@ -1,0 +1,57 @@
+//! Changes to small files and to directories. Each is on the disk when its call returns, and a
+//! crash before then leaves either the old state or the new.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{self, Path};
+
+/// Replaces a file, without showing it to anyone whom `mode` keeps out. Callers that may run at
+/// once on one path must hold a lock.
+pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    // A draft that a crash left may have another mode. If it stays, the next step fails.
+    let _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    rename(&draft, path)
+}
+
+/// Gives a file or a directory, whose contents are durable, another name in the same directory.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    sync_parent(to)
+}
+
+/// Makes a directory, and any that are missing above it. One that exists is left as it is.
+pub fn create_dirs(path: &Path, mode: u32) -> io::Result<()> {
+    let path = path::absolute(path)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|dir| !dir.exists()));
+    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    missing.into_iter().try_for_each(sync_parent)
+}
+
+/// Makes it durable that `path` has been made, renamed or removed.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    let path = path::absolute(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_draft_that_was_left_passes_on_neither_its_bytes_nor_its_mode() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("key");
+        fs::write(dir.path().join("key.new"), "left by a crash").unwrap();
+        replace(&path, b"secret", 0o600).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"secret");
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    }
+}
