@@ -39,21 +39,59 @@ fn targets(cluster: &TestCluster) -> Vec<Address> {
 
 /// The sum over all processes of the series of `name` that have `label`.
 fn total(cluster: &TestCluster, name: &str, label: &str) -> f64 {
-    let pages: String = targets(cluster).iter().map(|it| get(it, "/metrics").unwrap().1).collect();
+    let pages: String = targets(cluster).iter().map(|it| scrape(cluster, it)).collect();
     let series = pages.lines().filter(|it| it.starts_with(&format!("onecopy_{name}{{")));
     let series = series.filter(|line| line.contains(label));
     series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }
 
-/// Restarts the cluster with a token for `/metrics`, as `init` would give it. Returns its file.
-fn require_token(cluster: &mut TestCluster) -> PathBuf {
+fn token_file(cluster: &TestCluster) -> PathBuf {
+    cluster.file().credentials.join("metrics.token")
+}
+
+/// What `/metrics` gives for the cluster's token.
+fn scrape(cluster: &TestCluster, address: &Address) -> String {
+    let token = fs::read_to_string(token_file(cluster)).unwrap();
+    let request = format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let (status, page) = send(address, request.as_bytes()).unwrap();
+    assert_eq!(status, 200, "{page}");
+    page
+}
+
+/// Restarts the cluster with `setting` in place of its file's tokens.
+fn restart_with(cluster: &mut TestCluster, setting: &str) {
     cluster.stop();
-    let issued = cluster.onecopy("credential issue metrics").ok();
     let text = fs::read_to_string(cluster.file_path()).unwrap();
-    fs::write(cluster.file_path(), format!("{}\n{text}", issued.lines().last().unwrap())).unwrap();
+    let kept = Vec::from_iter(text.lines().filter(|it| !it.starts_with("metrics_tokens")));
+    fs::write(cluster.file_path(), format!("{setting}\n{}", kept.join("\n"))).unwrap();
     cluster.start_all().unwrap();
     cluster.settle();
-    cluster.file().credentials.join("metrics.token")
+}
+
+/// Restarts the cluster with a new token for `/metrics`, as the manual says. Returns its file.
+fn require_token(cluster: &mut TestCluster) -> PathBuf {
+    let issued = cluster.onecopy("credential issue metrics").ok();
+    restart_with(cluster, issued.lines().last().unwrap());
+    token_file(cluster)
+}
+
+#[test]
+fn the_figures_are_closed_until_the_operator_opens_them() {
+    let mut cluster = TestCluster::start(2);
+    for address in targets(&cluster) {
+        eventually("a new cluster asks for a token", || answers(&address, "/metrics", 403));
+        assert!(scrape(&cluster, &address).contains("onecopy_ready"));
+    }
+    restart_with(&mut cluster, "");
+    for address in targets(&cluster) {
+        eventually("it is live", || answers(&address, "/livez", 200));
+        let (status, why) = get(&address, "/metrics").unwrap();
+        assert!(status == 403 && why.contains("credential issue metrics"), "{status} {why}");
+    }
+    restart_with(&mut cluster, "open_metrics = true");
+    for address in targets(&cluster) {
+        eventually("it is open", || answers(&address, "/metrics", 200));
+    }
 }
 
 #[test]

@@ -32,9 +32,12 @@ pub struct ClusterFile {
     /// See [`Encryption`].
     #[serde(default)]
     pub encryption: Encryption,
-    /// The tokens that `/metrics` asks for. With none, it asks for nothing.
+    /// The tokens that `/metrics` accepts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub metrics_tokens: Vec<TokenDigest>,
+    /// `/metrics` answers without a token.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open_metrics: bool,
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
@@ -115,6 +118,7 @@ impl ClusterFile {
             credential: None,
             encryption: Encryption::default(),
             metrics_tokens: Vec::new(),
+            open_metrics: false,
             ram: default_ram(),
             flash_latency: Duration::ZERO,
             flash_cache: 0,

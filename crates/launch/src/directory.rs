@@ -1,13 +1,16 @@
 //! A local cluster's directory: its lock, its cluster file, its credentials and its ports.
 
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
+use onecopy_auth::durable;
 use onecopy_cluster::{
     Address, CREDENTIALS_DIR, ClusterFile, DataDir, DataDirError, Role, replace_file,
 };
+use toml_edit::{Array, DocumentMut, value};
 
 use crate::{LaunchError, Port};
 
@@ -71,6 +74,9 @@ impl Directory {
         if !file.credentials.exists() {
             file.create_credentials()?;
         }
+        if file.metrics_tokens.is_empty() && !file.open_metrics {
+            add_metrics_token(&path, &mut file)?;
+        }
         Ok(Self { path, file, ports, _lock: lock })
     }
 
@@ -98,8 +104,22 @@ fn data_dir(dir: &Path, role: Role) -> PathBuf {
     dir.join(role.to_string().replace(' ', "-"))
 }
 
+/// The token's file comes first, so the cluster file never lists one that nobody has.
+fn add_metrics_token(dir: &Path, file: &mut ClusterFile) -> Result<(), LaunchError> {
+    let (path, (_, digest)) = (file_path(dir), file.issue_metrics_token()?);
+    let list = || {
+        let text = fs::read_to_string(&path)?;
+        let mut document: DocumentMut = text.parse().map_err(io::Error::other)?;
+        document["metrics_tokens"] = value(Array::from_iter([digest.to_string()]));
+        replace_file(&path, document.to_string().as_bytes())
+    };
+    list().map_err(LaunchError::at(dir))?;
+    file.metrics_tokens.push(digest);
+    Ok(())
+}
+
 fn lock(dir: &Path) -> Result<File, LaunchError> {
-    fs::create_dir_all(dir).map_err(LaunchError::at(dir))?;
+    durable::create_dirs(dir, 0o777).map_err(LaunchError::at(dir))?;
     let lock = File::open(dir).map_err(LaunchError::at(dir))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),

@@ -3,7 +3,7 @@
 //! It has its own threads and port, and learns all that it shows by asking its process as a tool
 //! would. So it shares no lock with the data path, and it sees a stuck process as callers do. It
 //! shows counts and states only: no name of a volume or a node, and no block. The figures go only
-//! to a caller with one of the cluster file's tokens, if it lists any.
+//! to a caller with one of the cluster file's tokens, unless the file opens them to all.
 
 mod coordinator;
 mod http;
@@ -23,6 +23,10 @@ use crate::metrics::Metrics;
 
 /// However often it is asked, it asks its process no more often than this.
 const FRESH: Duration = Duration::from_millis(100);
+
+const WRONG_TOKEN: &str = "send metrics.token as a bearer token";
+const NO_TOKEN: &str = "the cluster file lists no token; run `onecopy credential issue metrics`, \
+                        or set open_metrics = true";
 
 /// How a process is.
 enum Health {
@@ -61,11 +65,12 @@ fn serve(
 ) -> io::Result<()> {
     let listener = TcpListener::bind(address.listen_on())?;
     let state = Mutex::new((read, None::<(Instant, Reading)>));
-    let tokens = file.metrics_tokens.clone();
+    let (tokens, is_open) = (file.metrics_tokens.clone(), file.open_metrics);
     http::serve(listener, move |Request { path, token }| {
         let is_known = |token: &String| tokens.contains(&TokenDigest::of(token.as_bytes()));
-        if path == "/metrics" && !tokens.is_empty() && !token.as_ref().is_some_and(is_known) {
-            return Response::text("403 Forbidden", "send metrics.token as a bearer token");
+        if path == "/metrics" && !is_open && !token.as_ref().is_some_and(is_known) {
+            let next_step = if tokens.is_empty() { NO_TOKEN } else { WRONG_TOKEN };
+            return Response::text("403 Forbidden", next_step);
         }
         let (read, latest) = &mut *state.lock();
         latest.take_if(|(taken, _)| taken.elapsed() > FRESH);
