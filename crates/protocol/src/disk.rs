@@ -1,9 +1,12 @@
 //! What a storage server needs from its durable store.
 
+use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, UNREAD, Version, VolumeId, ZERO_BLOCK};
+use onecopy_wire::{
+    BlockAddr, Bytes, Checksum, Content, ShardId, UNREAD, Version, VolumeId, ZERO_BLOCK,
+};
 use serde::{Deserialize, Serialize};
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
@@ -65,6 +68,49 @@ pub struct Stored {
     pub discarded: bool,
 }
 
+/// Why a disk owes a block: it knows the version, and cannot be relied on for the bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// A read failed. The bytes stay, and reads go to the device as before.
+    Unreadable,
+    /// Its bytes pass their own check, and differ from the other holder's. They stay, and read as
+    /// [`Loaded::Damaged`].
+    Disputed,
+    /// A hole: the bytes never arrived. It reads as [`Loaded::Damaged`].
+    Missing,
+}
+
+/// What is noted of a block that a disk owes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flaw {
+    /// Why.
+    pub cause: Cause,
+    /// No other holder could supply it when they were last asked.
+    pub is_lost: bool,
+}
+
+/// How far a stored block can be relied on. A write or a copy sets it to the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// If it is owed.
+    pub flaw: Option<Flaw>,
+    /// It is from the store's format 1, and only a CRC vouches for it. A read checks that CRC, and
+    /// returns a checksum computed just then.
+    pub is_unconfirmed: bool,
+}
+
+/// A write of the last commit before a crash, whose bytes could not be read when the store opened.
+/// Nothing shows that the commit ever finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Torn {
+    /// The block.
+    pub addr: BlockAddr,
+    /// The write's version.
+    pub version: Version,
+    /// The block's version before that write.
+    pub replaced: Version,
+}
+
 /// The result of [`Disk::read`].
 #[derive(Clone, Copy, Debug)]
 pub enum Loaded<'a> {
@@ -72,8 +118,10 @@ pub enum Loaded<'a> {
     Data(Content<'a>),
     /// The block is unwritten or discarded.
     Zeros,
-    /// The device failed the read, or returned other bytes than were written.
+    /// The device returned other bytes than were written, or the block's flaw bars them.
     Damaged,
+    /// The device failed the read.
+    Unreadable,
 }
 
 impl<'a> Loaded<'a> {
@@ -83,7 +131,9 @@ impl<'a> Loaded<'a> {
         match self {
             Self::Data(content) => Some(content),
             Self::Zeros => None,
-            Self::Damaged => Some(Content { checksum: UNREAD, bytes: Bytes(&ZERO_BLOCK) }),
+            Self::Damaged | Self::Unreadable => {
+                Some(Content { checksum: UNREAD, bytes: Bytes(&ZERO_BLOCK) })
+            }
         }
     }
 }
@@ -116,6 +166,40 @@ pub trait Disk {
 
     /// The first `limit` published blocks of a region at or above `from`, in address order.
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored>;
+
+    /// Stages a hole at `version`, to be published like a copy. Any bytes that the block has keep
+    /// their space until a write or a copy replaces the hole, as they may be its last good ones.
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        self.stage(shard, &Record::Copy { addr, version, content: Loaded::Damaged.to_copy() })
+    }
+
+    /// The condition of the block's published version.
+    fn condition(&self, _shard: ShardId, _addr: BlockAddr) -> Condition {
+        Condition::default()
+    }
+
+    /// Notes or clears a flaw of the published version, which is no discard and has no record
+    /// waiting to be published. It shows at once, is durable soon, and needs no room.
+    fn set_flaw(&mut self, _shard: ShardId, _addr: BlockAddr, _flaw: Option<Flaw>) {}
+
+    /// Gives an unconfirmed block its checksum, on the terms of [`Self::set_flaw`].
+    fn confirm(&mut self, _shard: ShardId, _addr: BlockAddr, _checksum: Checksum) {}
+
+    /// The first `limit` published blocks with a flaw that lie past `after`, in an order that stays
+    /// the same. `after` need not have a flaw any more.
+    fn owed(&self, _shard: ShardId, _after: Option<BlockAddr>, _limit: usize) -> Vec<BlockAddr> {
+        Vec::new()
+    }
+
+    /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
+    fn damage(&self, _shard: ShardId) -> Damage {
+        Damage::default()
+    }
+
+    /// The shard's torn writes, as found when the store opened.
+    fn torn(&self, _shard: ShardId) -> Vec<Torn> {
+        Vec::new()
+    }
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a
     /// restart, and are then dropped again.

@@ -45,6 +45,13 @@ pub enum Query {
         /// Where the page before ended.
         after: Option<BlockAddr>,
     },
+    /// Up to [`PAGE`] of the blocks that the server owes. Answered by [`Answer::Owed`].
+    Owed {
+        /// A shard that the server stores.
+        shard: ShardId,
+        /// The last block of the page before.
+        after: Option<BlockAddr>,
+    },
 }
 
 /// The most rows in a page.
@@ -90,8 +97,33 @@ pub enum Answer {
         /// The XOR of [`BlockAddr::digest`] over the page's stretch, discarded blocks included.
         digest: u64,
     },
+    /// See [`Query::Owed`]. A page that is not full is the last.
+    Owed(Vec<OwedBlock>),
     /// Why there is no answer just now.
     Unavailable(String),
+}
+
+/// A block of which a server has no copy that it can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwedBlock {
+    /// The block.
+    pub addr: BlockAddr,
+    /// The version that it should have.
+    pub version: Version,
+    /// No other holder could supply it when they were last asked. They will be asked again.
+    pub is_lost: bool,
+}
+
+/// What one disk knows to be wrong with its copy of a shard, in blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Damage {
+    /// Those that it cannot read, and keeps asking the other holders for.
+    pub owed: u64,
+    /// Those of them that no other holder could supply either.
+    pub lost: u64,
+    /// Those from the store's format 1 that are not owed, and have yet to be compared with the
+    /// other holder's.
+    pub unconfirmed: u64,
 }
 
 /// Some of a process's frames or slots.
@@ -148,6 +180,8 @@ pub struct ServerStatus {
     pub disk_full: bool,
     /// Its disk has stopped answering.
     pub disk_hung: bool,
+    /// Its disk fails most reads, so it cannot be relied on for any block, owed or not.
+    pub fails_reads: bool,
     /// Slots in its RAM.
     pub ram_capacity: u64,
     /// Slots in use.
@@ -184,6 +218,8 @@ pub struct ShardStatus {
     pub position: Option<Version>,
     /// At a primary, the resync of its partner.
     pub resync: Option<ResyncProgress>,
+    /// What is wrong with this server's copy.
+    pub damage: Damage,
 }
 
 /// What a server does for a shard.
@@ -253,8 +289,12 @@ pub struct Counters {
     pub reclaims: u64,
     /// Requests pushed back.
     pub busy: u64,
-    /// Damaged blocks repaired from the mirror.
+    /// Reads of its disk that ended in an error, or in other bytes than were written.
+    pub failed_reads: u64,
+    /// Damaged blocks repaired from another holder.
     pub repairs: u64,
+    /// Damaged heads and journal pages that its store has rewritten.
+    pub bookkeeping_repairs: u64,
     /// Stored blocks that the scrub has read.
     pub scrubbed: u64,
     /// Blocks sent to resync a partner.

@@ -165,6 +165,7 @@ impl World {
             Query::Digests(shard) => {
                 Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
             }
+            Query::Owed { .. } => Answer::Owed(Vec::new()),
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
         }
     }
@@ -183,7 +184,13 @@ impl World {
         let stored = self.map.shards.iter().filter(|entry| entry.home.contains(&server));
         let shard = |&entry: &ShardEntry| {
             let duty = if entry.home[0] == server { Duty::Serving } else { Duty::Mirroring };
-            ShardStatus { entry, duty, position: Some(COMMITTED), resync: None }
+            ShardStatus {
+                entry,
+                duty,
+                position: Some(COMMITTED),
+                resync: None,
+                damage: Default::default(),
+            }
         };
         let node = |id| NodeStatus { node: NodeId(id), label: "db\x1b[2J".into(), connected: true };
         ServerStatus {
@@ -194,6 +201,7 @@ impl World {
             device: "none".into(),
             disk_full: false,
             disk_hung: false,
+            fails_reads: false,
             ram_capacity: 1 << 20,
             ram_blocks: 0,
             counters: Counters::default(),

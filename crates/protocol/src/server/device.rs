@@ -60,7 +60,7 @@ pub(super) fn stored_content(loaded: Loaded<'_>) -> Result<Option<Content<'_>>, 
     match loaded {
         Loaded::Data(content) => Ok(Some(content)),
         Loaded::Zeros => Ok(None),
-        Loaded::Damaged => Err(()),
+        Loaded::Damaged | Loaded::Unreadable => Err(()),
     }
 }
 
@@ -76,6 +76,8 @@ pub(super) struct Device {
     writes_moved: Time,
     loads_moved: Time,
     pub is_hung: bool,
+    /// Most of its latest reads have failed.
+    pub fails_reads: bool,
     /// As of the last commit.
     pub was_full: bool,
     /// The last ticket at each tick that saw a new one, until it is durable.

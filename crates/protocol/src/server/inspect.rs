@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{
-    Answer, DirectoryRow, Duty, FramePage, FrameRow, PAGE, Query, Scope, ServerStatus, ShardStatus,
+    Answer, DirectoryRow, Duty, FramePage, FrameRow, OwedBlock, PAGE, Query, Scope, ServerStatus,
+    ShardStatus,
 };
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
@@ -37,7 +38,15 @@ impl Server {
             Query::Digests(shard) if self.shards.by_id.contains_key(&shard) => {
                 Answer::Digests(io.disk.digests(shard))
             }
-            Query::Digests(shard) => {
+            Query::Owed { shard, after } if self.shards.by_id.contains_key(&shard) => {
+                let row = |addr| OwedBlock {
+                    addr,
+                    version: io.disk.version(shard, addr),
+                    is_lost: io.disk.condition(shard, addr).flaw.is_some_and(|it| it.is_lost),
+                };
+                Answer::Owed(io.disk.owed(shard, after, PAGE).into_iter().map(row).collect())
+            }
+            Query::Digests(shard) | Query::Owed { shard, .. } => {
                 Answer::Unavailable(format!("shard {shard} is not stored here"))
             }
             Query::PastEnd { shard, volume, volumes_revision } => {
@@ -84,6 +93,7 @@ impl Server {
             device: String::new(),
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
+            fails_reads: host.device.fails_reads,
             ram_capacity: host.ram.capacity() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,
@@ -111,6 +121,7 @@ impl Server {
             duty,
             position: io.disk.state(shard.entry.shard).complete_position(),
             resync: shard.primary().and_then(Primary::resync_progress),
+            damage: io.disk.damage(shard.entry.shard),
         }
     }
 

@@ -78,7 +78,7 @@ impl Primary {
             Loaded::Data(content) => {
                 self.tell(cx, self.partner, ToMirror::Scrub(addr, version, content.checksum));
             }
-            Loaded::Damaged => self.on_damaged(cx, addr, version),
+            Loaded::Damaged | Loaded::Unreadable => self.on_damaged(cx, addr, version),
             Loaded::Zeros => {}
         }
     }
