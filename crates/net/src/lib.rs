@@ -28,6 +28,7 @@ pub mod clock;
 pub mod copy_log;
 mod error;
 mod handshake;
+mod lease_clock;
 mod links;
 mod poller;
 pub mod socket;
@@ -36,6 +37,7 @@ mod strangers;
 
 pub use bell::Bell;
 pub use error::NetError;
+pub use lease_clock::{Jump, LeaseClock};
 pub use links::{HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

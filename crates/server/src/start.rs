@@ -13,7 +13,7 @@ use onecopy_auth::{Credential, random};
 use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
-use onecopy_net::{Links, Poller, Waker, clock, socket};
+use onecopy_net::{LeaseClock, Links, Poller, Waker, clock, socket};
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -84,7 +84,13 @@ pub fn start(
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
     let gate = Gate::new(port.listen().map_err(cannot_listen)?, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
-    Ok(Some(EventLoop::new(me, Machine { server, net, store }, gate, poller, stop)?))
+    Ok(Some(EventLoop::new(
+        me,
+        Machine { server, net, store, lease_clock: LeaseClock::default() },
+        gate,
+        poller,
+        stop,
+    )?))
 }
 
 fn tier_options(file: &ClusterFile) -> TierOptions {

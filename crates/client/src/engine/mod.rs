@@ -6,13 +6,14 @@ mod refusals;
 mod world;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 pub(crate) use calls::{Recipient, Released};
 use doubts::Doubts;
 use onecopy_cluster::ClusterFile;
-use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker, clock};
+use onecopy_net::{Inbox, Jump, LeaseClock, LinkEvent, NetError, Poller, Waker, clock};
 use onecopy_pool::Page;
 use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Operation, Outcome, Standing};
 use onecopy_protocol::timing::TICK;
@@ -34,6 +35,9 @@ pub(crate) struct Engine {
     poller: Poller,
     inbox: Inbox,
     next_tick: Time,
+    lease_clock: Arc<LeaseClock>,
+    /// One that the node has heard of, while other threads may still see its old leases.
+    jump: Option<Jump>,
 }
 
 impl Engine {
@@ -46,7 +50,8 @@ impl Engine {
     ) -> io::Result<Self> {
         let poller = Poller::new(Duration::ZERO)?;
         let (world, doubts) = (World::new(file, identity, &poller), Doubts::new(doubt));
-        Ok(Self { node, world, doubts, poller, inbox: Inbox::default(), next_tick: Time::ZERO })
+        let (inbox, next_tick, lease_clock, jump) = Default::default();
+        Ok(Self { node, world, doubts, poller, inbox, next_tick, lease_clock, jump })
     }
 
     /// A descriptor that is readable while a socket needs a turn.
@@ -61,6 +66,7 @@ impl Engine {
 
     /// Starts an operation. Its request leaves with the next flush or turn.
     pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
+        self.heed_clock();
         let op = self.world.calls.begin(addr.block(), recipient);
         if self.world.closed {
             return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
@@ -115,6 +121,7 @@ impl Engine {
 
     /// Handles what has arrived, lets time pass, and sends what that led to.
     pub fn turn(&mut self) {
+        self.heed_clock();
         match self.poller.wait(Time::ZERO) {
             Ok(ready) => self.world.links.begin_round(ready),
             Err(error) => self.fail(&error),
@@ -133,6 +140,25 @@ impl Engine {
             self.world.links.check_credentials(now);
         }
         self.world.links.flush(now);
+    }
+
+    /// The clock by which other threads must judge this node's leases.
+    pub fn lease_clock(&self) -> Arc<LeaseClock> {
+        Arc::clone(&self.lease_clock)
+    }
+
+    fn heed_clock(&mut self) {
+        if let Some(jump) = self.lease_clock.jump(clock::now()) {
+            self.drive(Node::on_clock_jump);
+            self.jump = Some(jump);
+        }
+    }
+
+    /// Other threads have been told of [`Self::trusted_until`].
+    pub fn note_published(&mut self) {
+        if let Some(jump) = self.jump.take() {
+            self.lease_clock.accept(jump);
+        }
     }
 
     fn tick(&mut self) {

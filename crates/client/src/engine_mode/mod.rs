@@ -11,7 +11,6 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use onecopy_net::clock;
 use onecopy_pool::Checker;
 pub use onecopy_protocol::node::Grant;
 use onecopy_protocol::node::Operation;
@@ -89,14 +88,15 @@ impl EngineVolume {
     /// With shared access: whether the grant's buffer may answer a read that began before this
     /// call. If not, take the block again. No lock and no system call.
     pub fn holds(&self, grant: Grant) -> bool {
-        self.checker.holds(grant, clock::now())
+        self.checker.holds(grant, self.volume.hub().lease_clock.now())
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After
     /// `Lease::Ended`, requests fail with `Error::Superseded` or `Error::Closed`.
     pub fn lease(&self) -> Lease {
+        let now = self.volume.hub().lease_clock.now();
         match self.volume.hub().trusted_until() {
-            Some(until) if clock::now() < until => Lease::Live(until - Time::ZERO),
+            Some(until) if now < until => Lease::Live(until - Time::ZERO),
             Some(_) => Lease::Lapsed,
             None => Lease::Ended,
         }

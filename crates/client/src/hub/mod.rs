@@ -9,6 +9,7 @@ mod errands;
 mod wait;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
 use errands::Errands;
-use onecopy_net::{Poller, Waker, clock, spin};
+use onecopy_net::{LeaseClock, Poller, Waker, clock, spin};
 use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr, Time};
 use parking_lot::{Mutex, MutexGuard};
@@ -35,6 +36,7 @@ pub(crate) struct Hub {
     deadline: AtomicU64,
     /// [`Engine::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
     trusted_until: AtomicU64,
+    pub lease_clock: Arc<LeaseClock>,
     /// Room for operations, handed out in order of arrival.
     pub permits: Semaphore,
     /// Readable while a socket needs a turn.
@@ -59,6 +61,7 @@ impl Hub {
         let sentry = Poller::new(Duration::ZERO)?;
         watch_sockets(sentry.waker(), &sockets)?;
         Ok(Self {
+            lease_clock: engine.lease_clock(),
             engine: Mutex::new(engine),
             errands: Errands::default(),
             contenders: 0.into(),
@@ -174,6 +177,7 @@ impl Hub {
         let released = engine.take_released();
         self.deadline.store(engine.deadline().0, Relaxed);
         self.trusted_until.store(engine.trusted_until().unwrap_or(Time::NEVER).0, Release);
+        engine.note_published();
         drop(engine);
         if released.permits == 0 && released.wakers.is_empty() {
             return false;

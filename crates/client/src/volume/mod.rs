@@ -7,7 +7,6 @@ mod calls;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use onecopy_net::clock;
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, VolumeId};
@@ -73,7 +72,8 @@ impl Volume {
 
     #[inline]
     fn hit(&self, block: u64) -> Option<Page> {
-        let (version, bytes) = self.client.0.pool.hit(self.addr(block)?, clock::now())?;
+        let (version, bytes) =
+            self.client.0.pool.hit(self.addr(block)?, self.hub().lease_clock.now())?;
         self.client.0.hits.mine().fetch_add(1, Relaxed);
         Some(Page { bytes, version, source: Source::Local })
     }

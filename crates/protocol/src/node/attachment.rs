@@ -97,6 +97,14 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    pub(super) fn lapse_attachment(&mut self, now: Time) {
+        let Some(it) = &mut self.attaching else { return };
+        (it.leased_until, it.asked) = (it.leased_until.min(now), Time::ZERO);
+        if let Standing::Started(until) = &mut it.standing {
+            *until = it.leased_until;
+        }
+    }
+
     pub(super) fn tend_attachment(&mut self, io: &mut Io<'_, F>) {
         let Some(it) = &mut self.attaching else { return };
         let generation = self.volumes.attachment(it.volume).map(|it| it.generation);
@@ -142,7 +150,7 @@ impl<F: Frames + ?Sized> Node<F> {
             it.standing = Standing::Superseded;
             return;
         }
-        if answer.is_renewed {
+        if answer.is_renewed && answer.asked > self.clock_jumped {
             it.leased_until = match Guard::AttachmentLeaseExpires.holds() {
                 true => it.leased_until.max(answer.asked + after_drift(LEASE)),
                 false => Time::NEVER,

@@ -65,6 +65,11 @@ impl Link {
         (self.silent_since, self.calm_until) = (None, Time::ZERO);
     }
 
+    /// Its leases have changed without a word from the server.
+    pub fn look_again(&mut self) {
+        (self.calm_until, self.renewed) = (Time::ZERO, Time::ZERO);
+    }
+
     pub fn asked(&mut self, now: Time) {
         self.silent_since.get_or_insert(now);
     }

@@ -7,6 +7,7 @@
 mod attachment;
 mod cache;
 mod checks;
+mod clock_jump;
 mod congestion;
 mod frames;
 mod io;
@@ -69,6 +70,8 @@ pub struct Node<F: Frames + ?Sized> {
     attaching: Option<Attaching>,
     stalls: Stalls,
     traffic: Traffic,
+    /// Leases that were asked for until then are void.
+    clock_jumped: Time,
     /// Numbers requests, writes and dials.
     last_number: u64,
 }
@@ -93,6 +96,7 @@ impl<F: Frames + ?Sized> Node<F> {
             attaching: None,
             stalls: Stalls::default(),
             traffic: Traffic::default(),
+            clock_jumped: Time::ZERO,
             last_number: 0,
         }
     }

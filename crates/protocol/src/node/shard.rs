@@ -113,6 +113,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let key = shard.lease_key();
         if let Some(session) = &mut shard.session
             && until > session.until + STEP
+            && asked > self.clock_jumped
         {
             session.until = until;
             io.net.observe(CopyEvent::Lease(key, until));

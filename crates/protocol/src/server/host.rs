@@ -27,6 +27,8 @@ pub(super) struct Host {
     pub started: Time,
     /// When it was asked to stop.
     pub leaving_since: Option<Time>,
+    /// Leases that were asked for until then are void.
+    pub clock_jumped: Time,
     pub shard_count: usize,
     pub volumes: Volumes,
     pub presence: Presence,
@@ -59,6 +61,7 @@ impl Host {
             settings,
             started: now,
             leaving_since: None,
+            clock_jumped: Time::ZERO,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),
             presence: Presence::new(me.server, &map.servers),

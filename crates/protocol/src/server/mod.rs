@@ -42,6 +42,7 @@ pub use settings::{Fence, Population, ServerSettings, Sharing};
 use self::host::{Cx, Host};
 use self::shards::Shards;
 use crate::disk::{Loaded, Ticket};
+use crate::guard::Guard;
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
@@ -119,6 +120,17 @@ impl Server {
                 shard.on_loaded(cx, load, loaded);
             }
         });
+    }
+
+    /// The wall clock has jumped, so the machine may have been paused with its clock standing still.
+    /// The leases that it holds end. Those that it gave run on.
+    pub fn on_clock_jump(&mut self, io: &mut ServerIo<'_>) {
+        if Guard::JumpEndsLeases.holds() {
+            self.handle(io, |shards, cx| {
+                cx.host.clock_jumped = cx.now;
+                shards.primaries().for_each(|primary| primary.give_up_lease(cx));
+            });
+        }
     }
 
     /// Lets time pass. Call it every [`crate::timing::TICK`].

@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
-use onecopy_net::{Inbox, LinkEvent, Poller, clock};
+use onecopy_net::{Inbox, LeaseClock, LinkEvent, Poller, clock};
 use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_protocol::timing::TICK;
@@ -37,12 +37,17 @@ pub struct Machine {
     pub server: Server,
     pub net: Network,
     pub store: Tiers,
+    pub lease_clock: LeaseClock,
 }
 
 impl Machine {
     /// Runs one event, with a time that is later than the arrival of everything received so far.
     fn apply<R>(&mut self, event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> R) -> R {
         let mut io = ServerIo { now: clock::now(), net: &mut self.net, disk: &mut self.store };
+        if let Some(jump) = self.lease_clock.jump(io.now) {
+            self.server.on_clock_jump(&mut io);
+            self.lease_clock.accept(jump);
+        }
         event(&mut self.server, &mut io)
     }
 }

@@ -84,11 +84,11 @@ impl Relay {
     pub fn run(&mut self, mut inbox: Inbox<'static>) -> Result<Infallible> {
         let mut last_work = clock::now();
         loop {
-            self.channel.set_lease(match self.volume.lease() {
-                Lease::Live(until) => Time::ZERO + until,
-                Lease::Lapsed => Time::ZERO,
-                Lease::Ended => return Err(Error::Superseded.into()),
-            });
+            self.channel.set_lease(|| match self.volume.lease() {
+                Lease::Live(until) => Ok(Time::ZERO + until),
+                Lease::Lapsed => Ok(Time::ZERO),
+                Lease::Ended => Err(Error::Superseded),
+            })?;
             let mut worked = false;
             for slot in std::iter::from_fn(|| inbox.receive()).take(BATCH) {
                 self.receive(slot)?;

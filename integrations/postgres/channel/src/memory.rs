@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
-use onecopy_net::{Bell, clock, spin};
+use onecopy_net::{Bell, LeaseClock, clock, spin};
 use onecopy_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -37,6 +37,7 @@ struct OwnLine<T>(T);
 #[repr(C)]
 struct Shared {
     lease_until: OwnLine<AtomicU64>,
+    lease_clock: OwnLine<LeaseClock>,
     spin_ns: OwnLine<AtomicU64>,
     agent_sleeps: OwnLine<AtomicBool>,
     counters: Counters,
@@ -109,14 +110,19 @@ impl Channel {
         &self.shared().counters
     }
 
-    /// Lets backends trust shared buffers before `until`.
-    pub fn set_lease(&self, until: Time) {
-        self.shared().lease_until.0.store(until.0, Relaxed);
+    /// Lets backends trust shared buffers before the time that `until` gives.
+    pub fn set_lease<E>(&self, until: impl FnOnce() -> Result<Time, E>) -> Result<(), E> {
+        let Shared { lease_until, lease_clock: OwnLine(lease_clock), .. } = self.shared();
+        // A lease that is read after a jump of the wall clock has allowed for it.
+        let jump = lease_clock.jump(clock::now());
+        lease_until.0.store(until()?.0, Relaxed);
+        jump.into_iter().for_each(|jump| lease_clock.accept(jump));
+        Ok(())
     }
 
     /// Whether no other instance can have the volume yet.
     pub fn lease_is_live(&self) -> bool {
-        clock::now().0 < self.shared().lease_until.0.load(Relaxed)
+        self.shared().lease_clock.0.now().0 < self.shared().lease_until.0.load(Relaxed)
     }
 
     /// Sets how long either side spins before it sleeps.

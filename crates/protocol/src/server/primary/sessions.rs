@@ -43,7 +43,7 @@ impl Primary {
     }
 
     pub fn on_leased(&mut self, cx: &mut Cx<'_>, giver: Member, asked: Time, roster_revision: u64) {
-        if !self.hand_over.accepts_lease(asked) {
+        if !self.hand_over.accepts_lease(asked) || asked <= cx.host.clock_jumped {
             return;
         }
         let given = (asked + after_drift(LEASE), roster_revision);
@@ -59,6 +59,14 @@ impl Primary {
         self.set_lease(cx, self.leased_until.max(until));
         self.commit_durable(cx);
         cx.resume(self.shard);
+    }
+
+    /// Answers nothing until its followers have promised again.
+    pub fn give_up_lease(&mut self, cx: &mut Cx<'_>) {
+        if self.needs_lease() {
+            self.set_lease(cx, Time::ZERO);
+            self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
+        }
     }
 
     /// With no mirror that could take over, it needs nobody's promise.
