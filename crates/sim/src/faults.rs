@@ -38,6 +38,8 @@ pub enum Fault {
     Freeze(Host),
     /// Ends a pause.
     Thaw(Host),
+    /// Ends a pause of the whole machine, in which its clock stood still. Its wall clock jumps.
+    ThawBehind(Host),
     /// Holds back all that the first sends to the second.
     Cut(Host, Host),
     /// Cuts every path to and from a host.
@@ -153,8 +155,9 @@ impl Sim {
             Fault::Add(at) => self.change_servers(Some(at), None)?,
             Fault::Replace(old, new) => self.change_servers(Some(new), Some(old))?,
             Fault::Start(host) => self.start(host)?,
-            Fault::Freeze(host) => world.machine_mut(host).frozen = world.machine(host).running,
+            Fault::Freeze(host) => world.freeze(host),
             Fault::Thaw(host) => world.thaw(host),
+            Fault::ThawBehind(host) => self.thaw_behind(host)?,
             Fault::Cut(from, to) => world.network.cut(from, to),
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),
@@ -227,6 +230,16 @@ impl Sim {
             }
             Host::Coordinators => {}
         }
+    }
+
+    fn thaw_behind(&mut self, host: Host) -> Verdict {
+        let world = &mut self.world;
+        match (world.thaw_behind(host), host) {
+            (true, Host::Server(at)) => self.servers[at].jump_clock(world),
+            (true, Host::Node(at)) => self.nodes[at].drive(world, |it, io| it.on_clock_jump(io)),
+            _ => return Ok(()),
+        }
+        self.after_step(host)
     }
 
     fn close(&mut self, node: usize) {

@@ -30,6 +30,7 @@ pub struct Machine {
     pub sent: u64,
     life: u32,
     clock: Clock,
+    frozen_since: Time,
     /// What came due while it was frozen.
     waiting: Vec<Input>,
 }
@@ -121,11 +122,31 @@ impl World {
         self.retransmit();
     }
 
+    pub fn freeze(&mut self, host: Host) {
+        let (now, is_awake) = (self.timeline.now(), self.is_awake(host));
+        let machine = self.machine_mut(host);
+        if is_awake {
+            (machine.frozen, machine.frozen_since) = (true, now);
+        }
+    }
+
+    /// Ends a pause as if the clock had stood still in it. Says whether there was one.
+    pub fn thaw_behind(&mut self, host: Host) -> bool {
+        let now = self.timeline.now();
+        let machine = self.machine_mut(host);
+        let was_frozen = machine.frozen;
+        if was_frozen {
+            machine.clock.stood_still(now - machine.frozen_since);
+        }
+        self.thaw(host);
+        was_frozen
+    }
+
     pub fn thaw(&mut self, host: Host) {
         if !std::mem::take(&mut self.machine_mut(host).frozen) {
             return;
         }
-        self.ledger.woke(host, self.timeline.now());
+        self.ledger.woke(host, self.machine(host).clock, self.timeline.now());
         for input in std::mem::take(&mut self.machine_mut(host).waiting) {
             let delay = self.dice.up_to(us(500));
             self.wake(host, delay, input);

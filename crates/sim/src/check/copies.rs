@@ -71,9 +71,9 @@ impl Ledger {
         self.holders.insert(host, Holder { clock, ..Holder::default() });
     }
 
-    pub fn woke(&mut self, host: Host, now: Time) {
+    pub fn woke(&mut self, host: Host, clock: Clock, now: Time) {
         let holder = self.holders.entry(host).or_default();
-        holder.awake_since = holder.clock.read(now);
+        (holder.clock, holder.awake_since) = (clock, clock.read(now));
     }
 
     pub fn died(&mut self, host: Host) {

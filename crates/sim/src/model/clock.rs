@@ -27,6 +27,11 @@ impl Clock {
         }
     }
 
+    /// Takes back the time that it counted during a pause.
+    pub fn stood_still(&mut self, pause: Duration) {
+        self.started = self.started + pause;
+    }
+
     pub fn read(&self, now: Time) -> Time {
         Time(self.origin + (now.0 - self.started.0) * self.rate_ppm / MILLION)
     }

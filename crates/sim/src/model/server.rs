@@ -76,6 +76,10 @@ impl ServerHost {
         self.is_leaving = self.drive(world, Server::leave).is_some();
     }
 
+    pub fn jump_clock(&mut self, world: &mut World) {
+        self.drive(world, Server::on_clock_jump);
+    }
+
     pub fn has_left(&self, world: &World) -> bool {
         self.running.as_ref().is_some_and(|(_, it)| it.has_left(world.clock(self.id.into())))
     }

@@ -104,7 +104,7 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             let hit = everyone.iter().filter(|it| !(spare_nodes && matches!(it, Host::Node(_))));
             hit.map(|&host| (PowerCut(host), Start(host))).unzip()
         }
-        Kind::Pause => one(Freeze(host), Thaw(host)),
+        Kind::Pause => one(Freeze(host), dice.pick(&[Thaw(host), ThawBehind(host)])),
         Kind::OneWayCut => {
             one(dice.pick(&[Cut(server, anyone), Cut(anyone, server)]), Rejoin(host))
         }

@@ -3,6 +3,8 @@
 #[cfg(debug_assertions)]
 mod attachments;
 mod caches;
+#[cfg(debug_assertions)]
+mod clocks;
 mod disks;
 #[cfg(debug_assertions)]
 mod guards;
