@@ -4,8 +4,8 @@ use std::io::{self, Read};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::{Client, Placement, Volume, WriteOptions};
-use onecopy_cluster::ClusterFile;
-use onecopy_wire::{BLOCK_SIZE, Version};
+use onecopy_cluster::{ClusterFile, Refusal};
+use onecopy_wire::{BLOCK_SIZE, Version, map};
 use serde_json::json;
 
 use crate::global::Global;
@@ -37,6 +37,13 @@ pub fn open(file: &ClusterFile, volume: &str) -> Result<Volume> {
     let label = format!("onecopy command, pid {}", std::process::id());
     let options = onecopy_client::Options { cache: 0, label, ..Default::default() };
     Ok(Client::connect(file, options)?.volume(volume)?)
+}
+
+/// The same for a volume whose name has been looked up already, and may be another's by now.
+pub fn open_again(file: &ClusterFile, record: &map::Volume) -> Result<Volume> {
+    let volume = open(file, &record.name)?;
+    ensure!(volume.id() == record.id, Refusal::VolumeDeleted(record.name.clone()));
+    Ok(volume)
 }
 
 pub fn read(target: Target, global: &Global) -> Result<()> {

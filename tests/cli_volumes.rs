@@ -122,7 +122,8 @@ fn an_interrupted_shrink_is_finished_and_leaves_no_old_block_in_any_cache() {
     let volume = cluster.client(8 * MIB).volume("db").unwrap();
     common::fill(&volume, 0..2048, 0, Placement::Keep);
     // All that a `resize` has done if it is killed right after it starts.
-    Control::new(cluster.file()).resize_volume("db", 128).unwrap();
+    let control = Control::new(cluster.file());
+    control.resize_volume(&control.volume("db").unwrap(), 128).unwrap();
     cluster.onecopy("volume resize db --size 16MiB").fails("last shrink");
     assert!(cluster.onecopy("status").ok().contains("shrink-unfinished"));
 

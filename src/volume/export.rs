@@ -1,86 +1,126 @@
-//! `volume export`: a volume as a raw image. It reads only the blocks that hold data.
+//! `volume export`: a volume as a raw image of one moment. It reads only the blocks that hold data.
+//!
+//! It lists every block's version before the copy and again after it. If the two listings are the
+//! same, each block had the bytes that were copied for all the time between them.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
-use std::path::{self, Path};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use onecopy_client::{Request, Volume};
-use onecopy_cluster::ClusterFile;
-use onecopy_inspect::Lister;
-use onecopy_launch::Stop;
-use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
-use tempfile::NamedTempFile;
+use anyhow::{Context, Result, anyhow, ensure};
+use onecopy_client::{Error, Failure, Request, Volume};
+use onecopy_cluster::{ClusterFile, Control};
+use onecopy_inspect::{ListError, Lister, Listing, name_some};
+use onecopy_wire::map;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
 
+use super::destination::Destination;
+use super::show::Copied;
 use super::{BATCH, PATIENCE, progress};
+use crate::global::Global;
+use crate::output::remark;
 
-/// Writes the volume to `path`, or to standard output for `-`. Returns how many blocks held data.
-pub fn run(file: &ClusterFile, name: &str, path: &Path) -> Result<u64> {
-    let volume = crate::block::open(file, name)?;
-    let existing = fs::metadata(path).ok();
-    if path == Path::new("-") {
-        ensure!(!io::stdout().is_terminal(), "an image is not text; name a file, or use a pipe");
-        copy(file, &volume, &mut BufWriter::new(io::stdout().lock()), write_zeros)
-    } else if let Some(existing) = existing {
-        ensure!(!existing.is_file(), "{path:?} exists; remove it, or choose another name");
-        let out = File::options().write(true).open(path);
-        let out = out.with_context(|| format!("cannot open {path:?}"))?;
-        copy(file, &volume, &mut BufWriter::new(out), write_zeros)
-    } else {
-        to_new_file(file, &volume, path).with_context(|| format!("{path:?} was not made"))
-    }
+const CANNOT_WRITE: &str = "cannot write the image";
+const EVERY_BLOCK: std::ops::Range<u64> = 0..BlockAddr::MAX_BLOCKS;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The volume
+    name: String,
+    /// A new file, which will be sparse; a pipe or a device; or - for standard output
+    image: PathBuf,
+    /// Accept an image whose blocks are of different moments, if something writes meanwhile
+    #[arg(long)]
+    fuzzy: bool,
+    /// Put zeros in place of lost blocks, and list those. If there are any, it still exits 1
+    #[arg(long)]
+    salvage: bool,
 }
 
-/// The file is sparse and private, and gets its name only when it is whole and durable.
-fn to_new_file(file: &ClusterFile, volume: &Volume, path: &Path) -> Result<u64> {
-    let (stop, path) = (Stop::on_signal()?, path::absolute(path)?);
-    let directory = path.parent().context("name a file")?;
-    let draft = NamedTempFile::with_prefix_in(".onecopy-export-", directory)?;
-    let mut out = BufWriter::new(draft.as_file());
-    let blocks = copy(file, volume, &mut out, |out, bytes| {
-        stop.check()?;
-        if bytes > 0 { out.seek(SeekFrom::Current(bytes as i64)).map(drop) } else { Ok(()) }
+struct Export<'a> {
+    options: &'a Options,
+    volume: Volume,
+    out: Destination,
+    data_blocks: u64,
+    lost_blocks: Vec<u64>,
+}
+
+pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
+    let volume = crate::block::open(file, &options.name)?;
+    let out = Destination::open(&options.image)?;
+    // Anything else may be standard output under another name.
+    let may_print = matches!(out, Destination::NewFile(_));
+    let export = Export { options, volume, out, data_blocks: 0, lost_blocks: Vec::new() };
+    let copied = export.run(file).with_context(|| match may_print {
+        true => format!("{:?} was not made", options.image),
+        false => "the image is incomplete".into(),
     })?;
-    draft.as_file().set_len(out.stream_position()?)?;
-    drop(out);
-    draft.as_file().sync_all()?;
-    draft.persist_noclobber(&path)?;
-    File::open(directory)?.sync_all()?;
-    Ok(blocks)
-}
-
-fn write_zeros<W: Write>(out: &mut W, bytes: u64) -> io::Result<()> {
-    io::copy(&mut io::repeat(0).take(bytes), out).map(drop)
-}
-
-/// `skip` is given each run of zeros, in bytes.
-fn copy<W: Write>(
-    file: &ClusterFile,
-    volume: &Volume,
-    out: &mut W,
-    skip: impl Fn(&mut W, u64) -> io::Result<()>,
-) -> Result<u64> {
-    const CANNOT_WRITE: &str = "cannot write the image";
-    let end = volume.blocks();
-    let listed = Lister::new(file, PATIENCE)?.with_data(volume.id(), 0..end)?;
-    let (progress, mut listed) = (progress(Some(listed.len()))?, listed.into_iter().peekable());
-    let (mut position, mut copied) = (0, 0);
-    while listed.peek().is_some() {
-        let batch = Vec::from_iter(listed.by_ref().take(BATCH));
-        // Scans leave every cached copy where it is.
-        let pages = volume.batch(batch.iter().copied().map(Request::Scan));
-        for (&block, page) in batch.iter().zip(pages) {
-            if let Some(page) = page?.into_page().filter(|page| **page != ZERO_BLOCK) {
-                skip(out, (block - position) * BLOCK_SIZE as u64).context(CANNOT_WRITE)?;
-                out.write_all(&*page).context(CANNOT_WRITE)?;
-                (position, copied) = (block + 1, copied + 1);
-            }
-        }
-        progress.inc((batch.len() * BLOCK_SIZE) as u64);
+    match may_print {
+        true => copied.print("exported", global)?,
+        false => remark(copied.text("exported")),
     }
-    // A deleted volume lists as empty, which must not pass for its contents.
-    volume.scan(end.saturating_sub(1))?;
-    skip(out, (end - position) * BLOCK_SIZE as u64).context(CANNOT_WRITE)?;
-    out.flush().context(CANNOT_WRITE)?;
-    Ok(copied)
+    match name_some("block", &copied.lost_blocks) {
+        Some(lost) => Err(anyhow!("the image is not whole: it has zeros in place of lost {lost}")),
+        None => Ok(()),
+    }
+}
+
+impl Export<'_> {
+    fn run(mut self, file: &ClusterFile) -> Result<Copied> {
+        let (id, mut lister) = (self.volume.id(), Lister::new(file, PATIENCE)?);
+        let before = lister.list(id, EVERY_BLOCK)?;
+        // This is the image's moment, so it has the volume's size as of now.
+        let volumes = Control::new(file).with_timeout(PATIENCE).volumes()?;
+        let record = volumes.by_id.get(&id).ok_or(ListError::Deleted)?;
+        ensure!(record.attachment.is_none(), Failure::Attached);
+        self.copy(record, &before)?;
+        if !self.options.fuzzy {
+            ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), changed(record));
+        }
+        self.out.finish(record.blocks).context(CANNOT_WRITE)?;
+        Ok(Copied::of(record.clone(), self.data_blocks, self.lost_blocks))
+    }
+
+    fn copy(&mut self, record: &map::Volume, listing: &Listing) -> Result<()> {
+        let progress = progress(Some(listing.with_data.rank(record.blocks - 1)))?;
+        let mut listed = listing.with_data.iter().take_while(|&it| it < record.blocks).peekable();
+        while listed.peek().is_some() {
+            let batch = Vec::from_iter(listed.by_ref().take(BATCH));
+            // Scans leave every cached copy where it is.
+            let pages = self.volume.batch(batch.iter().copied().map(Request::Scan));
+            for (&block, page) in batch.iter().zip(pages) {
+                let page = match page {
+                    Err(Error::Failed { cause: Failure::Corrupt, .. }) => {
+                        self.note_lost(block)?;
+                        continue;
+                    }
+                    page => page?.into_page().expect("a scan gives a page"),
+                };
+                // The second listing would find it too, but perhaps hours later.
+                let is_newer = listing.predates(BlockAddr::new(record.id, block), page.version());
+                ensure!(self.options.fuzzy || !is_newer, changed(record));
+                if *page != ZERO_BLOCK {
+                    self.out.put(block, &page).context(CANNOT_WRITE)?;
+                    self.data_blocks += 1;
+                }
+            }
+            progress.inc((batch.len() * BLOCK_SIZE) as u64);
+        }
+        Ok(())
+    }
+
+    fn note_lost(&mut self, block: u64) -> Result<()> {
+        ensure!(
+            self.options.salvage,
+            "block {block} is damaged on every disk in service; see `onecopy status`, \
+             or save the rest with --salvage"
+        );
+        self.lost_blocks.push(block);
+        Ok(())
+    }
+}
+
+fn changed(map::Volume { name, .. }: &map::Volume) -> String {
+    format!(
+        "{name} was written to during the export, so the image is of no single moment; \
+         stop its writers and export it again, or accept that with --fuzzy"
+    )
 }

@@ -1,24 +1,24 @@
 //! `volume`: making, listing, resizing, copying and deleting volumes.
 
+mod destination;
 mod export;
 mod import;
 mod show;
 mod shrink;
+mod source;
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use onecopy_client::{Access, EngineOptions, EngineVolume};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
-use onecopy_cluster::{Control, parse_size};
+use onecopy_cluster::{ClusterFile, Control, parse_size};
 use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::map::Share;
+use onecopy_wire::map::{Share, Volume};
 
-use self::show::Copied;
 use crate::global::Global;
-use crate::output::{confirm, is_interactive, remark, size};
+use crate::output::{confirm, is_interactive, size};
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -73,20 +73,10 @@ pub enum Command {
         #[arg(long)]
         take_over: bool,
     },
-    /// Copy a volume to a raw image. It is consistent only if nothing writes meanwhile
-    Export {
-        /// The volume
-        name: String,
-        /// A new file, which will be sparse; a pipe or a device; or - for standard output
-        image: PathBuf,
-    },
-    /// Make a new volume from a raw image, and of its size
-    Import {
-        /// The new volume's name
-        name: String,
-        /// A file, a pipe or a device; or - for standard input
-        image: PathBuf,
-    },
+    /// Copy a volume to a raw image of one moment. It fails if something writes meanwhile
+    Export(export::Options),
+    /// Make a new volume from a raw image, and of its size. Nothing can open it until it is whole
+    Import(import::Options),
     /// Delete a volume and its data
     Delete {
         /// The volume
@@ -102,51 +92,48 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
     let control = Control::new(&file);
     let (done, volume) = match command {
         Command::List => return show::list(control.volumes()?, global),
-        Command::Export { name, image } => {
-            let volume = control.volume(&name)?;
-            let blocks = export::run(&file, &name, &image)?;
-            // Anything else may be standard output under another name.
-            if image == Path::new("-") || !image.is_file() {
-                remark(Copied::of(&volume, blocks).text("exported"));
-                return Ok(());
-            }
-            return Copied::of(&volume, blocks).print("exported", global);
-        }
-        Command::Import { name, image } => {
-            let blocks = import::run(&file, &control, &name, &image)?;
-            return Copied::of(&control.volume(&name)?, blocks).print("imported", global);
+        Command::Export(options) => return export::run(&options, &file, global),
+        Command::Import(options) => {
+            return import::run(&options, &file, &control)?.print("imported", global);
         }
         Command::Create { name, blocks } => ("created", control.create_volume(&name, blocks)?),
-        Command::VictimCache { name, on } => ("changed", control.set_victim_cache(&name, on)?),
+        Command::VictimCache { name, on } => {
+            ("changed", control.set_victim_cache(&control.volume(&name)?, on)?)
+        }
         Command::RamLimit { name, limit } => {
             let limit = limit.share_of(file.ram.saturating_mul(file.servers.len() as u64));
             let limit = (limit != Share::WHOLE).then_some(limit);
-            ("changed", control.set_ram_limit(&name, limit)?)
+            ("changed", control.set_ram_limit(&control.volume(&name)?, limit)?)
         }
         Command::Resize { name, blocks, yes } => {
-            if !yes && is_interactive() && blocks < control.volume(&name)?.blocks {
+            let volume = control.volume(&name)?;
+            if !yes && is_interactive() && blocks < volume.blocks && !volume.importing {
                 confirm(&format!("Discard all of {name} past its first {}?", size(blocks)))?;
             }
-            let resized = control.resize_volume(&name, blocks)?;
-            ("resized", shrink::finish(&file, &control, resized)?)
+            ("resized", shrink::finish(&file, &control, control.resize_volume(&volume, blocks)?)?)
         }
         Command::Detach { name, take_over } => {
-            // Only an attachment that has started knows that no older one trusts its buffers.
-            if control.volume(&name)?.attachment.is_some() {
-                let access = if take_over { Access::TakeOver } else { Access::Exclusive };
-                let options = EngineOptions { access, ..EngineOptions::default() };
-                EngineVolume::open(&file, &name, options)?.detach()?;
-            }
-            ("detached", control.volume(&name)?)
+            ("detached", detach(&file, control.volume(&name)?, take_over)?)
         }
         Command::Delete { name, yes } => {
+            let volume = control.volume(&name)?;
             if !yes && is_interactive() {
-                confirm(&format!("Delete {} and all its data?", control.volume(&name)?.name))?;
+                confirm(&format!("Delete {name} and all its data?"))?;
             }
-            ("deleted", control.delete_volume(&name)?)
+            ("deleted", control.delete_volume(&volume)?)
         }
     };
     show::one(done, &volume, global)
+}
+
+/// It attaches first: only an attachment that has started knows that no older one trusts its buffers.
+fn detach(file: &ClusterFile, volume: Volume, take_over: bool) -> Result<Volume> {
+    if volume.attachment.is_some() {
+        let access = if take_over { Access::TakeOver } else { Access::Exclusive };
+        let options = EngineOptions { access, ..EngineOptions::default() };
+        EngineVolume::open(file, &volume.name, options)?.detach()?;
+    }
+    Ok(Volume { attachment: None, ..volume })
 }
 
 /// Counts the bytes of so many blocks, if standard error is a terminal.

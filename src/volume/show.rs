@@ -1,17 +1,18 @@
 //! Volumes as the `volume` commands print them.
 
 use anyhow::Result;
+use onecopy_cluster::Refusal;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
 
 use crate::global::Global;
-use crate::output::{size, table};
+use crate::output::{runs, size, table};
 
 /// A volume, as `--json` shows it.
 #[derive(Serialize)]
-struct Row<'a> {
-    name: &'a str,
+struct Row {
+    name: String,
     id: VolumeId,
     size: u64,
     blocks: u64,
@@ -19,22 +20,25 @@ struct Row<'a> {
     /// A share from 0 to 1.
     ram_limit: Option<f64>,
     shrinking: bool,
+    importing: bool,
     attached_to: Option<String>,
 }
 
 /// The result of an export or an import.
 #[derive(Serialize)]
-pub struct Copied<'a> {
+pub struct Copied {
     #[serde(flatten)]
-    volume: Row<'a>,
+    volume: Row,
     data_blocks: u64,
+    /// What an export has put zeros in place of.
+    pub lost_blocks: Vec<u64>,
 }
 
 /// `done` says what has become of it, such as "created".
 pub fn one(done: &str, volume: &Volume, global: &Global) -> Result<()> {
-    let Volume { name, blocks, .. } = volume;
-    let (size, cache) = (size(*blocks), victim_cache(volume));
-    let unit = if *blocks == 1 { "block" } else { "blocks" };
+    let (name, blocks) = (&volume.name, volume.usable_blocks());
+    let (size, cache) = (size(blocks), victim_cache(volume));
+    let unit = if blocks == 1 { "block" } else { "blocks" };
     let text = format!("{done} {name}: {size}, {blocks} {unit}, victim cache {cache}");
     global.print(&Row::of(volume), text)
 }
@@ -43,16 +47,21 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
     let mut volumes = Vec::from_iter(volumes.by_id.into_values());
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     let cells = volumes.iter().map(|volume| {
-        let size = size(volume.blocks) + if volume.shrinking { " (shrinking)" } else { "" };
-        let cache = victim_cache(volume);
-        let name =
-            volume.name.clone() + if volume.attachment.is_some() { " (attached)" } else { "" };
-        [name, volume.id.to_string(), size, volume.blocks.to_string(), cache]
+        let note = |holds, text| if holds { text } else { "" };
+        let (blocks, cache) = (volume.usable_blocks(), victim_cache(volume));
+        let size = size(blocks) + note(volume.shrinking, " (shrinking)");
+        let name = volume.name.clone()
+            + note(volume.attachment.is_some(), " (attached)")
+            + note(volume.importing, " (importing)");
+        [name, volume.id.to_string(), size, blocks.to_string(), cache]
     });
-    let text = match volumes.len() {
+    let mut text = match volumes.len() {
         0 => "no volumes; make one with `onecopy volume create NAME --size SIZE`".into(),
         _ => table(["name", "id", "size", "blocks", "victim cache"], 1, cells),
     };
+    for volume in volumes.iter().filter(|volume| volume.importing) {
+        text += &format!("\n{}", Refusal::Importing(volume.name.clone()));
+    }
     global.print(&Vec::from_iter(volumes.iter().map(Row::of)), text)
 }
 
@@ -64,32 +73,39 @@ fn victim_cache(volume: &Volume) -> String {
     }
 }
 
-impl<'a> Row<'a> {
-    fn of(volume: &'a Volume) -> Self {
-        let &Volume { id, ref name, blocks, victim_cache, ram_limit, shrinking, .. } = volume;
+impl Row {
+    fn of(volume: &Volume) -> Self {
+        let &Volume { id, ref name, victim_cache, ram_limit, shrinking, .. } = volume;
+        let blocks = volume.usable_blocks();
         let attached_to = volume.attachment.map(|it| it.node.to_string());
         let ram_limit = ram_limit.map(Share::fraction);
         Self {
-            name,
+            name: name.clone(),
             id,
             size: blocks * BLOCK_SIZE as u64,
             blocks,
             victim_cache,
             ram_limit,
             shrinking,
+            importing: volume.importing,
             attached_to,
         }
     }
 }
 
-impl<'a> Copied<'a> {
-    pub fn of(volume: &'a Volume, data_blocks: u64) -> Self {
-        Self { volume: Row::of(volume), data_blocks }
+impl Copied {
+    pub fn of(volume: Volume, data_blocks: u64, lost_blocks: Vec<u64>) -> Self {
+        Self { volume: Row::of(&volume), data_blocks, lost_blocks }
     }
 
     pub fn text(&self, done: &str) -> String {
-        let Row { name, blocks, .. } = self.volume;
-        format!("{done} {name}: {}, of which {} is data", size(blocks), size(self.data_blocks))
+        let Row { ref name, blocks, .. } = self.volume;
+        let (size, data) = (size(blocks), size(self.data_blocks));
+        let text = format!("{done} {name}: {size}, of which {data} is data");
+        match &self.lost_blocks[..] {
+            [] => text,
+            lost => format!("{text}\nlost blocks: {}", runs(lost)),
+        }
     }
 
     pub fn print(&self, done: &str, global: &Global) -> Result<()> {

@@ -4,7 +4,7 @@
 //! keeps the volume from growing until all are done, and each primary lists what is left. So a shrink
 //! can stop anywhere and be run again, and takes as long as there is data, whatever the size.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_inspect::Lister;
@@ -19,12 +19,12 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
         let map = control.map()?;
         let revision = map.volumes.revision;
         let now = map.volumes.by_id.get(&volume.id).cloned();
-        volume = now.context("the volume was deleted meanwhile")?;
+        volume = now.ok_or(Refusal::VolumeDeleted(volume.name))?;
         sweep(file, &volume, revision).context(
             "the volume has its new size, but cannot grow until the same command is run again \
              and finishes",
         )?;
-        match control.finish_shrink(&volume.name, revision) {
+        match control.finish_shrink(&volume, revision) {
             // The volumes changed during the sweep, so it may have used an outdated size.
             Err(ControlError::Refused(Refusal::Stale)) => {}
             finished => volume = finished?,
@@ -34,8 +34,7 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
 }
 
 fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
-    let (volume, progress) = (crate::block::open(file, &shrunk.name)?, progress(None)?);
-    ensure!(volume.id() == shrunk.id, "the volume was deleted meanwhile");
+    let (volume, progress) = (crate::block::open_again(file, shrunk)?, progress(None)?);
     Lister::new(file, PATIENCE)?.each_shard(|lister, shard| {
         loop {
             let left = lister.past_end(shard, shrunk.id, revision)?;

@@ -130,15 +130,15 @@ fn prefetched_blocks_arrive_while_the_caller_does_nothing() {
 fn volumes_that_are_made_resized_or_deleted_later_are_noticed() {
     let setup = Setup::new();
     let client = setup.cluster.client(1 << 20);
-    setup.control.create_volume("late", 4).unwrap();
+    let created = setup.control.create_volume("late", 4).unwrap();
     let late = client.volume("late").unwrap();
     for blocks in 5..25 {
-        setup.control.resize_volume("late", blocks).unwrap();
+        setup.control.resize_volume(&created, blocks).unwrap();
         late.write(blocks - 1, &pattern(0, 1)).unwrap();
     }
     eventually("it hears of the size", || late.blocks() == 24);
 
-    setup.control.delete_volume("late").unwrap();
+    setup.control.delete_volume(&created).unwrap();
     eventually("it hears of the end", || late.read(23).is_err() && late.blocks() == 0);
     setup.control.create_volume("late", 30).unwrap();
     assert_holds(&client.volume("late").unwrap().read(23).unwrap(), ZEROS);

@@ -63,7 +63,13 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
     command_for(&cluster, &writer, "status").fails("does not allow inspecting servers");
     let file = file_for(&cluster, &writer);
     let as_server = Control::with_credential(&file, file.credential_of(server(0)).unwrap());
-    assert!(as_server.delete_volume("db").unwrap_err().to_string().contains("does not allow"));
+    assert!(
+        as_server
+            .delete_volume(&as_server.volume("db").unwrap())
+            .unwrap_err()
+            .to_string()
+            .contains("does not allow")
+    );
 
     // Server 1's credential cannot take the place of server 0.
     let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(1)).unwrap());
@@ -121,7 +127,9 @@ fn a_node_attaches_only_what_it_may_write() {
     let writer = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
     let reader = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
     for (file, volume) in [(&reader, "db"), (&writer, "other")] {
-        let refusal = Control::new(file).attach(volume, NodeId(1), None).unwrap_err();
+        let control = Control::new(file);
+        let refusal =
+            control.attach(&control.volume(volume).unwrap(), NodeId(1), None).unwrap_err();
         assert!(refusal.to_string().contains("does not allow writing to volume"), "{refusal}");
     }
     EngineVolume::open(&writer, "db", EngineOptions::default()).unwrap().close();

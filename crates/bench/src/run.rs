@@ -9,6 +9,7 @@ use onecopy_inspect::{Status, Verdict};
 use onecopy_launch::{Stop, cores};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::Volume;
 
 use crate::crew::Crew;
 use crate::meter::Meter;
@@ -41,7 +42,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let stop = Stop::on_signal()?;
     let volume = ScratchVolume::create(&cluster, plan.volume_blocks)?;
     if options.no_victim_cache {
-        volume.control.set_victim_cache(&volume.name, false)?;
+        volume.control.set_victim_cache(&volume.record, false)?;
     }
     let other_shards = match options.apart_from {
         Some(server) => shards_not_led_by(ServerId(server), &volume.control.map()?)?,
@@ -58,7 +59,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         }
     };
     crew.set_up(|node| Setup {
-        volume: volume.name.clone(),
+        volume: volume.record.name.clone(),
         shape: plan.shape(node),
         cache_blocks: plan.cache_blocks,
         core: cores.as_ref().map(|cores| cores[node as usize]),
@@ -154,22 +155,23 @@ impl Run<'_> {
 /// A volume that is deleted when this is dropped.
 struct ScratchVolume {
     control: Control,
-    name: String,
+    record: Volume,
 }
 
 impl ScratchVolume {
     fn create(cluster: &ClusterFile, blocks: u64) -> Result<Self> {
         let (control, name) =
             (Control::new(cluster), format!("{VOLUME_PREFIX}{:08x}", rand::random::<u32>()));
-        control.create_volume(&name, blocks).context("cannot make the benchmark's volume")?;
-        Ok(Self { control, name })
+        let record =
+            control.create_volume(&name, blocks).context("cannot make the benchmark's volume")?;
+        Ok(Self { control, record })
     }
 }
 
 impl Drop for ScratchVolume {
     fn drop(&mut self) {
-        if let Err(cause) = self.control.delete_volume(&self.name) {
-            note(&format!("{cause}; later, run `onecopy volume delete {}`", self.name));
+        if let Err(cause) = self.control.delete_volume(&self.record) {
+            note(&format!("{cause}; later, run `onecopy volume delete {}`", self.record.name));
         }
     }
 }

@@ -67,8 +67,8 @@ fn main() -> Result<()> {
         nodes.iter().for_each(|node| node.client().close());
         Ok(())
     })?;
-    control.create_volume("other", 1)?;
-    watch(&file, "a volume is deleted", || Ok(control.delete_volume("other")?))?;
+    let other = control.create_volume("other", 1)?;
+    watch(&file, "a volume is deleted", || Ok(control.delete_volume(&other)?))?;
     cluster.freeze(SERVER)?;
     thread::sleep(AFTERMATH);
     cluster.thaw(SERVER)?;

@@ -70,14 +70,14 @@ fn load(programs: &Programs, record: Record<'_>) -> Result<()> {
 fn onecopy(cluster: &Cluster, callers: usize, batch: usize) -> Result<Figures> {
     let file = ClusterFile::load(&cluster.file)?;
     let control = Control::new(&file);
-    control.create_volume("laps", BLOCKS)?;
+    let created = control.create_volume("laps", BLOCKS)?;
     let cache = BLOCKS.div_ceil(callers as u64) * BLOCK_SIZE as u64;
     let open = |_| Client::connect(&file, Options { cache, ..Options::default() })?.volume("laps");
     let mut volumes = (0..callers).map(open).collect::<Result<Vec<_>, _>>()?;
     let status = onecopy_inspect::status(&file);
     let servers: Vec<_> = status.servers.iter().filter_map(|server| server.pid).collect();
     let figures = laps::measure(&mut volumes, batch, &servers)?;
-    control.delete_volume("laps")?;
+    control.delete_volume(&created)?;
     Ok(figures)
 }
 

@@ -17,7 +17,8 @@ pub fn check_purpose(holder: &Holder, purpose: Purpose) -> Result<(), AuthError>
 pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
     use VolumeEdit::{Attach, Detach};
     match (holder, action) {
-        (Holder::Node(_, access), Action::Volume { name, edit: Attach { .. } | Detach(_) }) => {
+        (Holder::Node(_, access), Action::Volume { volume, edit: Attach { .. } | Detach(_) }) => {
+            let name = &volume.name;
             let refusal = || holder.may_not(format!("writing to volume {name:?}"));
             access.may_write(name).then_some(()).ok_or_else(refusal)
         }

@@ -49,7 +49,10 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
 fn add_map(metrics: &mut Metrics, map: &ClusterMap) {
     let shards = |which: fn(&&ShardEntry) -> bool| map.shards.iter().filter(which).count() as u64;
     let volumes = map.volumes.by_id.values();
-    let size = volumes.clone().map(|it| it.blocks * BLOCK_SIZE as u64).fold(0, u64::saturating_add);
+    let size = volumes
+        .clone()
+        .map(|it| it.usable_blocks() * BLOCK_SIZE as u64)
+        .fold(0, u64::saturating_add);
     for (name, help, level) in [
         ("shards", "The cluster's shards", shards(|_| true)),
         ("unprotected_shards", "Shards with no mirror in sync", shards(|it| it.mirror.is_none())),

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::loss::{LossReport, NOBODY};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::servers::NewServer;
-pub use self::volumes::{VolumeEdit, check_volume_name};
+pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 use crate::guard::Guard;
 
 /// How many results are kept for operators who lost their answer and ask again.
@@ -26,10 +26,19 @@ pub const RECEIPTS: usize = 1024;
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
-    /// Changes the volume called `name`.
+    /// Makes a volume, with the victim cache on.
+    CreateVolume {
+        /// What to call it.
+        name: String,
+        /// Its size.
+        blocks: u64,
+        /// Whether it stays closed until [`VolumeEdit::FinishImport`].
+        importing: bool,
+    },
+    /// Changes a volume.
     Volume {
         /// The volume.
-        name: String,
+        volume: VolumeRef,
         /// The change.
         edit: VolumeEdit,
     },
@@ -87,6 +96,16 @@ pub enum Refusal {
     VolumeExists(String),
     #[error("there is no volume '{0}'; `onecopy volume list` shows them all")]
     NoSuchVolume(String),
+    #[error(
+        "volume '{0}' was deleted meanwhile, and any that has its name now is another; \
+         see `onecopy volume list`"
+    )]
+    VolumeDeleted(String),
+    #[error(
+        "the import of volume '{0}' has not finished; wait for it, or if it was interrupted, \
+         run it again or run `onecopy volume delete {0}`"
+    )]
+    Importing(String),
     #[error(
         "'{0}' cannot name a volume; use 1 to 64 letters, digits, '-', '_' or '.', \
          starting with a letter or a digit"
@@ -182,7 +201,7 @@ impl MapState {
     /// A number that rises whenever the part of the map that `action` concerns changes.
     pub fn basis(&self, action: &Action) -> u64 {
         match action {
-            Action::Volume { .. } => self.map.volumes.revision,
+            Action::CreateVolume { .. } | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptDiskLoss(server) => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
@@ -206,8 +225,13 @@ impl MapState {
             return Err(Refusal::Stale);
         }
         let outcome = match order.action {
-            Action::Volume { ref name, edit } => {
-                let volume = volumes::apply(&mut self.map.volumes, name, edit)?;
+            Action::CreateVolume { ref name, blocks, importing } => {
+                let volume = volumes::create(&mut self.map.volumes, name, blocks, importing)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::Volume { ref volume, edit } => {
+                let volume = volumes::apply(&mut self.map.volumes, volume, edit)?;
                 if let VolumeEdit::Attach { .. } = edit {
                     // Only later primaries need this, so watchers hear of it with the next change.
                     let generation = self.map.volumes.revision;

@@ -165,8 +165,16 @@ fn order(state: &MapState, action: Action) -> Order {
     Order { id: changes + state.map().volumes.revision, basis: state.basis(&action), action }
 }
 
-fn edit(state: &mut MapState, name: &str, edit: VolumeEdit) -> Result<Volume, Refusal> {
-    match state.execute(&order(state, Action::Volume { name: name.into(), edit }), 0)? {
+fn create(state: &mut MapState, name: &str, blocks: u64) -> Result<Volume, Refusal> {
+    change(state, Action::CreateVolume { name: name.into(), blocks, importing: false })
+}
+
+fn edit(state: &mut MapState, volume: &Volume, edit: VolumeEdit) -> Result<Volume, Refusal> {
+    change(state, Action::Volume { volume: volume.into(), edit })
+}
+
+fn change(state: &mut MapState, action: Action) -> Result<Volume, Refusal> {
+    match state.execute(&order(state, action), 0)? {
         (Outcome::Volume(volume), update) if update.volumes.is_some() => Ok(volume),
         other => panic!("{other:?}"),
     }
@@ -182,47 +190,83 @@ fn lose(state: &mut MapState, action: Action) -> LossReport {
 #[test]
 fn a_volumes_id_is_never_used_again() {
     let (mut state, ..) = cluster();
-    let first = edit(&mut state, "v", VolumeEdit::Create(1)).unwrap();
-    edit(&mut state, "v", VolumeEdit::Delete).unwrap();
-    assert!(edit(&mut state, "v", VolumeEdit::Create(1)).unwrap().id > first.id);
+    let first = create(&mut state, "v", 1).unwrap();
+    edit(&mut state, &first, VolumeEdit::Delete).unwrap();
+    assert!(create(&mut state, "v", 1).unwrap().id > first.id);
     assert!(state.map().volumes.is_deleted(first.id));
+}
+
+#[test]
+fn no_order_for_a_deleted_volume_reaches_the_next_of_its_name() {
+    use VolumeEdit::*;
+    let (mut state, ..) = cluster();
+    let old = create(&mut state, "v", 8).unwrap();
+    edit(&mut state, &old, Delete).unwrap();
+    let new = create(&mut state, "v", 8).unwrap();
+    let before = state.clone();
+    let attach = Attach { node: Default::default(), replacing: None };
+    let limit = RamLimit(None);
+    for it in [FinishImport(1), Resize(1), FinishShrink, VictimCache(false), limit, attach, Delete]
+    {
+        assert_eq!(edit(&mut state, &old, it), Err(Refusal::VolumeDeleted("v".into())));
+    }
+    // A credential is checked against the name, so that must be the volume's own.
+    assert!(edit(&mut state, &Volume { name: "w".into(), ..new }, attach).is_err());
+    assert_eq!(state, before);
+}
+
+#[test]
+fn only_an_unfinished_import_is_replaced_and_only_by_another() {
+    let (mut state, ..) = cluster();
+    let import = || Action::CreateVolume { name: "v".into(), blocks: 99, importing: true };
+    let first = change(&mut state, import()).unwrap();
+    let unfinished = Err(Refusal::Importing("v".into()));
+    assert_eq!(create(&mut state, "v", 1), unfinished);
+    let attach = VolumeEdit::Attach { node: Default::default(), replacing: None };
+    for it in [VolumeEdit::Resize(1), attach] {
+        assert_eq!(edit(&mut state, &first, it), unfinished);
+    }
+
+    let second = change(&mut state, import()).unwrap();
+    assert!(state.map().volumes.is_deleted(first.id));
+    let finished = edit(&mut state, &second, VolumeEdit::FinishImport(7)).unwrap();
+    assert_eq!((finished.blocks, finished.importing, finished.shrinking), (7, false, false));
+    assert!(edit(&mut state, &second, VolumeEdit::FinishImport(1)).is_err());
+    assert_eq!(change(&mut state, import()), Err(Refusal::VolumeExists("v".into())));
 }
 
 #[test]
 fn a_refused_edit_changes_nothing() {
     let (mut state, ..) = cluster();
-    edit(&mut state, "v", VolumeEdit::Create(BlockAddr::MAX_BLOCKS)).unwrap();
-    edit(&mut state, "v", VolumeEdit::Resize(10)).unwrap();
+    let v = create(&mut state, "v", BlockAddr::MAX_BLOCKS).unwrap();
+    edit(&mut state, &v, VolumeEdit::Resize(10)).unwrap();
     let before = state.clone();
     for name in ["", "-v", "a b", "a/b", "é", &"v".repeat(65)] {
-        let refused = edit(&mut state, name, VolumeEdit::Create(1));
-        assert_eq!(refused, Err(Refusal::BadName(name.into())));
+        assert_eq!(create(&mut state, name, 1), Err(Refusal::BadName(name.into())));
     }
     for blocks in [0, BlockAddr::MAX_BLOCKS + 1] {
-        assert_eq!(
-            edit(&mut state, "w", VolumeEdit::Create(blocks)),
-            Err(Refusal::BadSize(blocks))
-        );
+        assert_eq!(create(&mut state, "w", blocks), Err(Refusal::BadSize(blocks)));
     }
-    assert_eq!(edit(&mut state, "w", VolumeEdit::Delete), Err(Refusal::NoSuchVolume("w".into())));
-    let early = edit(&mut state, "v", VolumeEdit::Resize(11));
+    let w = Volume { id: onecopy_wire::VolumeId(9), name: "w".into(), ..v.clone() };
+    assert_eq!(edit(&mut state, &w, VolumeEdit::Delete), Err(Refusal::VolumeDeleted("w".into())));
+    let early = edit(&mut state, &v, VolumeEdit::Resize(11));
     assert_eq!(early, Err(Refusal::StillShrinking("v".into())));
     assert_eq!(state, before);
 
-    edit(&mut state, "v", VolumeEdit::FinishShrink).unwrap();
-    assert_eq!(edit(&mut state, "v", VolumeEdit::Resize(11)).unwrap().blocks, 11);
+    edit(&mut state, &v, VolumeEdit::FinishShrink).unwrap();
+    assert_eq!(edit(&mut state, &v, VolumeEdit::Resize(11)).unwrap().blocks, 11);
 }
 
 #[test]
 fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
     let (mut state, ..) = cluster();
-    edit(&mut state, "v", VolumeEdit::Create(1)).unwrap();
-    let delete = order(&state, Action::Volume { name: "v".into(), edit: VolumeEdit::Delete });
+    let volume = (&create(&mut state, "v", 1).unwrap()).into();
+    let delete = order(&state, Action::Volume { volume, edit: VolumeEdit::Delete });
     let (outcome, _) = state.execute(&delete, 0).unwrap();
-    edit(&mut state, "v", VolumeEdit::Create(2)).unwrap();
+    let next = create(&mut state, "v", 2).unwrap();
     assert_eq!(state.execute(&delete, 0).unwrap().0, outcome);
     for _ in 0..RECEIPTS {
-        edit(&mut state, "v", VolumeEdit::VictimCache(true)).unwrap();
+        edit(&mut state, &next, VolumeEdit::VictimCache(true)).unwrap();
     }
     assert_eq!(state.execute(&delete, 0), Err(Refusal::Stale));
     assert_eq!(state.map().volumes.named("v").unwrap().blocks, 2);

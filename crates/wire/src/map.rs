@@ -98,8 +98,17 @@ pub struct Volume {
     pub ram_limit: Option<Share>,
     /// A shrink has yet to discard the blocks past the end. It cannot grow until then.
     pub shrinking: bool,
+    /// An import has yet to fill it, and nothing else may open it. Until then its size is a limit.
+    pub importing: bool,
     /// While it has one, no other node may read or write it.
     pub attachment: Option<Attachment>,
+}
+
+impl Volume {
+    /// Its size for its users, which is zero until its import has finished.
+    pub fn usable_blocks(&self) -> u64 {
+        if self.importing { 0 } else { self.blocks }
+    }
 }
 
 /// A part of a whole, in millionths.

@@ -42,8 +42,8 @@ fn main() -> Result<()> {
     let file = ClusterFile::load(path)?;
     let control = Control::new(&file);
     let scratch = Scratch { file, name: format!("waits-{}", std::process::id()) };
-    control.create_volume(&scratch.name, BLOCKS)?;
+    let created = control.create_volume(&scratch.name, BLOCKS)?;
     let measured = measure(&scratch);
-    control.delete_volume(&scratch.name)?;
+    control.delete_volume(&created)?;
     measured
 }

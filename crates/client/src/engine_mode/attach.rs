@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use onecopy_auth::random;
 use onecopy_cluster::ControlError;
 use onecopy_pool::Register;
-use onecopy_protocol::map_rules::Refusal;
+use onecopy_protocol::map_rules::{Refusal, VolumeRef};
 use onecopy_protocol::node::Standing;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
@@ -57,7 +57,7 @@ impl EngineVolume {
     pub fn detach(&self) -> Result<()> {
         self.close();
         let Some(attachment) = self.attachment else { return Ok(()) };
-        match self.volume.client().0.control.detach(self.volume.name(), attachment) {
+        match self.volume.client().0.control.detach(&self.volume, attachment) {
             Err(ControlError::Refused(Refusal::Attached(_))) => Err(Error::Superseded),
             result => Ok(result.map(drop)?),
         }
@@ -76,6 +76,12 @@ impl EngineVolume {
     }
 }
 
+impl From<&Volume> for VolumeRef {
+    fn from(volume: &Volume) -> Self {
+        Self { id: volume.id(), name: volume.name().to_owned() }
+    }
+}
+
 fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachment> {
     let (client, id, name) = (volume.client(), volume.id(), volume.name());
     let (hub, control) = (volume.hub(), &client.0.control);
@@ -87,7 +93,7 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
     if found == Standing::Occupied && access != Access::TakeOver {
         return Err(refused());
     }
-    let attachment = match control.attach(name, client.id(), replacing) {
+    let attachment = match control.attach(volume, client.id(), replacing) {
         Err(ControlError::Refused(Refusal::Attached(_))) => return Err(refused()),
         result => result?.attachment.ok_or_else(refused)?,
     };

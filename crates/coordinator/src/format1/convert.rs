@@ -81,6 +81,7 @@ fn volume(old: &old::Volume) -> Volume {
         victim_cache: old.victim_cache,
         ram_limit: old.ram_limit.map(Share),
         shrinking: old.shrinking,
+        importing: false,
         attachment: old.attachment.map(attachment),
     }
 }

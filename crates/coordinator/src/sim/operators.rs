@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::select_all;
 use onecopy_cluster::messages::{Answer, Call};
 use onecopy_cluster::{ClusterFile, CoordinatorEntry, Panel};
-use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal, VolumeEdit};
+use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{sleep, timeout};
@@ -45,7 +45,7 @@ async fn call(call: Call) -> (Answer, u64) {
 /// Every copy of the order may arrive, at any time.
 pub async fn create_volume() {
     let id = host::random();
-    let action = Action::Volume { name: format!("{id:x}"), edit: VolumeEdit::Create(1) };
+    let action = Action::CreateVolume { name: format!("{id:x}"), blocks: 1, importing: false };
     loop {
         let (Answer::Basis(basis), _) = call(Call::Basis(action.clone())).await else { panic!() };
         match call(Call::Execute(Order { id, basis, action: action.clone() })).await.0 {

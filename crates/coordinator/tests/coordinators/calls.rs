@@ -19,14 +19,14 @@ fn volumes_are_created_changed_and_deleted() {
     let again = control.create_volume("ledger", 5);
     assert!(matches!(again, Err(ControlError::Refused(Refusal::VolumeExists(_)))));
 
-    assert!(control.resize_volume("ledger", 10).unwrap().shrinking);
+    assert!(control.resize_volume(&created, 10).unwrap().shrinking);
     let revision = control.volumes().unwrap().revision;
-    let late = control.finish_shrink("ledger", revision - 1);
+    let late = control.finish_shrink(&created, revision - 1);
     assert!(matches!(late, Err(ControlError::Refused(Refusal::Stale))));
-    assert!(!control.finish_shrink("ledger", revision).unwrap().shrinking);
-    assert!(!control.set_victim_cache("ledger", false).unwrap().victim_cache);
+    assert!(!control.finish_shrink(&created, revision).unwrap().shrinking);
+    assert!(!control.set_victim_cache(&created, false).unwrap().victim_cache);
 
-    assert_eq!(control.delete_volume("ledger").unwrap().id, created.id);
+    assert_eq!(control.delete_volume(&created).unwrap().id, created.id);
     assert!(control.volume("ledger").unwrap_err().to_string().contains("no volume 'ledger'"));
 }
 

@@ -57,7 +57,7 @@ fn operate(control: &Control, name: &str, stop: &AtomicBool) -> Vec<Volume> {
     while !stop.load(Ordering::Relaxed) {
         let volume = control.create_volume(name, 1).unwrap();
         assert_eq!(control.volume(name).unwrap(), volume);
-        assert_eq!(control.delete_volume(name).unwrap(), volume);
+        assert_eq!(control.delete_volume(&volume).unwrap(), volume);
         created.push(volume);
         thread::sleep(Duration::from_millis(10));
     }

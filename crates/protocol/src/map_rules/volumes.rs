@@ -11,11 +11,26 @@ const MAX_NAME: usize = 64;
 /// Every change sends the whole list to every process, so it must stay small.
 const MAX_VOLUMES: usize = 4096;
 
+/// One volume for good. An order names this, since a name alone may pass to another volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRef {
+    /// Its id.
+    pub id: VolumeId,
+    /// Its name, which is what a credential lists.
+    pub name: String,
+}
+
+impl From<&Volume> for VolumeRef {
+    fn from(volume: &Volume) -> Self {
+        Self { id: volume.id, name: volume.name.clone() }
+    }
+}
+
 /// A change to one volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VolumeEdit {
-    /// Makes it, with this many blocks and the victim cache on.
-    Create(u64),
+    /// Ends its import at this many blocks, past which nothing was written, and lets nodes open it.
+    FinishImport(u64),
     /// Gives it this many blocks. After a shrink it cannot grow until [`Self::FinishShrink`].
     Resize(u64),
     /// Records that the blocks past its end have been discarded.
@@ -50,57 +65,79 @@ pub fn check_volume_name(name: &str) -> Result<(), Refusal> {
 
 pub(super) fn apply(
     volumes: &mut Volumes,
-    name: &str,
+    VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
 ) -> Result<Volume, Refusal> {
-    let existing = || volumes.named(name).cloned().ok_or(Refusal::NoSuchVolume(name.to_owned()));
+    let old = volumes.by_id.get(id).filter(|it| it.name == *name).cloned();
+    let old = old.ok_or_else(|| Refusal::VolumeDeleted(name.clone()))?;
     let volume = match edit {
-        VolumeEdit::Create(blocks) => created(volumes, name, blocks)?,
-        VolumeEdit::Resize(blocks) => resized(existing()?, blocks)?,
-        VolumeEdit::FinishShrink => Volume { shrinking: false, ..existing()? },
-        VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..existing()? },
-        VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..existing()? },
-        VolumeEdit::Delete => attached_to(existing()?, None)?,
+        VolumeEdit::FinishImport(blocks) => imported(old, blocks)?,
+        VolumeEdit::Resize(blocks) => resized(whole(old)?, blocks)?,
+        VolumeEdit::FinishShrink => Volume { shrinking: false, ..old },
+        VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..old },
+        VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
+        VolumeEdit::Delete => attached_to(old, None)?,
         VolumeEdit::Attach { node, replacing } => {
             let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
-            Volume { attachment, ..attached_to(existing()?, replacing)? }
+            Volume { attachment, ..attached_to(whole(old)?, replacing)? }
         }
-        VolumeEdit::Detach(it) => {
-            Volume { attachment: None, ..attached_to(existing()?, Some(it))? }
-        }
+        VolumeEdit::Detach(it) => Volume { attachment: None, ..attached_to(old, Some(it))? },
     };
     if edit == VolumeEdit::Delete {
-        volumes.by_id.remove(&volume.id);
+        volumes.by_id.remove(id);
     } else {
-        volumes.by_id.insert(volume.id, volume.clone());
+        volumes.by_id.insert(*id, volume.clone());
     }
-    volumes.last_id = volumes.last_id.max(volume.id);
     volumes.revision += 1;
     Ok(volume)
 }
 
-fn created(volumes: &Volumes, name: &str, blocks: u64) -> Result<Volume, Refusal> {
+/// An import deletes an unfinished one of its name. That gets no further, as its id is gone.
+pub(super) fn create(
+    volumes: &mut Volumes,
+    name: &str,
+    blocks: u64,
+    importing: bool,
+) -> Result<Volume, Refusal> {
     check_volume_name(name)?;
     check_size(blocks)?;
-    if volumes.named(name).is_some() {
-        return Err(Refusal::VolumeExists(name.to_owned()));
-    }
-    if volumes.by_id.len() >= MAX_VOLUMES {
-        return Err(Refusal::TooManyVolumes);
-    }
+    let replaced = match volumes.named(name) {
+        Some(old) if old.importing && importing => Some(old.id),
+        Some(old) if old.importing => return Err(Refusal::Importing(name.to_owned())),
+        Some(_) => return Err(Refusal::VolumeExists(name.to_owned())),
+        None if volumes.by_id.len() >= MAX_VOLUMES => return Err(Refusal::TooManyVolumes),
+        None => None,
+    };
     if volumes.last_id >= VolumeId::MAX {
         return Err(Refusal::OutOfVolumeIds);
     }
-    let id = VolumeId(volumes.last_id.0 + 1);
-    Ok(Volume {
-        id,
+    let volume = Volume {
+        id: VolumeId(volumes.last_id.0 + 1),
         name: name.to_owned(),
         blocks,
         victim_cache: true,
         ram_limit: None,
         shrinking: false,
+        importing,
         attachment: None,
-    })
+    };
+    volumes.by_id.retain(|&id, _| Some(id) != replaced);
+    volumes.by_id.insert(volume.id, volume.clone());
+    volumes.last_id = volume.id;
+    volumes.revision += 1;
+    Ok(volume)
+}
+
+fn imported(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
+    check_size(blocks)?;
+    match volume.importing {
+        true => Ok(Volume { blocks, importing: false, ..volume }),
+        false => Err(Refusal::VolumeExists(volume.name)),
+    }
+}
+
+fn whole(volume: Volume) -> Result<Volume, Refusal> {
+    if volume.importing { Err(Refusal::Importing(volume.name)) } else { Ok(volume) }
 }
 
 fn resized(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {

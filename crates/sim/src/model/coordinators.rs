@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit};
+use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Seat, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, ServerId, ShardId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 
 use crate::config::Config;
 use crate::dice::ms;
@@ -21,7 +21,7 @@ const LATEST: Duration = ms(4000);
 
 /// Volumes are named for their ids.
 pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
-    Action::Volume { name: format!("v{id}"), edit }
+    Action::Volume { volume: VolumeRef { id: VolumeId(id), name: format!("v{id}") }, edit }
 }
 
 pub struct Coordinators {
@@ -58,10 +58,9 @@ impl Coordinators {
             applied: 0,
         };
         for (id, &cached) in (1..).zip(&config.volumes) {
-            for edit in [VolumeEdit::Create(BlockAddr::MAX_BLOCKS), VolumeEdit::VictimCache(cached)]
-            {
-                coordinators.execute(volume_action(id, edit));
-            }
+            let (name, blocks) = (format!("v{id}"), BlockAddr::MAX_BLOCKS);
+            coordinators.execute(Action::CreateVolume { name, blocks, importing: false });
+            coordinators.execute(volume_action(id, VolumeEdit::VictimCache(cached)));
         }
         coordinators
     }

@@ -1,0 +1,182 @@
+//! An export gives one moment's image, or nothing that passes for an image.
+
+use std::fs;
+use std::io::Read;
+use std::process::{Child, Output};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::thread;
+
+use onecopy_client::{Access, EngineOptions, EngineVolume, Placement};
+use onecopy_wire::BLOCK_SIZE;
+use rustix::process::Signal;
+
+use crate::common::process::send_signal;
+use crate::common::{StopOnDrop, TestCluster, eventually, fill, pattern, server};
+use crate::{WRITTEN, assert_fails, filled, image};
+
+const SIZE: usize = 32 << 20;
+
+/// Exports `db` to a pipe, which is not read from while `meanwhile` runs.
+fn export(
+    cluster: &mut TestCluster,
+    flags: &str,
+    meanwhile: impl FnOnce(&mut TestCluster, &Child),
+) -> Output {
+    let mut export = cluster.onecopy(&format!("volume export db - {flags}")).spawn();
+    let mut first = [0; BLOCK_SIZE];
+    export.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
+    meanwhile(cluster, &export);
+    let mut output = export.wait_with_output().unwrap();
+    output.stdout.splice(..0, first);
+    output
+}
+
+#[track_caller]
+fn assert_cut_short(output: &Output, cause: &str) {
+    assert_fails(output, cause);
+    assert!(!output.stdout.len().is_multiple_of(BLOCK_SIZE), "the stream looks whole");
+}
+
+#[test]
+fn any_change_to_a_block_fails_it() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    let write = |block| _ = volume.write(block, &pattern(block, 1)).unwrap();
+    let discard = |block| _ = volume.discard(block).unwrap();
+    let changes: [&dyn Fn(); 7] = [
+        &|| write(0),
+        &|| write(WRITTEN.end - 1),
+        &|| write(WRITTEN.end + 1),
+        &|| discard(1),
+        &|| discard(WRITTEN.end - 2),
+        // These two leave every byte as it was.
+        &|| (write(1), discard(1)).0,
+        &|| (write(WRITTEN.end + 2), discard(WRITTEN.end + 2)).0,
+    ];
+    for change in changes {
+        assert_cut_short(&export(&mut cluster, "", |_, _| change()), "no single moment");
+    }
+
+    let fuzzy = export(&mut cluster, "--fuzzy", |_, _| write(WRITTEN.end - 3));
+    assert!(fuzzy.status.success() && fuzzy.stdout.len() == SIZE);
+    let found = &fuzzy.stdout[(WRITTEN.end as usize - 3) * BLOCK_SIZE..][..BLOCK_SIZE];
+    assert!(found == pattern(WRITTEN.end - 3, 1));
+}
+
+#[test]
+fn a_failover_or_a_write_to_another_volume_does_not_fail_it_and_hides_no_change() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    cluster.onecopy("volume create other --size 1MiB").ok();
+    let quiet = export(&mut cluster, "", |cluster, _| {
+        cluster.kill(server(0));
+        fill(&volume.client().volume("other").unwrap(), 0..128, 1, Placement::Uncached);
+    });
+    let mut expected = image(WRITTEN, 0);
+    expected.resize(SIZE, 0);
+    assert!(quiet.status.success() && quiet.stdout == expected);
+
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    let written = export(&mut cluster, "", |cluster, _| {
+        volume.write(0, &pattern(0, 1)).unwrap();
+        cluster.kill(server(1));
+    });
+    assert_cut_short(&written, "no single moment");
+}
+
+#[test]
+fn a_shrink_an_engine_or_a_deletion_fails_it() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    let regrown = export(&mut cluster, "", |cluster, _| {
+        cluster.onecopy("volume resize db --size 12MiB").ok();
+        cluster.onecopy("volume resize db --size 32MiB").ok();
+    });
+    assert_cut_short(&regrown, "no single moment");
+
+    let attached = export(&mut cluster, "", |cluster, _| {
+        let options = EngineOptions { access: Access::Exclusive, ..EngineOptions::default() };
+        EngineVolume::open(cluster.file(), "db", options).unwrap().close();
+    });
+    assert_cut_short(&attached, "attached");
+    cluster.onecopy("volume export db -").fails("attached");
+    cluster.onecopy("volume detach db").ok();
+
+    volume.discard_range(400..WRITTEN.end).unwrap();
+    let deleted = export(&mut cluster, "", |cluster, _| {
+        cluster.onecopy("volume delete db").ok();
+        cluster.onecopy("volume create db --size 32MiB").ok();
+        eventually("the servers know", || volume.scan(0).is_err());
+    });
+    assert_cut_short(&deleted, "deleted");
+}
+
+/// A writer goes through the blocks in order, round after round, with pauses. So at any one moment
+/// the rounds fall by one at most, once, from the first block to the last.
+#[test]
+fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 512KiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..64, 0, Placement::Uncached);
+    let (stop, round) = (AtomicBool::new(false), AtomicU32::new(0));
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| {
+            for block in (0..64).cycle().take_while(|_| !stop.load(SeqCst)) {
+                round.fetch_add((block == 0).into(), SeqCst);
+                volume.write(block, &pattern(block, round.load(SeqCst))).unwrap();
+                if rand::random_ratio(1, 50) {
+                    let pause = std::time::Duration::from_millis(rand::random_range(0..400));
+                    thread::sleep(pause);
+                }
+            }
+        });
+        let (mut whole, mut refused) = (0, 0);
+        eventually("both outcomes have come often", || {
+            let output = cluster.onecopy("volume export db -").output();
+            if output.status.success() {
+                let is_at = |round, next| {
+                    output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()
+                };
+                let last = &output.stdout[63 * BLOCK_SIZE..];
+                let round = (0..=round.load(SeqCst)).find(|&it| last == pattern(63, it)).unwrap();
+                assert!((0..64).any(|next| is_at(round, next)), "the image is of no moment");
+                whole += 1;
+            } else {
+                assert_fails(&output, "no single moment");
+                refused += 1;
+            }
+            whole.min(refused) >= 10
+        });
+    });
+}
+
+#[test]
+fn a_killed_export_leaves_no_file_and_no_stream_that_looks_whole() {
+    let mut cluster = TestCluster::start(2);
+    filled(&cluster);
+    let killed = export(&mut cluster, "", |_, export| send_signal(export, Signal::KILL));
+    assert_eq!(killed.stdout.len() % 4096, 4095);
+
+    let backups = cluster.dir().join("backups");
+    fs::create_dir(&backups).unwrap();
+    let (good, next) = (backups.join("good"), backups.join("next"));
+    cluster.onecopy("volume export db").arg(&good).ok();
+    let before = fs::read(&good).unwrap();
+    cluster.onecopy("volume export db").arg(&good).fails("exists");
+    (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+    for signal in [Signal::KILL, Signal::HUP, Signal::TERM] {
+        let mut export = cluster.onecopy("volume export db").arg(&next).spawn();
+        eventually("it has opened its file", || {
+            let open = fs::read_dir(format!("/proc/{}/fd", export.id())).unwrap().flatten();
+            open.flat_map(|it| it.path().read_link()).any(|it| it.starts_with(&backups))
+        });
+        send_signal(&export, signal);
+        assert!(!export.wait().unwrap().success());
+        assert_eq!(crate::common::files(&backups), [good.as_path()]);
+    }
+    (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
+    assert!(fs::read(&good).unwrap() == before);
+}
