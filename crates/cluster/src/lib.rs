@@ -27,7 +27,7 @@ pub use self::credentials::CREDENTIALS_DIR;
 pub use self::data_dir::{DataDir, DataDirError, Role, replace_file};
 pub use self::entries::{CoordinatorEntry, ServerEntry};
 pub use self::file::ClusterFile;
-pub use self::link::{Interest, MapLink};
+pub use self::link::{Interest, MapLink, OwnRun};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::Panel;
 pub use self::units::{format_size, parse_size, parse_time};

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
+use onecopy_protocol::runs::Run;
 use onecopy_wire::ClusterId;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use serde::{Deserialize, Serialize};
@@ -124,6 +125,10 @@ pub enum FromLink {
     Propose(Vec<Proposal>),
     /// Asks for any message at once, to learn that the link works both ways.
     Ping,
+    /// Comes before a server's [`Self::Watch`], which waits while an earlier process is challenged.
+    Introduce(Run),
+    /// Answers [`ToLink::Challenge`].
+    Alive(Run),
 }
 
 /// To a [`crate::MapLink`].
@@ -139,4 +144,10 @@ pub enum ToLink {
     StillHere,
     /// Refuses a watch: this history lacks what the process has seen.
     SetBack,
+    /// Another process wants to be this server.
+    Challenge,
+    /// That one, which has this address, was refused.
+    CopyRefused(String),
+    /// The process with this address is the server. This one must exit.
+    Displaced(String),
 }

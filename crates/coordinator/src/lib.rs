@@ -22,6 +22,7 @@ mod node;
 mod peers;
 mod recovery;
 mod rights;
+mod runs;
 #[cfg(test)]
 mod sim;
 mod store;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::rights;
+use crate::runs::Tenure;
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
@@ -21,7 +22,8 @@ const IN_FLIGHT: usize = 32;
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
-    let mut link = Link { node, framed, watch: None, last_sent: Instant::now() };
+    let mut link =
+        Link { node, framed, watch: None, tenure: Tenure::default(), last_sent: Instant::now() };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
     let mut in_flight = FuturesUnordered::new();
@@ -31,11 +33,17 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             _ = reign.changed() => link.announce().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
+            challenged = link.tenure.challenged() => {
+                challenged?;
+                link.send(ToLink::Challenge).await?;
+            }
             message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
                 match message? {
                     FromLink::Watch { interest, seen, has_map } => {
                         link.start(interest, seen, has_map).await?;
                     }
+                    FromLink::Introduce(run) => link.tenure.seek(node, link.framed, run).await?,
+                    FromLink::Alive(run) => link.tenure.defend(node, link.framed, run).await?,
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -44,6 +52,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     // They were meant for an earlier reign, or rest on another history.
                     FromLink::Propose(_) if link.watch.is_none() => {}
                     FromLink::Propose(proposals) => {
+                        link.tenure.check()?;
                         let holder = &link.framed.peer().holder;
                         let server = rights::check_proposals(holder, &proposals)?;
                         in_flight.push(propose(node, server, proposals));
@@ -67,6 +76,7 @@ struct Link<'a> {
     framed: &'a mut Framed,
     /// What it wants, and how far it has been told.
     watch: Option<(Interest, Option<Mark>)>,
+    tenure: Tenure,
     last_sent: Instant,
 }
 

@@ -20,6 +20,7 @@ use crate::ledger::{Applied, Command, Stamped};
 use crate::log_file::Image;
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer};
+use crate::runs::Runs;
 use crate::store::Store;
 use crate::{Error, host, recovery, succession};
 
@@ -40,6 +41,7 @@ pub struct Node {
     /// Set while it leads and its ledger is up to date.
     pub reign: watch::Sender<Option<Reign>>,
     pub proposals: Proposals,
+    pub runs: Runs,
     /// Whether a request has come from a later set.
     pub is_outdated: AtomicBool,
     raft: OnceLock<Raft>,
@@ -62,6 +64,7 @@ impl Node {
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
             proposals: Proposals::default(),
+            runs: Runs::default(),
             is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),
         }

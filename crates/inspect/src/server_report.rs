@@ -11,6 +11,9 @@ use serde::Serialize;
 
 use crate::census::Silence;
 
+/// A copy that its service manager keeps starting is refused more often than this.
+const COPY_SECONDS: u64 = 600;
+
 /// One server. Its figures are zero if it did not answer.
 #[derive(Clone, Debug, Serialize)]
 pub struct ServerReport {
@@ -24,6 +27,8 @@ pub struct ServerReport {
     pub state: ServerState,
     /// Why it did not answer.
     pub problem: Option<String>,
+    /// Where a copy of it was refused, if that was in the last ten minutes.
+    pub refused_copy: Option<String>,
     /// How many shards it serves as primary.
     pub leads: usize,
     /// Slots in its RAM.
@@ -76,6 +81,9 @@ impl ServerReport {
             address: entry.address.clone(),
             state: answer.as_ref().map_or_else(ServerState::of_silent, ServerState::of),
             problem: answer.as_ref().err().map(Silence::to_string),
+            refused_copy: status
+                .and_then(|status| status.refused_copy.clone())
+                .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
             leads: shards.filter(|shard| shard.duty == Duty::Serving).count(),
             ram_capacity: status.map_or(0, |status| status.ram_capacity),
             ram_blocks: status.map_or(0, |status| status.ram_blocks),

@@ -91,6 +91,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), &SERVER_TROUBLES));
     all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
+    all.extend(copied(status));
     all.extend(moving(status));
     all.extend(shrinking(status));
     all
@@ -132,6 +133,17 @@ fn no_leader(status: &Status) -> Option<Warning> {
         code: "no-leader",
         cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
         remedy: "start the missing coordinators; shards in service go on meanwhile",
+    })
+}
+
+fn copied(status: &Status) -> Option<Warning> {
+    let copied = status.servers.iter().filter_map(|it| Some((it.id, it.refused_copy.as_ref()?)));
+    let names = name_some("server", copied.clone().map(|(id, _)| id))?;
+    let place = printable(copied.map(|(_, place)| place).next()?);
+    Some(Warning {
+        code: "server-copied",
+        cause: format!("{names}: a second process, {place}, was refused in the last 10 minutes"),
+        remedy: "remove that copy, or it takes the server's place when the server next stops",
     })
 }
 

@@ -4,9 +4,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Holder, Stream};
-use onecopy_wire::ServerId;
 use onecopy_wire::frame::{self, Caller, MAX_FRAME, PREFIX};
 use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::{Member, ServerId};
 use serde::Serialize;
 
 use crate::{NetError, handshake, socket};
@@ -30,14 +30,7 @@ impl ServerClient {
         credential: &Credential,
         timeout: Duration,
     ) -> Result<Self, NetError> {
-        let deadline = Instant::now() + timeout;
-        let socket = TcpStream::connect_timeout(&socket::resolve(address)?, timeout)?;
-        socket.set_write_timeout(Some(timeout))?;
-        let stream = Stream::dial(socket, credential, Holder::Server(server), deadline)?;
-        let hello = handshake::hello(credential.cluster(), Caller::Admin);
-        let greeting = exchange(&stream, &hello, handshake::MAX_FRAME, deadline)?;
-        handshake::read_greeting(&greeting, server)?;
-        Ok(Self { stream, timeout })
+        Ok(Self { stream: dial(address, server, Caller::Admin, credential, timeout)?, timeout })
     }
 
     /// Sends a query and waits for its answer.
@@ -51,6 +44,30 @@ impl ServerClient {
         handshake::check_not_dismissed(&answer)?;
         Ok(frame::decode(&answer)?)
     }
+}
+
+/// Whether another process of `me`'s server answers at `host:port`. It learns of this one.
+pub fn runs_at(address: &str, me: Member, credential: &Credential, timeout: Duration) -> bool {
+    // Only a process that has shown the server's credential gets as far as refusing.
+    let outcome = dial(address, me.server, Caller::Server(me), credential, timeout);
+    matches!(outcome, Err(NetError::Refused(_)))
+}
+
+fn dial(
+    address: &str,
+    server: ServerId,
+    caller: Caller,
+    credential: &Credential,
+    timeout: Duration,
+) -> Result<Stream, NetError> {
+    let deadline = Instant::now() + timeout;
+    let socket = TcpStream::connect_timeout(&socket::resolve(address)?, timeout)?;
+    socket.set_write_timeout(Some(timeout))?;
+    let stream = Stream::dial(socket, credential, Holder::Server(server), deadline)?;
+    let hello = handshake::hello(credential.cluster(), caller);
+    let greeting = exchange(&stream, &hello, handshake::MAX_FRAME, deadline)?;
+    handshake::read_greeting(&greeting, server)?;
+    Ok(stream)
 }
 
 /// Sends one frame, and returns the body of the one that answers it.

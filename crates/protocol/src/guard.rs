@@ -82,6 +82,18 @@ pub enum Guard {
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or crawls leaves service.
     HungDiskFails,
+    /// 30: only one process of a server may propose, and a second one exits.
+    OneRunProposes,
+    /// 30: a server keeps the link with a partner that speaks, whoever else dials in its name.
+    LivePartnerStays,
+    /// 30: a primary that has ordered less than its term is known to have committed stops serving.
+    SetBackPrimaryRefuses,
+    /// 31: a node that answers keeps its connection and its sessions, whoever else dials in its name.
+    LiveNodeStays,
+    /// 32: a term's versions start past all that the map knows earlier terms to have reached.
+    TermStartsPastEarlier,
+    /// 32: they also start past the primary's disk, which may have moved on since its proposal.
+    TermStartsPastDisk,
     /// 25: while either of two followers may be the mirror, a primary needs the leases of both.
     LeaseFromEveryFollower,
     /// 25: a commit waits for the newcomer's disk as well as the mirror's.

@@ -12,5 +12,6 @@ pub mod map_rules;
 pub mod node;
 pub mod policy;
 mod prefetch;
+pub mod runs;
 pub mod server;
 pub mod timing;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use onecopy_auth::CredentialError;
 use onecopy_cluster::{DataDirError, FileError, format_size};
 use onecopy_store::StoreError;
+use onecopy_wire::ServerId;
 
 /// Why a server cannot start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +34,11 @@ pub enum ServerError {
          stop every coordinator, put back their latest data directories, and start them again"
     )]
     MapLost,
+    #[error(
+        "server {id} already runs as another process, with the address {address}, so this one \
+         is a copy and stops; remove it, or stop the other first if this one is to replace it"
+    )]
+    AlreadyRuns { id: ServerId, address: String },
     #[error("{0} is damaged; if the coordinators were not restored from a backup, delete it")]
     BookmarkDamaged(PathBuf),
     #[error(transparent)]

@@ -11,6 +11,7 @@ mod error;
 mod event_loop;
 mod gate;
 mod network;
+mod original;
 mod partners;
 mod relays;
 mod rights;

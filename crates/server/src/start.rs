@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, random};
 use onecopy_cluster::messages::Mark;
-use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, Role};
+use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_net::{LeaseClock, Links, Poller, Waker, clock, socket};
+use onecopy_protocol::runs::Run;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -25,6 +26,7 @@ use crate::bookmark::Bookmark;
 use crate::event_loop::{EventLoop, Machine};
 use crate::gate::Gate;
 use crate::network::Network;
+use crate::original::{self, Search};
 use crate::partners::Partners;
 use crate::{ServerError, arena};
 
@@ -52,16 +54,20 @@ pub fn start(
     let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
     let me = Member { server: id, incarnation: Incarnation(random::number()) };
+    let own_address = file.server(id)?.address.as_str();
+    let search = Search::start(own_address, me, &credential)?;
     let copy_log = CopyLog::from_env(Owner::Server(me))?;
     let arena =
         arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
+    search.finish()?;
     let mut store = Tiers::open(dir, tier_options(file))?;
 
     let poller = Poller::new(file.poll)?;
     let (seen, bookmark) = (Bookmark::read(dir)?, Arc::default());
+    let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), id, seen, Arc::clone(&bookmark), poller.waker());
-    let map = match wait_for_map(&map_link, &store, stop) {
+        follow_map(file, credential.clone(), &own_run, seen, Arc::clone(&bookmark), poller.waker());
+    let map = match wait_for_map(&map_link, &own_run, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
             drop(map_updates);
@@ -69,6 +75,9 @@ pub fn start(
             return stopped_or_refused.map(|_| None);
         }
     };
+    if let Some(seat) = map.servers.by_id.get(&id).filter(|seat| seat.address != own_address) {
+        Search::start(&seat.address, me, &credential)?.finish()?;
+    }
     // Not sooner, or a refused map would lock the true one out. Later updates wait for the lock.
     let mut slot = bookmark.lock();
     *slot = Some(Bookmark::open(dir, map_link.mark())?);
@@ -84,13 +93,8 @@ pub fn start(
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
     let gate = Gate::new(port.listen().map_err(cannot_listen)?, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
-    Ok(Some(EventLoop::new(
-        me,
-        Machine { server, net, store, lease_clock: LeaseClock::default() },
-        gate,
-        poller,
-        stop,
-    )?))
+    let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
+    Ok(Some(EventLoop::new(own_run, machine, gate, poller, stop)?))
 }
 
 fn tier_options(file: &ClusterFile) -> TierOptions {
@@ -112,21 +116,21 @@ fn tier_options(file: &ClusterFile) -> TierOptions {
 fn follow_map(
     file: &ClusterFile,
     credential: Credential,
-    id: ServerId,
+    own_run: &OwnRun,
     seen: Option<Mark>,
     bookmark: Arc<Mutex<Option<Bookmark>>>,
     waker: Waker,
 ) -> (MapLink, Receiver<MapUpdate>) {
     let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
-    let link =
-        MapLink::resume(file, credential, Interest::Server(id), seen, move |mark, update| {
-            if let Some(bookmark) = &*bookmark.lock() {
-                bookmark.advance(mark, &update);
-            }
-            if sender.send(update).is_ok() {
-                waker.wake();
-            }
-        });
+    let (interest, own_run) = (Interest::Server(own_run.member().server), Some(own_run.clone()));
+    let link = MapLink::resume(file, credential, interest, seen, own_run, move |mark, update| {
+        if let Some(bookmark) = &*bookmark.lock() {
+            bookmark.advance(mark, &update);
+        }
+        if sender.send(update).is_ok() {
+            waker.wake();
+        }
+    });
     (link, updates)
 }
 
@@ -134,11 +138,13 @@ fn follow_map(
 /// lost one's blocks, and deleting it would erase them.
 fn wait_for_map(
     link: &MapLink,
+    own_run: &OwnRun,
     store: &Tiers,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<ClusterMap>, ServerError> {
     let mut checks = 0u64;
     while !is_readable(stop)? {
+        original::check_not_displaced(own_run)?;
         checks += 1;
         let began = Instant::now();
         match link.first_map(STOP_CHECK) {

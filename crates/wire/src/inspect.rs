@@ -172,6 +172,8 @@ pub struct ServerStatus {
     pub shard_count: u32,
     /// Its process.
     pub pid: u32,
+    /// Where a copy of it was last refused, and how many seconds ago. Untrusted text.
+    pub refused_copy: Option<(String, u64)>,
     /// The CPU time that its process has used.
     pub cpu_micros: u64,
     /// What its data is on, such as `tmpfs` or `ext4`.

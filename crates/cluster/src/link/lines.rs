@@ -73,7 +73,7 @@ impl Shared {
         let mut connection =
             Connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
         self.dial_members();
-        let stream = connection.stream();
+        let (stream, own_run) = (connection.stream(), self.own_run.as_ref());
         self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
         while !self.state.lock().dropped {
             match connection.receive(after(SILENCE))? {
@@ -81,6 +81,9 @@ impl Shared {
                     let mut state = self.state.lock();
                     state.lines.insert(to.id, (Arc::clone(&stream), Some(reign)));
                     let (seen, has_map) = (state.mark, state.first_map.is_some());
+                    if let Some(own) = &self.own_run {
+                        send_or_hang_up(&stream, &FromLink::Introduce(own.run()));
+                    }
                     let watch = FromLink::Watch { interest: self.interest, seen, has_map };
                     send_or_hang_up(&stream, &watch);
                 }
@@ -91,6 +94,17 @@ impl Shared {
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::StillHere => {}
+                ToLink::Challenge => {
+                    let _sending = self.state.lock();
+                    own_run.inspect(|own| send_or_hang_up(&stream, &FromLink::Alive(own.run())));
+                }
+                ToLink::CopyRefused(address) => {
+                    own_run.inspect(|own| own.note_copy(format!("with the address {address}")));
+                }
+                ToLink::Displaced(address) => {
+                    own_run.inspect(|own| own.note_displaced(address));
+                    self.state.lock().dropped = true;
+                }
                 ToLink::SetBack => {
                     self.state.lock().is_set_back = true;
                     return Err(Failure::Rejected(ControlError::SetBack.to_string()));
@@ -106,6 +120,7 @@ impl Shared {
         let mut state = self.state.lock();
         state.mark = state.mark.max(Some(mark));
         if state.first_map.is_none() {
+            self.own_run.as_ref().inspect(|own| own.note_first_map(mark.position));
             let MapUpdate { shards, volumes, servers, revoked } = update;
             let (volumes, servers) = (volumes.unwrap_or_default(), servers.unwrap_or_default());
             state.first_map = Some(ClusterMap { shards, volumes, servers, revoked });

@@ -4,6 +4,7 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod lines;
+mod own_run;
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
@@ -16,6 +17,7 @@ use onecopy_wire::{ServerId, ShardId, frame};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
+pub use self::own_run::OwnRun;
 use crate::connection::{Failure, after};
 use crate::messages::{FromLink, MAX_PROPOSALS, Mark, Reign};
 use crate::roster::Roster;
@@ -52,6 +54,7 @@ struct Shared {
     credential: Credential,
     roster: Arc<Roster>,
     interest: Interest,
+    own_run: Option<OwnRun>,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
     state: Mutex<State>,
@@ -82,22 +85,25 @@ impl MapLink {
         interest: Interest,
         mut on_update: impl FnMut(MapUpdate) + Send + 'static,
     ) -> Self {
-        Self::resume(file, credential, interest, None, move |_, update| on_update(update))
+        Self::resume(file, credential, interest, None, None, move |_, update| on_update(update))
     }
 
     /// The same, for a process that stores how far it has `seen` the map, and takes no map that
-    /// does not descend from that. `on_update` also gets the new [`Self::mark`].
+    /// does not descend from that. `on_update` also gets the new [`Self::mark`]. A server gives
+    /// `own_run`, and gets no map while another process is that server.
     pub fn resume(
         file: &ClusterFile,
         credential: Credential,
         interest: Interest,
         seen: Option<Mark>,
+        own_run: Option<OwnRun>,
         on_update: impl FnMut(Mark, MapUpdate) + Send + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
             credential,
             roster: Roster::new(file).into(),
             interest,
+            own_run,
             on_update: Mutex::new(Box::new(on_update)),
             state: Mutex::new(State {
                 first_map: None,

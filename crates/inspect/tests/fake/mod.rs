@@ -197,6 +197,7 @@ impl World {
             member: member(server),
             shard_count: self.map.shards.len() as u32,
             pid: 1,
+            refused_copy: None,
             cpu_micros: 0,
             device: "none".into(),
             disk_full: false,

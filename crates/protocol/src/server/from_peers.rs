@@ -6,9 +6,17 @@ use onecopy_wire::{Member, ServerId};
 use super::host::Cx;
 use super::partner::Partner;
 use super::{Server, ServerIo, Shards};
+use crate::guard::Guard;
 use crate::timing::{HEARTBEAT, REDIAL, SUSPECT};
 
 impl Server {
+    /// Whether a partner's dial may replace its link. If not, refuse it: either that link's end
+    /// is about to show, or the dialler is a copy of the partner.
+    pub fn may_link(&self, peer: ServerId) -> bool {
+        let has_spoken = self.host.partners.get(&peer).is_some_and(|it| it.heard > it.link_changed);
+        !(has_spoken && self.host.live_partner(peer).is_some() && Guard::LivePartnerStays.holds())
+    }
+
     /// A link's handshake is done. It replaces any older link, of which no event may follow.
     pub fn on_peer_up(&mut self, io: &mut ServerIo<'_>, peer: Member) {
         self.handle(io, |shards, cx| shards.set_link(cx, peer.server, Some(peer)));

@@ -19,7 +19,7 @@ use crate::copies::scan_slots;
 const HOLDINGS: u64 = 1 << 32;
 
 impl Server {
-    /// Answers a tool. The caller fills in the status's `pid`, `cpu_micros` and `device`, and passes
+    /// Answers a tool. The caller fills in what the status says of the process, and passes
     /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
         let not_ready =
@@ -89,6 +89,7 @@ impl Server {
             member: host.me,
             shard_count: host.shard_count as u32,
             pid: 0,
+            refused_copy: None,
             cpu_micros: 0,
             device: String::new(),
             disk_full: io.disk.is_full(),

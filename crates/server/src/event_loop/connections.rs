@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
+use onecopy_auth::Holder;
 use onecopy_net::{LinkId, NetError};
+use onecopy_protocol::runs::Reach;
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, NodeId, ServerId};
@@ -21,6 +23,7 @@ impl EventLoop {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Node { node, dial, label } => self.admit_node(link, node, dial, &label),
+            Caller::Server(copy) if copy.server == self.me.server => self.refuse_copy(link),
             Caller::Server(partner) => self.admit_partner(link, partner),
             Caller::Admin => self.admit_tool(link),
         }
@@ -30,6 +33,7 @@ impl EventLoop {
         if let Err(full) = self.gate.room_for(Remote::Node, &self.machine.net.links) {
             return self.refuse(link, &full);
         }
+        self.own_run.note_reach(Reach::Nodes);
         // The greeting goes first, as the machine may have something to say at once.
         self.machine.net.links.welcome(link, self.me, Remote::Node);
         let conn = ConnId(link.0);
@@ -42,12 +46,31 @@ impl EventLoop {
         if let Err(unwelcome) = self.machine.net.partners.check_caller(partner.server, link) {
             return self.refuse(link, &unwelcome);
         }
+        if !self.machine.server.may_link(partner.server) {
+            let reason =
+                "another process of that server is still linked; if this lasts, one is a copy";
+            return self.refuse(link, &reason);
+        }
+        self.own_run.note_reach(Reach::Others);
         self.machine.net.links.welcome(link, self.me, Remote::Partner(partner.server));
         self.on_partner_up(link, partner);
     }
 
+    fn refuse_copy(&mut self, link: LinkId) {
+        let links = &mut self.machine.net.links;
+        let host =
+            links.remote_address(link).map_or("another host".into(), |it| it.ip().to_string());
+        links.refuse(link, "this server already runs here");
+        self.own_run.note_reach(Reach::Others);
+        self.own_run.note_copy(format!("on {host}"));
+    }
+
     fn admit_tool(&mut self, link: LinkId) {
         let links = &mut self.machine.net.links;
+        // The server's own metrics show nothing of who can reach it.
+        if links.peer(link).is_some_and(|it| it.holder != Holder::Server(self.me.server)) {
+            self.own_run.note_reach(Reach::Others);
+        }
         let remote =
             if rights::limits(links, link).is_some() { Remote::Lister } else { Remote::Tool };
         match self.gate.room_for(remote, links) {

@@ -114,6 +114,7 @@ impl EventLoop {
         };
         if let Answer::Status(status) = &mut answer {
             status.pid = std::process::id();
+            status.refused_copy = self.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
             status.cpu_micros = clock::cpu_used().as_micros() as u64;
             status.device = self.machine.store.device_kind().to_owned();
             status.counters.disk_reads = self.machine.store.disk_reads();

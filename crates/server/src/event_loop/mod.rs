@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+use onecopy_cluster::OwnRun;
 use onecopy_net::{Inbox, LeaseClock, LinkEvent, Poller, clock};
 use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
@@ -15,10 +16,10 @@ use onecopy_protocol::timing::TICK;
 use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::{BlockAddr, Member, Time};
 
-use crate::ServerError;
 use crate::gate::Gate;
 use crate::network::Network;
 use crate::relays::Relays;
+use crate::{ServerError, original};
 
 const STOP_KEY: u16 = 0;
 const GATE_KEY: u16 = 1;
@@ -55,6 +56,7 @@ impl Machine {
 /// A running server.
 pub struct EventLoop {
     me: Member,
+    own_run: OwnRun,
     gate: Gate,
     machine: Machine,
     poller: Poller,
@@ -71,7 +73,7 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn new(
-        me: Member,
+        own_run: OwnRun,
         machine: Machine,
         gate: Gate,
         poller: Poller,
@@ -81,7 +83,8 @@ impl EventLoop {
         poller.watch(&gate, GATE_KEY)?;
         machine.store.descriptors().try_for_each(|it| poller.watch(it, STORE_KEY))?;
         Ok(Self {
-            me,
+            me: own_run.member(),
+            own_run,
             gate,
             machine,
             poller,
@@ -123,7 +126,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn round(&mut self, inbox: &mut Inbox) -> Result<(), StoreError> {
+    fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         let woke = clock::now();
         while let Ok(update) = self.machine.net.map_updates.try_recv() {
             if let Some(servers) = &update.servers {
@@ -158,6 +161,7 @@ impl EventLoop {
             self.accept();
         }
         if clock::now() >= self.next_tick {
+            original::check_not_displaced(&self.own_run)?;
             self.tick();
         }
         Ok(())
