@@ -69,7 +69,7 @@ pub(super) struct Witnesses {
 
 impl Witnesses {
     pub fn note(&mut self, node: NodeId, term: Term, seen: Version) {
-        self.highest_seen = self.highest_seen.max(seen);
+        self.note_seen(seen);
         if term > self.term {
             self.term = term;
             self.nodes.clear();
@@ -77,6 +77,10 @@ impl Witnesses {
         if term == self.term {
             self.nodes.insert(node);
         }
+    }
+
+    pub fn note_seen(&mut self, seen: Version) {
+        self.highest_seen = self.highest_seen.max(seen);
     }
 
     /// Forgets what nodes said of a disk that has since been made equal to another.

@@ -118,6 +118,9 @@ impl Shards {
         (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
         partner.leaving_since = None;
         cx.host.beat_now(id);
+        if link.is_some() {
+            cx.remind(id);
+        }
         for shard in self.shared_with(id) {
             shard.on_link_changed(cx, id);
         }
@@ -133,6 +136,12 @@ impl Shards {
                     {
                         it.on_leased(cx, sender, asked, roster_revision);
                     }
+                }
+            }
+            PeerMessage::Position(shard, position) => cx.witness(sender.server, shard, position),
+            PeerMessage::Witnessed(shard, position) => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_witnessed(cx, sender.server, position);
                 }
             }
             PeerMessage::ToMirror(shard, term, message) => {

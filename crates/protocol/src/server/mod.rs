@@ -30,6 +30,7 @@ mod settings;
 mod shard;
 mod shards;
 mod sweep;
+mod witness;
 
 use std::ops::DerefMut;
 

@@ -1,10 +1,11 @@
 //! What a server knows of each partner, and when it takes one for failed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_wire::peer::{Beat, DiskSpeed};
-use onecopy_wire::{Member, NodeId, ServerId, Time};
+use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::host::Host;
@@ -42,6 +43,8 @@ pub(super) struct Partner {
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
     pub pace: Pace,
+    /// How far its disk has got in the shards that it has led with no mirror.
+    pub positions: BTreeMap<ShardId, Version>,
     /// The nodes that cannot reach it, and when each last said so.
     complaints: FxHashMap<NodeId, Time>,
 }

@@ -97,7 +97,12 @@ impl Shard {
 
     /// Takes in an entry, and changes role if it says so.
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
-        let Some(old) = merge_entry(&mut self.entry, heard) else { return };
+        let Some(old) = merge_entry(&mut self.entry, heard) else {
+            if let Role::Primary(primary) = &mut self.role {
+                primary.on_witnessed(cx, None, self.entry.floor);
+            }
+            return;
+        };
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.stances) = (None, Stances::new());
         if entry.involves(self.me) {
@@ -182,6 +187,15 @@ impl Shard {
     pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
         self.witnesses.note(node, term, seen);
         cx.host.review_due = true;
+    }
+
+    /// A partner has heard that this server's disk holds `position`, perhaps from an earlier run.
+    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, partner: ServerId, position: Version) {
+        self.witnesses.note_seen(position);
+        if let Some(primary) = self.primary_mut() {
+            primary.on_witnessed(cx, Some(partner), position);
+        }
+        cx.host.review_due |= !self.was_paired;
     }
 
     /// Says whether the sender gets a lease.

@@ -16,3 +16,5 @@ mod resync;
 mod script;
 mod scrub;
 mod seeds;
+#[cfg(debug_assertions)]
+mod witnesses;

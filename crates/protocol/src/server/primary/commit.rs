@@ -14,6 +14,11 @@ use crate::server::host::Cx;
 impl Primary {
     /// Commits whatever has become durable on every disk that it must be on.
     pub fn commit_durable(&mut self, cx: &mut Cx<'_>) {
+        if !self.has_in_sync_follower()
+            && let Some(position) = self.last_stored(cx)
+        {
+            self.tell_witness(cx, position);
+        }
         if let Phase::Marking(ticket) = self.phase
             && self.is_safe(cx, ticket, Version::start_of(self.term))
         {
@@ -43,6 +48,21 @@ impl Primary {
     }
 
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
+        self.is_stored(cx, ticket, version) && self.is_witnessed(version) && self.is_leased(cx.now)
+    }
+
+    /// The last record that waits for no disk.
+    fn last_stored(&self, cx: &Cx<'_>) -> Option<Version> {
+        let mark = match self.phase {
+            Phase::Marking(ticket) => Some((ticket, Version::start_of(self.term))),
+            _ => None,
+        };
+        let records = mark.into_iter().chain(self.log.pending().map(|it| (it.ticket, it.version)));
+        let stored = records.take_while(|&(ticket, version)| self.is_stored(cx, ticket, version));
+        stored.last().map(|(_, version)| version)
+    }
+
+    fn is_stored(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
         let is_mirrored = self
@@ -51,7 +71,6 @@ impl Primary {
             .all(|it| it.durable >= version || !it.takes_writes() || is_excused(it));
         (cx.is_durable(ticket) || !Guard::CommitAfterOwnDisk.holds())
             && (is_mirrored || !Guard::CommitAfterMirror.holds())
-            && self.is_leased(cx.now)
     }
 
     fn commit(&mut self, cx: &mut Cx<'_>, write: Pending) {

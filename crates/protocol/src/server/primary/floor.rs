@@ -20,19 +20,22 @@ impl Primary {
         // A server's shards share their periods, so that one proposal carries all their floors.
         let period =
             |at: Time| (at - cx.host.started).as_millis() as u64 / length.as_millis() as u64;
-        self.floor_reported.map(period) != Some(period(cx.now))
+        self.floor_reported.is_none_or(|(at, floor)| {
+            period(at) != period(cx.now) || self.witnessing.wants_floor(floor)
+        })
     }
 
     pub(super) fn report_floor(&mut self, cx: &Cx<'_>, entry: &ShardEntry) -> Option<Change> {
         let floor = match self.phase {
-            Phase::Open => self.log.committed(),
+            Phase::Open => self.log.committed().max(self.witnessing.told),
+            Phase::Marking(_) => self.witnessing.told,
             Phase::Behind(seen) => seen,
-            Phase::Fenced | Phase::Marking(_) => return None,
+            Phase::Fenced => return None,
         };
         if floor <= entry.floor || !self.may_report_floor(cx) {
             return None;
         }
-        self.floor_reported = Some(cx.now);
+        self.floor_reported = Some((cx.now, floor));
         Some(Change::Floor(floor))
     }
 }

@@ -20,6 +20,7 @@ mod scrub;
 mod sessions;
 mod sharing;
 mod transits;
+mod witness;
 mod writes;
 
 use onecopy_wire::inspect::Duty;
@@ -41,6 +42,7 @@ use self::scrub::Scrub;
 use self::sessions::Session;
 pub use self::sharing::{Readership, Rivalry};
 use self::transits::Transits;
+use self::witness::Witnessing;
 use super::fence::{Legacy, Witnesses};
 use super::host::Cx;
 use super::nodes::Caller;
@@ -89,7 +91,9 @@ pub(super) struct Primary {
     scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
-    floor_reported: Option<Time>,
+    /// When the floor was last reported, and as what.
+    floor_reported: Option<(Time, Version)>,
+    witnessing: Witnessing,
 }
 
 impl Primary {
@@ -123,6 +127,7 @@ impl Primary {
             scrub: Scrub::new(cx, entry.term.0.into()),
             warm,
             floor_reported: None,
+            witnessing: Witnessing::default(),
         };
         primary.lease_itself(cx);
         primary
@@ -185,6 +190,7 @@ impl Primary {
         self.lease_itself(cx);
         self.expire_sessions(cx);
         self.holdings.sweep();
+        self.tend_witnesses(cx);
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
