@@ -10,6 +10,7 @@ mod bad_input;
 mod calls;
 mod faults;
 mod futures;
+mod order;
 mod queue;
 mod sharing;
 

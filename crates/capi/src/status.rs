@@ -58,7 +58,7 @@ impl From<Error> for Fault {
         use OnecopyStatus as Status;
         let status = match &error {
             Error::InvalidOption { .. } => Status::Invalid,
-            Error::UnknownVolume(_) => Status::UnknownVolume,
+            Error::UnknownVolume(_) | Error::Importing(_) => Status::UnknownVolume,
             Error::Conflict { .. } => Status::Conflict,
             Error::Coordinators(_) | Error::ShardUnavailable => Status::Unavailable,
             Error::Attached(_) => Status::Attached,

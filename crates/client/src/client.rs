@@ -16,21 +16,21 @@ use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_protocol::node::{Node, NodeSettings};
 use onecopy_protocol::server::Population;
 use onecopy_wire::NodeId;
-use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::map::ClusterMap;
 use parking_lot::Mutex;
 
 use crate::engine::{AnyFrames, Engine, Identity};
 use crate::hub::{Hub, background};
-use crate::{Counters, Error, Options, Queue, Result, Volume};
+use crate::{Counters, Error, Options, Queue, Result};
 
 /// How many changes to the map may wait for the background thread.
 const MAP_BACKLOG: usize = 256;
-/// How long to wait for the coordinators to confirm a volume that the node knows already.
+/// How long to wait for the coordinators to confirm what the node knows of a volume.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One database node. Clones share its cache and connections.
 ///
-/// It closes when its last clone, [`Volume`] and [`Queue`] are dropped.
+/// It closes when its last clone, [`crate::Volume`] and [`Queue`] are dropped.
 #[derive(Clone)]
 pub struct Client(pub(crate) Arc<Shared>);
 
@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     /// The hits that never reached the engine.
     pub hits: Striped<AtomicU64>,
     id: NodeId,
-    credential: Credential,
+    pub credential: Credential,
     pub control: Control,
     threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
 }
@@ -72,11 +72,11 @@ impl Client {
         let seed = NodeId(random::number());
         let id = credential.holder().node_id(seed);
         let map = link.first_map(options.connect_timeout)?;
-        let (doubt, doubts) = mpsc::sync_channel(1);
+        let (size_bell, sizes_wanted) = mpsc::sync_channel(1);
         let copy_log = CopyLog::from_env(Owner::Node(id)).map_err(Error::system("log copies"))?;
         let label = options.label.clone();
         let identity = Identity { credential: credential.clone(), seed, label, copy_log };
-        let (engine, pool) = engine(file, options, identity, map, doubt, frames)?;
+        let (engine, pool) = engine(file, options, identity, map, size_bell, frames)?;
         let hub = Hub::new(engine, poller.waker(), options, poll);
         let client = Shared {
             hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
@@ -88,8 +88,9 @@ impl Client {
             threads: Mutex::new(None),
         };
         let control = client.brief_control();
-        client
-            .spawn("onecopy-sizes", move |hub| background::confirm_sizes(hub, &control, doubts))?;
+        client.spawn("onecopy-sizes", move |hub| {
+            background::confirm_sizes(hub, &control, sizes_wanted)
+        })?;
         let thread = client.spawn("onecopy-io", |hub| background::run(hub, poller, updates))?;
         *client.threads.lock() = Some((thread, link));
         Ok(Self(Arc::new(client)))
@@ -103,27 +104,6 @@ impl Client {
     /// What `where` and `audit` call this node.
     pub fn id(&self) -> NodeId {
         self.0.id
-    }
-
-    /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
-    /// it blocks. While they are down, it opens the volumes that the node last heard of.
-    pub fn volume(&self, name: &str) -> Result<Volume> {
-        let Shared { hub, control, credential, .. } = &*self.0;
-        credential.holder().check_volume(name)?;
-        let known = || hub.with_engine(|engine| engine.volumes().named(name).map(|it| it.id));
-        if hub.with_engine(|engine| engine.is_closed()) {
-            return Err(Error::Closed);
-        }
-        let answer = match known() {
-            Some(_) => self.0.brief_control().volumes().ok(),
-            None => Some(control.volumes()?),
-        };
-        hub.with_engine(|engine| {
-            engine.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
-        });
-        hub.send();
-        let id = known().ok_or_else(|| Error::UnknownVolume(name.to_owned()))?;
-        Ok(Volume::new(self.clone(), id, name))
     }
 
     /// Makes a queue for up to `depth` operations (1 to 16,384), submitted and not yet collected.
@@ -155,7 +135,7 @@ fn engine(
     options: &Options,
     identity: Identity,
     map: ClusterMap,
-    doubt: SyncSender<()>,
+    size_bell: SyncSender<()>,
     frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
 ) -> Result<(Engine, Reader)> {
     let reserving = || Error::system("reserve memory for a cache of this size");
@@ -169,7 +149,7 @@ fn engine(
     };
     let file = &file.as_of(&map);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
-    let engine = Engine::new(file, identity, node, doubt);
+    let engine = Engine::new(file, identity, node, options, size_bell);
     Ok((engine.map_err(Error::system("make a poller"))?, reader))
 }
 
@@ -184,7 +164,7 @@ impl Shared {
         thread.map_err(Error::system("start a thread"))
     }
 
-    fn brief_control(&self) -> Control {
+    pub fn brief_control(&self) -> Control {
         self.control.clone().with_timeout(CONFIRM_TIMEOUT)
     }
 

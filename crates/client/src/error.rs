@@ -4,6 +4,7 @@ use std::io;
 
 use onecopy_auth::{AuthError, CredentialError};
 use onecopy_cluster::ControlError;
+use onecopy_protocol::map_rules::Refusal;
 use onecopy_wire::session::Failure;
 use onecopy_wire::{BLOCK_SIZE, Version};
 
@@ -17,6 +18,9 @@ pub enum Error {
     /// No volume has this name.
     #[error("there is no volume {0:?}; see `onecopy volume list`, or create it")]
     UnknownVolume(String),
+    /// The volume's import has not finished.
+    #[error("{}", Refusal::Importing(.0.clone()))]
+    Importing(String),
     /// The bytes to write are not one block.
     #[error("a block is exactly {BLOCK_SIZE} bytes, and this is {0}")]
     WrongLength(usize),

@@ -26,6 +26,7 @@ mod engine_mode;
 mod error;
 mod hub;
 mod mailbox;
+mod open;
 mod options;
 mod queue;
 mod recording;

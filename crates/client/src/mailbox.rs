@@ -1,11 +1,13 @@
 //! Where completions wait for their caller.
 //!
-//! The engine shares a mailbox with the caller. One who gives up only drops its share, and the
-//! results are dropped with the engine's, which is all that cancelling takes.
+//! The engine shares a mailbox with the caller. One who gives up marks it and drops its share, and
+//! the results are dropped with the engine's. So cancelling takes no lock.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
@@ -35,8 +37,14 @@ struct Contents {
     waker: Option<Waker>,
 }
 
+#[derive(Default)]
+struct Shared {
+    contents: Mutex<Contents>,
+    is_abandoned: AtomicBool,
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct Mailbox(Arc<Mutex<Contents>>);
+pub(crate) struct Mailbox(Arc<Shared>);
 
 impl Mailbox {
     /// An empty mailbox, without allocating if this thread has recycled one.
@@ -55,24 +63,38 @@ impl Mailbox {
         });
     }
 
+    /// Says that nobody will look in it again.
+    pub fn abandon(&self) {
+        self.0.is_abandoned.store(true, Relaxed);
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.0.is_abandoned.load(Relaxed)
+    }
+
     /// Adds a completion, and gives the waker that must be told.
     #[must_use]
     pub fn deliver(&self, delivery: Delivery) -> Option<Waker> {
-        let mut contents = self.0.lock();
+        let mut contents = self.0.contents.lock();
         contents.completions.push_back(delivery);
         contents.waker.take()
     }
 
     /// The next completion, if there is one. Nobody is woken for later ones.
     pub fn take(&self) -> Option<Delivery> {
-        let mut contents = self.0.lock();
+        let mut contents = self.0.contents.lock();
         contents.waker = None;
         contents.completions.pop_front()
     }
 
+    /// Hands over the completions that are there, and tells how many.
+    pub fn drain(&self, each: impl FnMut(Delivery)) -> usize {
+        std::iter::from_fn(|| self.take()).map(each).count()
+    }
+
     /// The next completion, or else `waker` is woken when there is one.
     pub fn poll(&self, waker: &Waker) -> Poll<Delivery> {
-        let mut contents = self.0.lock();
+        let mut contents = self.0.contents.lock();
         let completion = contents.completions.pop_front();
         if completion.is_none() {
             contents.waker = Some(waker.clone());

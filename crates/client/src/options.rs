@@ -30,7 +30,7 @@ pub struct Options {
     pub cache: u64,
     /// What operators see this node as. At most 256 bytes.
     pub label: String,
-    /// How long an operation is retried before it fails.
+    /// How long an operation may wait its turn and be retried before it fails.
     pub timeout: Duration,
     /// How long to wait for the coordinators, when connecting or looking a volume up.
     pub connect_timeout: Duration,

@@ -63,8 +63,7 @@ impl Queue {
                 }
             }
             Prepared::ForEngine(addr, operation) => {
-                let mailbox = Some(self.mailbox.clone());
-                let recipient = Recipient { mailbox, tag, has_permit: false };
+                let recipient = Recipient::of_queue(&self.mailbox, tag);
                 self.hub().with_engine(|engine| engine.submit(addr, operation, recipient));
                 self.unsent = true;
             }

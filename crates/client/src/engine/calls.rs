@@ -9,36 +9,26 @@ use onecopy_wire::session::{Failure, Source};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::mailbox::{Delivery, Mailbox};
-use crate::{Completion, Counters, Error, Page, Response, Result};
+use super::Recipient;
+use crate::{Counters, Error, Page, Response, Result};
 
-/// Who gets an operation's result.
-pub(crate) struct Recipient {
-    /// `None` for a prefetch.
-    pub mailbox: Option<Mailbox>,
-    pub tag: u64,
-    /// Whether it counts against `max_in_flight`. A queue has its own bound.
-    pub has_permit: bool,
-}
-
-/// What ended operations leave to be done once the engine is unlocked.
-#[derive(Default)]
-pub(crate) struct Released {
-    pub wakers: SmallVec<[Waker; 16]>,
-    pub permits: usize,
-}
+/// The callers of ended operations, to be woken once the engine is unlocked.
+pub(crate) type Wakers = SmallVec<[Waker; 16]>;
 
 #[derive(Default)]
 pub(super) struct Calls {
     /// With the block's number, for errors.
     open: Slab<(u64, Recipient, Option<Grant>)>,
-    released: Released,
+    /// How many of them count against `max_in_flight`.
+    pub taking_room: usize,
+    wakers: Wakers,
     /// The server that last turned the node away, and why, until it lets it in.
     pub refusal: Option<(ServerId, String)>,
 }
 
 impl Calls {
     pub fn begin(&mut self, block: u64, recipient: Recipient) -> OpId {
+        self.taking_room += usize::from(recipient.takes_room);
         OpId(self.open.insert((block, recipient, None)) as u64)
     }
 
@@ -48,21 +38,18 @@ impl Calls {
 
     pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {
         let (block, recipient, grant) = self.open.remove(op.0 as usize);
-        self.released.permits += usize::from(recipient.has_permit);
-        if let Some(mailbox) = recipient.mailbox {
-            let result = match (result_of(outcome, block, closed), &self.refusal) {
-                (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
-                    Err(Error::Refused(format!("cannot use server {server}: {why}")))
-                }
-                (result, _) => result,
-            };
-            let completion = Completion { tag: recipient.tag, result };
-            self.released.wakers.extend(mailbox.deliver(Delivery { completion, grant }));
-        }
+        self.taking_room -= usize::from(recipient.takes_room);
+        let result = match (result_of(outcome, block, closed), &self.refusal) {
+            (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
+                Err(Error::Refused(format!("cannot use server {server}: {why}")))
+            }
+            (result, _) => result,
+        };
+        self.wakers.extend(recipient.deliver(result, grant));
     }
 
-    pub fn take_released(&mut self) -> Released {
-        mem::take(&mut self.released)
+    pub fn take_wakers(&mut self) -> Wakers {
+        mem::take(&mut self.wakers)
     }
 }
 

@@ -1,8 +1,11 @@
 //! The node machine with its sockets. It never waits, and belongs to whichever thread locked it.
 
+mod admission;
 mod calls;
-mod doubts;
+mod recipient;
 mod refusals;
+mod remainder;
+mod waiting;
 mod world;
 
 use std::io;
@@ -10,20 +13,25 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-pub(crate) use calls::{Recipient, Released};
-use doubts::Doubts;
+use calls::Wakers;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{Inbox, Jump, LeaseClock, LinkEvent, NetError, Poller, Waker, clock};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Operation, Outcome, Standing};
+use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Standing};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::{MapUpdate, Volumes};
-use onecopy_wire::session::{Failure, ToNode};
-use onecopy_wire::{Block, BlockAddr, ServerId, Time, frame};
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{ServerId, Time, frame};
+pub(crate) use recipient::Recipient;
+pub(crate) use remainder::Remainder;
+use waiting::Waiting;
 pub(crate) use world::Identity;
 use world::World;
 
-use crate::Counters;
+use crate::{Counters, Options};
+
+/// As good as for ever, and still a deadline that can be counted from.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The library's pool, or the register of a database engine's own buffers.
 pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
@@ -31,7 +39,11 @@ pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
 pub(crate) struct Engine {
     node: Node<AnyFrames>,
     world: World,
-    doubts: Doubts,
+    waiting: Waiting,
+    max_in_flight: usize,
+    timeout: Duration,
+    /// Has the volumes fetched. Dropping it ends the thread that does that.
+    size_bell: Option<SyncSender<()>>,
     poller: Poller,
     inbox: Inbox,
     next_tick: Time,
@@ -41,17 +53,28 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// `doubt` is rung when the volumes should be fetched for [`Self::settle_doubts`].
+    /// `size_bell` is rung when the volumes should be fetched for [`Self::confirm_sizes`].
     pub fn new(
         file: &ClusterFile,
         identity: Identity,
         node: Node<AnyFrames>,
-        doubt: SyncSender<()>,
+        options: &Options,
+        size_bell: SyncSender<()>,
     ) -> io::Result<Self> {
         let poller = Poller::new(Duration::ZERO)?;
-        let (world, doubts) = (World::new(file, identity, &poller), Doubts::new(doubt));
-        let (inbox, next_tick, lease_clock, jump) = Default::default();
-        Ok(Self { node, world, doubts, poller, inbox, next_tick, lease_clock, jump })
+        Ok(Self {
+            node,
+            world: World::new(file, identity, &poller),
+            waiting: Waiting::default(),
+            max_in_flight: options.max_in_flight,
+            timeout: options.timeout.min(LONGEST_TIMEOUT),
+            size_bell: Some(size_bell),
+            poller,
+            inbox: Inbox::default(),
+            next_tick: Time::ZERO,
+            lease_clock: Arc::default(),
+            jump: None,
+        })
     }
 
     /// A descriptor that is readable while a socket needs a turn.
@@ -62,42 +85,6 @@ impl Engine {
     /// When a turn is due even if no socket needs one.
     pub fn deadline(&self) -> Time {
         self.next_tick.min(self.world.links.deadline())
-    }
-
-    /// Starts an operation. Its request leaves with the next flush or turn.
-    pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
-        self.heed_clock();
-        let op = self.world.calls.begin(addr.block(), recipient);
-        if self.world.closed {
-            return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
-        }
-        let operation = match operation {
-            Operation::Read => Operation::Read,
-            Operation::Scan => Operation::Scan,
-            Operation::Claim => Operation::Claim,
-            Operation::Write { page, if_version, placement } => {
-                let page = page.map(|bytes| self.node.page(bytes));
-                Operation::Write { page, if_version, placement }
-            }
-        };
-        if self.doubts.concern(self.node.volumes(), addr, &operation) {
-            self.doubts.hold((op, addr, operation));
-        } else {
-            self.node.submit(&mut self.world.io(), op, addr, operation);
-        }
-    }
-
-    /// How many operations wait for a volume's size to be confirmed.
-    pub fn doubts(&self) -> usize {
-        self.doubts.len()
-    }
-
-    /// Takes in the coordinators' answer, if any, and starts the operations held before it was asked.
-    pub fn settle_doubts(&mut self, oldest: usize, volumes: Option<Volumes>) {
-        self.on_map(MapUpdate { volumes, ..MapUpdate::default() });
-        for (op, addr, operation) in self.doubts.release(oldest) {
-            self.node.submit(&mut self.world.io(), op, addr, operation);
-        }
     }
 
     /// Gives the node an event, unless it is closed.
@@ -116,6 +103,7 @@ impl Engine {
     }
 
     pub fn flush(&mut self) {
+        self.admit();
         self.world.links.flush(clock::now());
     }
 
@@ -139,6 +127,7 @@ impl Engine {
             self.tick();
             self.world.links.check_credentials(now);
         }
+        self.admit();
         self.world.links.flush(now);
     }
 
@@ -167,8 +156,10 @@ impl Engine {
                 self.node.on_disconnected(&mut self.world.io(), server);
             }
             self.node.tick(&mut self.world.io());
+            self.fail_waiting(clock::now());
             if self.world.is_shut_out(clock::now()) {
                 self.node.fail_all(&mut self.world.io());
+                self.fail_waiting(Time::NEVER);
             }
         }
         if self.standing() == Some(Standing::Superseded) {
@@ -180,9 +171,8 @@ impl Engine {
     pub fn close(&mut self) {
         if !std::mem::replace(&mut self.world.closed, true) {
             self.node.close(&mut self.world.io());
-            for (op, ..) in self.doubts.close() {
-                self.world.complete(op, Outcome::Failed(Failure::Unavailable));
-            }
+            self.fail_waiting(Time::NEVER);
+            self.size_bell = None;
             self.world.hang_up();
         }
     }
@@ -215,8 +205,8 @@ impl Engine {
         self.world.has_links()
     }
 
-    pub fn take_released(&mut self) -> Released {
-        self.world.calls.take_released()
+    pub fn take_wakers(&mut self) -> Wakers {
+        self.world.calls.take_wakers()
     }
 
     pub fn volumes(&self) -> &Volumes {

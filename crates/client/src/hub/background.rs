@@ -45,14 +45,13 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
     }
 }
 
-/// Fetches the volumes whenever the engine doubts a size, until it is closed. That blocks, so it
-/// has a thread of its own.
-pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, doubts: Receiver<()>) {
-    for () in doubts {
-        let held = hub.with_engine(|engine| engine.doubts());
-        if held > 0 {
+/// Fetches the volumes whenever an operation lies past one's known end, until the engine is closed.
+/// That blocks, so it has a thread of its own.
+pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
+    for () in bell {
+        if let Some(unconfirmed) = hub.with_engine(|engine| engine.unconfirmed()) {
             let volumes = control.volumes().ok();
-            hub.with_engine(|engine| engine.settle_doubts(held, volumes));
+            hub.with_engine(|engine| engine.confirm_sizes(unconfirmed, volumes));
             hub.send();
         }
     }

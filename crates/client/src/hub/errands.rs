@@ -18,15 +18,18 @@ type Call = (BlockAddr, Operation<&'static Block>, Recipient);
 
 #[derive(Default)]
 pub(super) struct Errands {
-    /// Each has a permit, which bounds them.
+    /// No caller leaves more than `max_in_flight`, and the next unlock takes them all.
     calls: Mutex<SmallVec<[Call; 8]>>,
+    has_calls: AtomicBool,
     send_wanted: AtomicBool,
 }
 
 impl Errands {
-    /// The call starts with the next send.
+    /// The engine gets the call with the next send, and before any later one.
     pub fn leave(&self, call: Call) {
-        self.calls.lock().push(call);
+        let mut calls = self.calls.lock();
+        calls.push(call);
+        self.has_calls.store(true, Relaxed);
     }
 
     /// Try the lock after this. If that fails, its holder will see [`Self::are_due`].
@@ -41,12 +44,21 @@ impl Errands {
         self.send_wanted.load(Relaxed)
     }
 
-    pub fn run(&self, engine: &mut Engine) {
-        if self.send_wanted.load(Relaxed) && self.send_wanted.swap(false, Acquire) {
-            let calls = mem::take(&mut *self.calls.lock());
+    pub fn submit(&self, engine: &mut Engine) {
+        if self.has_calls.load(Relaxed) {
+            let mut left = self.calls.lock();
+            self.has_calls.store(false, Relaxed);
+            let calls = mem::take(&mut *left);
+            drop(left);
             for (addr, operation, recipient) in calls {
                 engine.submit(addr, operation, recipient);
             }
+        }
+    }
+
+    pub fn run(&self, engine: &mut Engine) {
+        if self.send_wanted.load(Relaxed) && self.send_wanted.swap(false, Acquire) {
+            self.submit(engine);
             engine.flush();
         }
     }

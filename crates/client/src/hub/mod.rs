@@ -21,8 +21,7 @@ use onecopy_net::{LeaseClock, Poller, Waker, clock, spin};
 use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr, Time};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
-pub(crate) use wait::Waiter;
+pub(crate) use wait::{Waiter, cooperate};
 
 use crate::engine::{Engine, Recipient};
 use crate::{Driver, Options};
@@ -37,8 +36,7 @@ pub(crate) struct Hub {
     /// [`Engine::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
     trusted_until: AtomicU64,
     pub lease_clock: Arc<LeaseClock>,
-    /// Room for operations, handed out in order of arrival.
-    pub permits: Semaphore,
+    pub max_in_flight: usize,
     /// Readable while a socket needs a turn.
     pub sockets: Waker,
     attendance: Attendance,
@@ -67,7 +65,7 @@ impl Hub {
             contenders: 0.into(),
             deadline: 0.into(),
             trusted_until: 0.into(),
-            permits: Semaphore::new(options.max_in_flight),
+            max_in_flight: options.max_in_flight,
             attendance: Attendance::new(background, sockets.clone())?,
             sockets,
             sentry_waker: sentry.waker(),
@@ -80,12 +78,14 @@ impl Hub {
     /// Does something with the engine, and then wakes the callers whose operations that ended.
     pub fn with_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> R {
         let mut engine = self.lock();
+        // They were called first.
+        self.errands.submit(&mut engine);
         let result = work(&mut engine);
         self.unlock(engine);
         result
     }
 
-    /// Starts an operation that has a permit, by the next [`Self::send`] at the latest.
+    /// Gives the engine an operation, by the next [`Self::send`] at the latest.
     pub fn submit(&self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
         match (self.driver, operation) {
             (Driver::Caller, Operation::Read) => {
@@ -174,16 +174,15 @@ impl Hub {
 
     fn unlock_once(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
         self.errands.run(&mut engine);
-        let released = engine.take_released();
+        let wakers = engine.take_wakers();
         self.deadline.store(engine.deadline().0, Relaxed);
         self.trusted_until.store(engine.trusted_until().unwrap_or(Time::NEVER).0, Release);
         engine.note_published();
         drop(engine);
-        if released.permits == 0 && released.wakers.is_empty() {
+        if wakers.is_empty() {
             return false;
         }
-        self.permits.add_permits(released.permits);
-        released.wakers.into_iter().for_each(std::task::Waker::wake);
+        wakers.into_iter().for_each(std::task::Waker::wake);
         self.sentry_waker.wake();
         true
     }

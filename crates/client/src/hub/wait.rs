@@ -1,5 +1,6 @@
 //! The three ways to wait for the engine: a blocked thread, a future, and a queue's owner.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -159,7 +160,7 @@ impl Hub {
     pub async fn delegate<T>(&self, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
         let (mut poll_until, mut dependant) = (None, None);
-        poll_fn(|context| {
+        let result = poll_fn(|context| {
             let poll = call.as_mut().poll(context);
             if poll.is_pending() && dependant.is_none() {
                 let now = clock::now();
@@ -175,6 +176,25 @@ impl Hub {
             }
             poll
         })
-        .await
+        .await;
+        if poll_until.is_none() {
+            cooperate().await;
+        }
+        result
     }
+}
+
+/// For a call that did not have to wait. Now and then it lets the executor run other tasks.
+pub(crate) async fn cooperate() {
+    thread_local!(static CALLS: Cell<u8> = const { Cell::new(0) });
+    CALLS.set(CALLS.get().wrapping_add(1));
+    let mut is_due = CALLS.get() == 0;
+    poll_fn(|context| match std::mem::take(&mut is_due) {
+        true => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+        false => Poll::Ready(()),
+    })
+    .await;
 }

@@ -1,7 +1,8 @@
 //! The calls as futures, for any executor.
 //!
-//! Any of them may be dropped. What it has started then runs to its end unobserved, so a write may
-//! still commit, and does so before any later write of this node to the same block.
+//! A call starts when it is first polled, and goes on whether or not it is polled again. Any may be
+//! dropped. A write may then still commit, and does so before any later write of this node to the
+//! same block.
 
 use std::ops::Range;
 
@@ -9,13 +10,18 @@ use onecopy_wire::Version;
 use onecopy_wire::session::Placement;
 
 use super::Volume;
+use super::calls::Excess;
+use crate::hub::cooperate;
 use crate::{Page, Request, Response, Result, WriteOptions};
 
 impl Volume {
     /// See [`Self::read`].
     pub async fn read_async(&self, block: u64) -> Result<Page> {
         match self.cached(block) {
-            Some(page) => Ok(page),
+            Some(page) => {
+                cooperate().await;
+                Ok(page)
+            }
             None => self.hub().delegate(self.fetch(Request::Read(block))).await,
         }
     }
@@ -65,7 +71,7 @@ impl Volume {
         &self,
         blocks: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<Page>> {
-        self.hub().delegate(self.fetch_all(blocks.into_iter())).await
+        self.hub().delegate(self.fetch_all(blocks.into_iter(), Excess::Copied)).await
     }
 
     /// See [`Self::write_many`].
@@ -74,7 +80,7 @@ impl Volume {
         writes: impl IntoIterator<Item = (u64, &'a [u8])>,
         placement: Placement,
     ) -> Result<Vec<Version>> {
-        self.hub().delegate(self.store_all(writes.into_iter(), placement)).await
+        self.hub().delegate(self.store_all(writes.into_iter(), placement, Excess::Copied)).await
     }
 
     /// See [`Self::batch`].
@@ -82,6 +88,6 @@ impl Volume {
         &self,
         requests: impl IntoIterator<Item = Request<'a>>,
     ) -> Vec<Result<Response>> {
-        self.hub().delegate(self.all(requests)).await
+        self.hub().delegate(self.all(requests, Excess::Copied)).await
     }
 }

@@ -6,6 +6,7 @@ use onecopy_wire::Version;
 use onecopy_wire::session::Placement;
 
 use super::Volume;
+use super::calls::Excess;
 use crate::{Page, Request, Response, Result, WriteOptions};
 
 impl Volume {
@@ -60,7 +61,7 @@ impl Volume {
 
     /// Reads blocks at once, and gives them in order, or else the first error.
     pub fn read_many(&self, blocks: impl IntoIterator<Item = u64>) -> Result<Vec<Page>> {
-        self.hub().block_on(self.fetch_all(blocks.into_iter()))
+        self.hub().block_on(self.fetch_all(blocks.into_iter(), Excess::Kept))
     }
 
     /// Writes blocks at once, and gives their versions in order, or else the first error. It is
@@ -70,7 +71,7 @@ impl Volume {
         writes: impl IntoIterator<Item = (u64, &'a [u8])>,
         placement: Placement,
     ) -> Result<Vec<Version>> {
-        self.hub().block_on(self.store_all(writes.into_iter(), placement))
+        self.hub().block_on(self.store_all(writes.into_iter(), placement, Excess::Kept))
     }
 
     /// Runs any requests at once, and gives each one's result in order. Writes to one block commit
@@ -79,6 +80,6 @@ impl Volume {
         &self,
         requests: impl IntoIterator<Item = Request<'a>>,
     ) -> Vec<Result<Response>> {
-        self.hub().block_on(self.all(requests))
+        self.hub().block_on(self.all(requests, Excess::Kept))
     }
 }

@@ -1,5 +1,5 @@
-//! Every call that waits, written once as a future. The blocking and async forms differ only in
-//! who does the I/O meanwhile.
+//! Every call that waits, written once as a future. The blocking and async forms differ in who
+//! does the I/O meanwhile, and in how much of a long batch the node takes at once.
 
 use std::convert::identity;
 use std::future::poll_fn;
@@ -7,66 +7,97 @@ use std::ops::Range;
 
 use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, Version};
-use tokio::task::coop::unconstrained;
 
 use super::{Prepared, Volume};
-use crate::engine::Recipient;
+use crate::engine::{Recipient, Remainder};
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Page, Request, Response, Result};
 
-/// How many blocks of a range are discarded together.
-const DISCARD_BATCH: u64 = 1024;
+/// What becomes of a batch's operations beyond `max_in_flight`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Excess {
+    /// They stay with the caller until others have ended, which takes no memory.
+    Kept,
+    /// The node copies them at once, as a future may not be polled again before a later call.
+    Copied,
+}
+
+/// A call's results to come. If it is dropped first, operations that still wait never start.
+struct Outstanding {
+    mailbox: Option<Mailbox>,
+    count: usize,
+}
+
+impl Outstanding {
+    fn new() -> Self {
+        Self { mailbox: Some(Mailbox::spare()), count: 0 }
+    }
+
+    fn mailbox(&self) -> &Mailbox {
+        self.mailbox.as_ref().expect("only its drop takes it")
+    }
+
+    async fn next(&mut self) -> Delivery {
+        let delivery = poll_fn(|context| self.mailbox().poll(context.waker())).await;
+        self.count -= 1;
+        delivery
+    }
+}
+
+impl Drop for Outstanding {
+    fn drop(&mut self) {
+        match self.mailbox.take() {
+            Some(mailbox) if self.count == 0 => mailbox.recycle(),
+            mailbox => mailbox.iter().for_each(Mailbox::abandon),
+        }
+    }
+}
 
 impl Volume {
-    /// Starts the requests as fast as there is room, and hands `finish` each result, tagged with
-    /// its request's position.
+    /// Starts the requests in order, and hands `finish` each result, tagged with its request's
+    /// position.
     async fn run<'a, R>(
         &self,
-        requests: impl IntoIterator<Item = R>,
+        (requests, excess): (impl IntoIterator<Item = R>, Excess),
         prepare: impl Fn(R) -> Prepared<'a>,
         mut finish: impl FnMut(Delivery),
     ) {
         let hub = self.hub();
-        let mailbox = Mailbox::spare();
-        let mut started = 0;
+        let (mut outstanding, mut rest) = (Outstanding::new(), Vec::new());
         for (tag, request) in (0..).zip(requests) {
+            let is_full = outstanding.count == hub.max_in_flight;
             match prepare(request) {
                 Prepared::Done(result) => finish(Completion { tag, result }.into()),
+                Prepared::ForEngine(addr, operation) if is_full && excess == Excess::Copied => {
+                    rest.push((tag, addr, operation));
+                }
                 Prepared::ForEngine(addr, operation) => {
-                    self.take_permit().await;
-                    let mailbox = Some(mailbox.clone());
-                    let recipient = Recipient { mailbox, tag, has_permit: true };
-                    hub.submit(addr, operation, recipient);
-                    started += 1;
+                    if is_full {
+                        hub.send();
+                        finish(outstanding.next().await);
+                        outstanding.count -= outstanding.mailbox().drain(&mut finish);
+                    }
+                    outstanding.count += 1;
+                    hub.submit(addr, operation, Recipient::of(outstanding.mailbox(), tag));
                 }
             }
         }
-        if started > 0 {
+        if !rest.is_empty() {
+            outstanding.count += rest.len();
+            let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0), rest);
+            hub.with_engine(|engine| engine.submit_remainder(rest));
+        }
+        if outstanding.count > 0 {
             hub.send();
         }
-        for _ in 0..started {
-            finish(poll_fn(|context| mailbox.poll(context.waker())).await);
+        while outstanding.count > 0 {
+            finish(outstanding.next().await);
         }
-        mailbox.recycle();
-    }
-
-    /// Waits for room among the operations in flight. The engine gives the permit back.
-    async fn take_permit(&self) {
-        let hub = self.hub();
-        let permit = match hub.permits.try_acquire() {
-            Ok(permit) => permit,
-            Err(_) => {
-                hub.send();
-                // A blocking call inside a Tokio task must not wait for that task to yield.
-                unconstrained(hub.permits.acquire()).await.expect("it is never closed")
-            }
-        };
-        permit.forget();
     }
 
     pub(crate) async fn deliver(&self, request: Prepared<'_>) -> Delivery {
         let mut delivery = None;
-        self.run([request], identity, |it| delivery = Some(it)).await;
+        self.run(([request], Excess::Kept), identity, |it| delivery = Some(it)).await;
         delivery.expect("every request completes")
     }
 
@@ -85,16 +116,21 @@ impl Volume {
     pub(super) async fn all<'a>(
         &self,
         requests: impl IntoIterator<Item = Request<'a>>,
+        excess: Excess,
     ) -> Vec<Result<Response>> {
         let mut completions = Vec::new();
-        self.run(requests, |request| self.prepare(request), |it| completions.push(it.completion))
-            .await;
+        let finish = |it: Delivery| completions.push(it.completion);
+        self.run((requests, excess), |request| self.prepare(request), finish).await;
         completions.sort_unstable_by_key(|completion| completion.tag);
         completions.into_iter().map(|completion| completion.result).collect()
     }
 
-    pub(super) async fn fetch_all(&self, blocks: impl Iterator<Item = u64>) -> Result<Vec<Page>> {
-        let results = self.all(blocks.map(Request::Read)).await;
+    pub(super) async fn fetch_all(
+        &self,
+        blocks: impl Iterator<Item = u64>,
+        excess: Excess,
+    ) -> Result<Vec<Page>> {
+        let results = self.all(blocks.map(Request::Read), excess).await;
         results.into_iter().map(|result| result.map(page_of)).collect()
     }
 
@@ -102,25 +138,28 @@ impl Volume {
         &self,
         writes: impl Iterator<Item = (u64, &'a [u8])>,
         placement: Placement,
+        excess: Excess,
     ) -> Result<Vec<Version>> {
         // Collected, because a closure over references would keep the future from being `Send`.
         let write = |(block, bytes)| Request::Write(block, bytes, placement.into());
         let requests: Vec<_> = writes.map(write).collect();
-        let results = self.all(requests).await;
+        let results = self.all(requests, excess).await;
         results.into_iter().map(|result| result.map(|response| response.version())).collect()
     }
 
-    pub(super) async fn discard_all(&self, mut blocks: Range<u64>) -> Result<()> {
+    pub(super) async fn discard_all(&self, blocks: Range<u64>) -> Result<()> {
         if blocks.end > BlockAddr::MAX_BLOCKS {
             return Err(self.out_of_range(blocks.end - 1));
+        } else if blocks.is_empty() {
+            return Ok(());
         }
-        while !blocks.is_empty() {
-            let end = blocks.end.min(blocks.start + DISCARD_BATCH);
-            let results = self.all((blocks.start..end).map(Request::Discard)).await;
-            results.into_iter().try_for_each(|result| result.map(drop))?;
-            blocks.start = end;
-        }
-        Ok(())
+        let mut outstanding = Outstanding::new();
+        outstanding.count = 1;
+        let range =
+            Remainder::discards(Recipient::of_range(outstanding.mailbox()), self.id, blocks);
+        self.hub().with_engine(|engine| engine.submit_remainder(range));
+        self.hub().send();
+        outstanding.next().await.completion.result.map(drop)
     }
 }
 

@@ -11,7 +11,7 @@ use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, VolumeId};
 
-use crate::engine::Recipient;
+use crate::engine::{Engine, Recipient};
 use crate::hub::Hub;
 use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOptions};
 
@@ -84,10 +84,14 @@ impl Volume {
         let hub = self.hub();
         let mut taken = 0;
         for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
-            let Ok(permit) = hub.permits.try_acquire() else { break };
-            permit.forget();
-            let recipient = Recipient { mailbox: None, tag: 0, has_permit: true };
-            hub.submit(addr, Operation::Read, recipient);
+            let read = |engine: &mut Engine| {
+                engine
+                    .has_room()
+                    .then(|| engine.submit(addr, Operation::Read, Recipient::of_prefetch()))
+            };
+            if hub.with_engine(read).is_none() {
+                break;
+            }
             taken += 1;
         }
         hub.send();

@@ -18,10 +18,21 @@ impl<F: Frames + ?Sized> Node<F> {
         addr: BlockAddr,
         operation: Operation<F::Page>,
     ) {
+        self.submit_by(io, op, addr, operation, io.now + self.settings.timeout);
+    }
+
+    /// The same, for one that has used up some of its time. A block's deadlines must not fall.
+    pub fn submit_by(
+        &mut self,
+        io: &mut Io<'_, F>,
+        op: OpId,
+        addr: BlockAddr,
+        operation: Operation<F::Page>,
+        deadline: Time,
+    ) {
         if is_deleted(&self.volumes, addr) {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
-        let deadline = io.now + self.settings.timeout;
         let waiter = Waiter { op, operation, deadline, write: None, check: None };
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
         let is_next = queue.is_idle()

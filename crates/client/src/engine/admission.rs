@@ -1,0 +1,121 @@
+//! Starts operations, at once or when their turn comes.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use onecopy_net::clock;
+use onecopy_protocol::node::{NodeNet, Operation, Outcome};
+use onecopy_wire::map::{MapUpdate, Volumes};
+use onecopy_wire::session::Failure;
+use onecopy_wire::{Block, BlockAddr, Time};
+
+use super::remainder::{Remainder, convert};
+use super::waiting::{Pending, is_past_end};
+use super::{Engine, Recipient};
+
+/// A write with less than this share of its time left is not sent, as its outcome would be unknown.
+const LAST_SHARE: u32 = 8;
+
+impl Engine {
+    /// Starts an operation, or queues it. Its request leaves with a later flush or turn.
+    pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
+        self.heed_clock();
+        if self.world.closed {
+            return self.turn_down(addr, recipient);
+        }
+        if (!recipient.takes_room || self.has_room())
+            && !self.waiting.has(addr)
+            && !is_past_end(self.node.volumes(), addr, &operation)
+        {
+            return self.start(addr, operation, recipient, None);
+        }
+        // Otherwise a hit would pass the write.
+        if matches!(operation, Operation::Write { .. })
+            && self.node.frames().get(addr).is_some_and(|(_, page)| page.is_some())
+        {
+            self.node.evict(&mut self.world.io(), addr);
+        }
+        let operation = convert(operation, |bytes| Arc::new(*bytes));
+        self.waiting.push(Pending { addr, operation, recipient }, clock::now() + self.timeout);
+    }
+
+    /// Queues the rest of a long call.
+    pub fn submit_remainder(&mut self, remainder: Remainder) {
+        self.waiting.push_remainder(remainder, clock::now() + self.timeout);
+        if self.world.closed {
+            self.fail_waiting(Time::NEVER);
+        }
+    }
+
+    /// Whether a call that came now would not have to wait for room.
+    pub fn has_room(&self) -> bool {
+        self.world.calls.taking_room < self.max_in_flight && !self.waiting.wants_room()
+    }
+
+    /// If some operation waits for a volume's size, what to pass to [`Self::confirm_sizes`].
+    pub fn unconfirmed(&self) -> Option<u64> {
+        self.waiting.unconfirmed()
+    }
+
+    /// Takes in the coordinators' answer, if any, to a question that followed `unconfirmed`.
+    pub fn confirm_sizes(&mut self, unconfirmed: u64, volumes: Option<Volumes>) {
+        self.on_map(MapUpdate { volumes, ..MapUpdate::default() });
+        self.waiting.confirm_sizes(unconfirmed);
+    }
+
+    /// Starts waiting operations while there is room.
+    pub(super) fn admit(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let now = clock::now();
+        let refill = (self.max_in_flight, now + self.timeout);
+        while self.world.calls.taking_room < self.max_in_flight
+            && let Some((pending, deadline)) = self.waiting.pop(self.node.volumes(), refill)
+        {
+            let Pending { addr, operation, recipient } = pending;
+            let is_write = matches!(operation, Operation::Write { .. });
+            if is_write && deadline - now < self.timeout / LAST_SHARE {
+                self.turn_down(addr, recipient);
+            } else {
+                self.start(addr, operation, recipient, Some(deadline));
+            }
+        }
+        self.report_failed();
+        if let Some(bell) = self.size_bell.as_ref().filter(|_| self.unconfirmed().is_some()) {
+            // If it is full, a confirmation has yet to start, and will cover these.
+            let _ = bell.try_send(());
+        }
+    }
+
+    /// Fails the waiting operations whose deadline is `by` or earlier.
+    pub(super) fn fail_waiting(&mut self, by: Time) {
+        self.waiting.expire(by);
+        self.report_failed();
+    }
+
+    fn start(
+        &mut self,
+        addr: BlockAddr,
+        operation: Operation<impl Deref<Target = Block>>,
+        recipient: Recipient,
+        deadline: Option<Time>,
+    ) {
+        let op = self.world.calls.begin(addr.block(), recipient);
+        let operation = convert(operation, |bytes| self.node.page(&bytes));
+        let io = &mut self.world.io();
+        let deadline = deadline.unwrap_or(io.now + self.timeout);
+        self.node.submit_by(io, op, addr, operation, deadline);
+    }
+
+    fn report_failed(&mut self) {
+        for (addr, recipient) in std::mem::take(&mut self.waiting.failed) {
+            self.turn_down(addr, recipient);
+        }
+    }
+
+    fn turn_down(&mut self, addr: BlockAddr, recipient: Recipient) {
+        let op = self.world.calls.begin(addr.block(), recipient);
+        self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+    }
+}

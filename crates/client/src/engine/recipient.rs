@@ -1,0 +1,79 @@
+//! Who gets an operation's result.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use onecopy_wire::Version;
+use parking_lot::Mutex;
+
+use crate::mailbox::{Delivery, Mailbox};
+use crate::{Completion, Error, Grant, Response, Result};
+
+#[derive(Clone)]
+pub(crate) struct Recipient {
+    pub(super) to: Destination,
+    pub(super) tag: u64,
+    /// Whether it counts against `max_in_flight`. A queue has its own bound.
+    pub(super) takes_room: bool,
+}
+
+#[derive(Clone)]
+pub(super) enum Destination {
+    Nobody,
+    Mailbox(Mailbox),
+    /// Shared by all of a range's operations. The last to end delivers the first error, if any.
+    Range(Arc<(Mailbox, Mutex<Option<Error>>)>),
+}
+
+impl Recipient {
+    /// For a blocking or async call.
+    pub fn of(mailbox: &Mailbox, tag: u64) -> Self {
+        Self { to: Destination::Mailbox(mailbox.clone()), tag, takes_room: true }
+    }
+
+    pub fn of_queue(mailbox: &Mailbox, tag: u64) -> Self {
+        Self { takes_room: false, ..Self::of(mailbox, tag) }
+    }
+
+    pub fn of_range(mailbox: &Mailbox) -> Self {
+        let range = Arc::new((mailbox.clone(), Mutex::new(None)));
+        Self { to: Destination::Range(range), tag: 0, takes_room: true }
+    }
+
+    pub fn of_prefetch() -> Self {
+        Self { to: Destination::Nobody, tag: 0, takes_room: true }
+    }
+
+    /// Whether its future was dropped.
+    pub(super) fn is_unwanted(&self) -> bool {
+        match &self.to {
+            Destination::Nobody => false,
+            Destination::Mailbox(mailbox) => mailbox.is_abandoned(),
+            Destination::Range(range) => range.0.is_abandoned(),
+        }
+    }
+
+    /// Whether it is a range that has met an error.
+    pub(super) fn has_failed(&self) -> bool {
+        matches!(&self.to, Destination::Range(range) if range.1.lock().is_some())
+    }
+
+    /// Gives the waker that must be told.
+    pub(super) fn deliver(self, result: Result<Response>, grant: Option<Grant>) -> Option<Waker> {
+        let (mailbox, result) = match self.to {
+            Destination::Nobody => return None,
+            Destination::Mailbox(mailbox) => (mailbox, result),
+            Destination::Range(range) => {
+                if let Err(error) = result {
+                    let mut first = range.1.lock();
+                    // A caller must learn that some discard may yet land.
+                    first.take_if(|it| error.is_outcome_unknown() && !it.is_outcome_unknown());
+                    first.get_or_insert(error);
+                }
+                let (mailbox, first) = Arc::into_inner(range)?;
+                (mailbox, first.into_inner().map_or(Ok(Response::Written(Version::ZERO)), Err))
+            }
+        };
+        mailbox.deliver(Delivery { completion: Completion { tag: self.tag, result }, grant })
+    }
+}
