@@ -20,6 +20,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Server {{ $labels.server }} lacks acknowledged writes that no other server has.
+      - alert: OnecopyBlocksLost
+        expr: sum(onecopy_lost_blocks) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} blocks have no good copy in service. `onecopy lost-blocks` lists them."
+      - alert: OnecopyDiskFailing
+        expr: onecopy_disk_failing == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of server {{ $labels.server }} fails most reads. Stop no other server.
       - alert: OnecopyDiskFull
         expr: onecopy_disk_full == 1
         labels: { severity: critical }
@@ -48,11 +58,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} runs but is not ready. Its /readyz says why."
+      - alert: OnecopyRepairsStalled
+        expr: onecopy_damaged_blocks > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Server {{ $labels.server }} cannot read {{ $value }} blocks, and no repair has come.
       - alert: OnecopyDamagedBlocks
         expr: increase(onecopy_repairs_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: Server {{ $labels.server }} has repaired damaged blocks. Its disk may be failing.
+      - alert: OnecopyDiskErrors
+        # Not an increase, since what a server meets as it starts is counted before the first scrape.
+        expr: onecopy_failed_reads_total + onecopy_bookkeeping_repairs_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of server {{ $labels.server }} has failed {{ $value }} reads since the server started.
       - alert: OnecopyPopulationsDropped
         expr: >
           sum(rate(onecopy_dropped_populations_total{reason="overload"}[5m]))

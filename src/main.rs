@@ -14,6 +14,7 @@ mod global;
 mod host;
 mod init;
 mod loss;
+mod lost_blocks;
 mod manual;
 mod nbd;
 mod output;
@@ -80,6 +81,8 @@ enum Command {
     Where(block::Target),
     /// Check that every cached copy is the only one and current, and that mirrors agree
     Audit,
+    /// List the blocks that are damaged on every disk in service, by volume
+    LostBlocks,
     /// Put load on the cluster, check every answer and time every wait
     Bench(onecopy_bench::Options),
     #[command(name = onecopy_bench::NODE_COMMAND, hide = true)]
@@ -150,6 +153,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Top => top::run(global),
         Command::Where(target) => copies::locate(target, global),
         Command::Audit => copies::audit(global),
+        Command::LostBlocks => lost_blocks::run(global),
         Command::Bench(options) => bench::run(&options, global),
         Command::BenchNode => onecopy_bench::serve_node(),
         Command::Plan(options) => plan::run(&options, global),

@@ -113,7 +113,9 @@ pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {
     ids.iter().try_for_each(|&id| file.server(id).map(drop))?;
     let last = onecopy_inspect::last_copies(&file, &ids)?;
     let text = match name_some("shard", &last) {
-        Some(shards) => format!("NO: no other server that answers has a current copy of {shards}"),
+        Some(shards) => {
+            format!("NO: no other server that answers has a current, undamaged copy of {shards}")
+        }
         None => format!("yes: every shard has a current copy without {names}"),
     };
     global.print(&json!({ "ok": last.is_empty(), "last_copies": last }), text)?;

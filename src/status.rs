@@ -49,13 +49,15 @@ pub fn look(file: &ClusterFile) -> Result<Status> {
     status.refusal().map_or(Ok(status), |cause| Err(anyhow!(cause)))
 }
 
-pub fn verdict(Status { verdict, shards, .. }: &Status) -> String {
+pub fn verdict(Status { verdict, shards, damage, .. }: &Status) -> String {
     let total = shards.total;
     match verdict {
         Verdict::Healthy => format!("HEALTHY: all {total} shards have both copies in sync"),
         Verdict::Degraded => {
             let count = shards.unprotected.len();
-            format!("DEGRADED: {count} of {total} shards serve from their only current copy")
+            let lone = format!("{count} of {total} shards serve from their only current copy");
+            let causes = damage.summary().into_iter().chain((count > 0).then_some(lone));
+            format!("DEGRADED: {}", Vec::from_iter(causes).join("; "))
         }
         Verdict::Unavailable => {
             format!("UNAVAILABLE: {} of {total} shards do not serve", shards.not_serving.len())

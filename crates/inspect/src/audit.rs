@@ -11,6 +11,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_wire::BlockAddr;
 use serde::Serialize;
 
+use crate::damage::Damage;
 use crate::findings::{Cache, Suspicion};
 use crate::plan::Plan;
 use crate::scanner::{Scanner, Unreachable};
@@ -39,6 +40,8 @@ pub struct Audit {
     pub miscounted: u64,
     /// Regions in which the two in-sync disks of a shard differ.
     pub diverged: u64,
+    /// What the servers know to be wrong with the blocks on their disks.
+    pub damage: Damage,
     /// What looked wrong at first only because blocks were moving.
     pub cleared: u64,
     /// The processes that did not answer.
@@ -111,6 +114,7 @@ impl Auditor<'_> {
     fn report(&self, walk: &Walk) -> Audit {
         let proved = &self.trial.proved;
         let mut audit = Audit {
+            damage: Damage::of(&self.scanner.census),
             cleared: self.trial.cleared,
             unreachable: self.scanner.unreachable(),
             findings: proved.iter().take(DESCRIBED).map(Suspicion::to_string).collect(),
@@ -132,9 +136,10 @@ impl Auditor<'_> {
 }
 
 impl Audit {
-    /// Whether it found a broken promise.
+    /// Whether it found a broken promise, or damaged blocks.
     pub fn found_damage(&self) -> bool {
         self.duplicates + self.stale + self.miscounted + self.diverged > 0
+            || !self.damage.is_empty()
     }
 
     /// Whether it reached every process, and found no damage.
@@ -165,6 +170,7 @@ impl fmt::Display for Audit {
         let Self { copies, duplicates, stale, miscounted, diverged, .. } = self;
         write!(f, "{verdict}: {copies} copies, {duplicates} duplicates, {stale} stale, ")?;
         let unreachable = self.unreachable.len();
-        write!(f, "{miscounted} miscounted, {diverged} diverged, {unreachable} unreachable")
+        write!(f, "{miscounted} miscounted, {diverged} diverged, {unreachable} unreachable")?;
+        self.damage.summary().map_or(Ok(()), |damage| write!(f, "; {damage}"))
     }
 }

@@ -12,6 +12,7 @@ use onecopy_wire::inspect::{Answer, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId};
 
+use crate::damage::is_sound;
 use crate::findings::Cache;
 use crate::parallel;
 
@@ -107,6 +108,18 @@ impl Census {
         let status = self.servers.get(&member?.server)?.as_ref().ok()?;
         let account = status.shards.iter().find(|account| account.entry.shard == shard);
         account.filter(|_| Some(status.member) == member)
+    }
+
+    /// Whether `member` answered, and knows of no block of `shard` that it could not supply.
+    pub fn is_sound(&self, member: Member, shard: ShardId) -> bool {
+        let status = self.servers.get(&member.server).and_then(|it| it.as_ref().ok());
+        status.zip(self.account(Some(member), shard)).is_some_and(|(it, copy)| is_sound(it, copy))
+    }
+
+    /// Whether `server` answered, and has any of `shard` on its disk, current or not.
+    pub fn stores(&self, server: ServerId, shard: ShardId) -> bool {
+        let status = self.servers.get(&server).and_then(|it| it.as_ref().ok());
+        status.is_some_and(|status| status.shards.iter().any(|it| it.entry.shard == shard))
     }
 
     /// The primary and the mirror of a shard, if it has both and both answered.

@@ -7,10 +7,12 @@
 
 mod audit;
 mod census;
+mod damage;
 mod findings;
 mod last_copies;
 mod lister;
 mod locate;
+mod lost_blocks;
 mod parallel;
 mod plan;
 mod scanner;
@@ -22,9 +24,11 @@ mod warnings;
 mod words;
 
 pub use self::audit::{Audit, audit};
+pub use self::damage::{Damage, damaged_copies};
 pub use self::last_copies::last_copies;
 pub use self::lister::{ListError, Lister, Listing};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
+pub use self::lost_blocks::{LostBlocks, lost_blocks};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{ServerReport, ServerState};
 pub use self::status::{Resync, Shards, Status, Verdict, status};

@@ -10,6 +10,7 @@ use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
 use serde::Serialize;
 
 use crate::census::Silence;
+use crate::damage::damaged_copies;
 
 /// A copy that its service manager keeps starting is refused more often than this.
 const COPY_SECONDS: u64 = 600;
@@ -31,6 +32,10 @@ pub struct ServerReport {
     pub refused_copy: Option<String>,
     /// How many shards it serves as primary.
     pub leads: usize,
+    /// Blocks that it should have and cannot read.
+    pub damaged_copies: u64,
+    /// Blocks stored by release 0.2.0 or earlier that it has yet to compare with their other copy.
+    pub unconfirmed_blocks: u64,
     /// Slots in its RAM.
     pub ram_capacity: u64,
     /// Slots in use.
@@ -59,6 +64,8 @@ pub enum ServerState {
     Waiting,
     /// Its disk has lost acknowledged writes that no other server has.
     Behind,
+    /// Its disk fails most reads.
+    DiskFailing,
     /// Its disk has no room.
     DiskFull,
     /// Its disk has stopped answering.
@@ -84,7 +91,9 @@ impl ServerReport {
             refused_copy: status
                 .and_then(|status| status.refused_copy.clone())
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
-            leads: shards.filter(|shard| shard.duty == Duty::Serving).count(),
+            leads: shards.clone().filter(|shard| shard.duty == Duty::Serving).count(),
+            damaged_copies: status.map_or(0, damaged_copies),
+            unconfirmed_blocks: shards.map(|shard| shard.damage.unconfirmed).sum(),
             ram_capacity: status.map_or(0, |status| status.ram_capacity),
             ram_blocks: status.map_or(0, |status| status.ram_blocks),
             counters: status.map(|status| status.counters).unwrap_or_default(),
@@ -102,6 +111,7 @@ impl ServerState {
         let states = [
             (status.disk_hung, Self::DiskHung),
             (has(Duty::Behind), Self::Behind),
+            (status.fails_reads, Self::DiskFailing),
             (status.disk_full, Self::DiskFull),
             (has(Duty::CatchingUp), Self::Resyncing),
             (has(Duty::Waiting), Self::Waiting),

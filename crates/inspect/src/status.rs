@@ -11,6 +11,7 @@ use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
 use crate::census::Census;
+use crate::damage::Damage;
 use crate::server_report::{ServerReport, ServerState};
 use crate::warnings::{Warning, warnings};
 use crate::words::printable;
@@ -23,7 +24,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Status {
     /// The state of the worst shard.
     pub verdict: Verdict,
-    /// Every shard has both copies in sync, on servers that answered.
+    /// Every shard has both copies in sync, on servers that answered and know of no damage.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, and the
     /// coordinators have a leader and none that is catching up.
@@ -32,6 +33,8 @@ pub struct Status {
     pub warnings: Vec<Warning>,
     /// The shards, in sum.
     pub shards: Shards,
+    /// What is wrong with the blocks on disk.
+    pub damage: Damage,
     /// The resyncs under way.
     pub resyncs: Vec<Resync>,
     /// Every server that has not been drained.
@@ -52,7 +55,7 @@ pub struct Status {
 pub enum Verdict {
     /// It has both copies in sync.
     Healthy,
-    /// It serves from one copy.
+    /// It serves from one copy, or has damage.
     Degraded,
     /// It lacks a copy and does not serve.
     Unavailable,
@@ -114,8 +117,8 @@ impl Status {
         map: Option<ClusterMap>,
     ) -> Self {
         census.learn(map.iter().flat_map(|map| map.shards.iter().copied()));
-        let shards = Shards::of(&census);
-        let healthy = shards.unprotected.is_empty();
+        let (shards, damage) = (Shards::of(&census), Damage::of(&census));
+        let healthy = shards.unprotected.is_empty() && damage.is_empty();
         let stopped = |shard| shards.not_serving.binary_search(shard).is_ok();
         let verdict = match (healthy, shards.unprotected.iter().any(stopped)) {
             (true, _) => Verdict::Healthy,
@@ -136,6 +139,7 @@ impl Status {
                 && shards.displaced + shards.moving == 0,
             warnings: Vec::new(),
             shards,
+            damage,
             resyncs: resyncs(&census),
             servers: file.servers.iter().map(report).collect(),
             draining: file.servers.iter().map(|entry| entry.id).filter(is_draining).collect(),

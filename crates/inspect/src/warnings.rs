@@ -6,7 +6,7 @@ use onecopy_cluster::CoordinatorState;
 use serde::Serialize;
 
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status};
+use crate::{ServerState, Status, damage};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -22,7 +22,7 @@ pub struct Warning {
 /// A state, and the code, cause and remedy of its warning.
 type Trouble<State> = (State, &'static str, &'static str, &'static str);
 
-const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
+const SERVER_TROUBLES: &[Trouble<ServerState>] = &[
     (
         ServerState::Behind,
         "disk-behind",
@@ -34,6 +34,12 @@ const SERVER_TROUBLES: [Trouble<ServerState>; 7] = [
         "disk-hung",
         "the disk has stopped answering",
         "check the device; after replacing it, start the server on an empty directory",
+    ),
+    (
+        ServerState::DiskFailing,
+        "disk-failing",
+        "the disk fails most reads, so its blocks rest on their other copies",
+        "stop no other server; replace the device, and start this one on an empty directory",
     ),
     (
         ServerState::DiskFull,
@@ -87,13 +93,18 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     let servers = status.servers.iter().map(|it| (it.id.0, it.state, it.problem.as_deref()));
     let coordinators =
         status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
-    let mut all = Vec::from_iter(not_serving(status).into_iter().chain(unprotected(status)));
+    let mut all = Vec::from_iter(not_serving(status));
+    all.extend(damage::lost_warning(status));
+    all.extend(unprotected(status));
+    all.extend(damage::damaged_warning(status));
     all.extend(no_leader(status));
-    all.extend(troubled("server", &Vec::from_iter(servers), &SERVER_TROUBLES));
+    all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
     all.extend(copied(status));
+    all.extend(damage::errors_warning(status));
     all.extend(moving(status));
     all.extend(shrinking(status));
+    all.extend(importing(status));
     all
 }
 
@@ -163,6 +174,16 @@ fn shrinking(status: &Status) -> Option<Warning> {
         code: "shrink-unfinished",
         cause: format!("{names}: blocks past the end are not all discarded"),
         remedy: "if no `onecopy volume resize` is running, run it again with the same size",
+    })
+}
+
+fn importing(status: &Status) -> Option<Warning> {
+    let volumes = status.volumes.iter().flatten().filter(|volume| volume.importing);
+    let names = name_some("volume", volumes.map(|volume| &volume.name))?;
+    Some(Warning {
+        code: "import-unfinished",
+        cause: format!("{names}: not all of the image is there, so nothing can open it"),
+        remedy: "if no `onecopy volume import` is running, run it again or delete the volume",
     })
 }
 

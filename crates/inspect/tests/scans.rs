@@ -3,7 +3,9 @@
 mod fake;
 
 use fake::{COMMITTED, Fake, Place, block};
-use onecopy_inspect::{Audit, Holder, ServerState, Tier, Verdict, audit, locate, status};
+use onecopy_inspect::{
+    Audit, Holder, ServerState, Tier, Verdict, audit, locate, lost_blocks, status,
+};
 use onecopy_wire::{NodeId, ServerId, ShardId, Version};
 
 fn damage(audit: &Audit) -> [u64; 4] {
@@ -96,4 +98,26 @@ fn one_stale_copy_is_found_among_a_thousand_processes() {
     let location = locate(&fake.file, block(4));
     assert_eq!(location.version, Some(COMMITTED));
     assert_eq!(location.copies[0].node, Holder::Server(location.primary.unwrap()));
+}
+
+#[test]
+fn every_lost_block_is_listed_once_and_a_repairable_one_is_only_counted() {
+    let fake = Fake::start(2, 1, 0);
+    let lost = 0..40_000;
+    fake.change(|world| {
+        for server in [0, 1].map(ServerId) {
+            world.owed.extend(lost.clone().map(|number| ((server, block(number)), true)));
+        }
+        world.owed.insert((ServerId(1), block(50_000)), false);
+    });
+    let found = lost_blocks(&fake.file);
+    assert!(found.unknown.is_empty() && found.by_volume[&block(0).volume()].iter().eq(lost));
+    let (status, audit) = (status(&fake.file), audit(&fake.file));
+    assert!(status.verdict == Verdict::Degraded && !audit.is_clean());
+    for damage in [status.damage, audit.damage] {
+        assert_eq!((damage.lost_blocks, damage.damaged_copies), (40_000, 80_001));
+    }
+
+    fake.change(|world| world.frozen.insert(Place::Ram(ServerId(0))));
+    assert_eq!(lost_blocks(&fake.file).unknown.len(), 8);
 }

@@ -1,7 +1,7 @@
 //! A storage server's health and figures.
 
 use onecopy_cluster::{ClusterFile, Role, ServerEntry};
-use onecopy_inspect::ServerState;
+use onecopy_inspect::{ServerState, damaged_copies};
 use onecopy_net::NetError;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::BLOCK_SIZE;
@@ -27,6 +27,7 @@ pub fn reader(file: ClusterFile, entry: ServerEntry) -> impl FnMut() -> Reading 
         let health = match ask(&file, &entry, &mut link) {
             Ok(status) => {
                 add_state(&mut metrics, &status);
+                add_damage(&mut metrics, &status);
                 add_totals(&mut metrics, &status.counters);
                 health(&status)
             }
@@ -64,12 +65,14 @@ fn ask(
 
 fn health(status: &ServerStatus) -> Health {
     let why = match ServerState::of(status) {
+        ServerState::Up if damaged_copies(status) > 0 => "it has damaged blocks to repair",
         ServerState::Up if status.shards.iter().all(|it| it.duty != Duty::Starting) => {
             return Health::Ready;
         }
         ServerState::Up => "it is taking shards over or handing them back",
         ServerState::Resyncing => "it is being resynced",
         ServerState::Behind => "its disk has lost acknowledged writes",
+        ServerState::DiskFailing => "its disk fails most reads",
         ServerState::DiskFull => "its disk is full",
         ServerState::DiskHung => "its disk has stopped answering",
         _ => "it waits for a partner or for the coordinators",
@@ -105,6 +108,28 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
     }
 }
 
+fn add_damage(metrics: &mut Metrics, status: &ServerStatus) {
+    let led = status.shards.iter().filter(|it| it.entry.primary == Some(status.member));
+    let lost = led.map(|it| it.damage.lost).sum();
+    let unconfirmed = status.shards.iter().map(|it| it.damage.unconfirmed).sum();
+    for (name, help, level) in [
+        ("disk_failing", "Whether its disk fails most reads", status.fails_reads.into()),
+        ("damaged_blocks", "Blocks that it should have and cannot read", damaged_copies(status)),
+        ("lost_blocks", "Blocks of the shards that it leads with no good copy in service", lost),
+        ("unconfirmed_blocks", "Blocks of an older format yet to be compared", unconfirmed),
+    ] {
+        metrics.gauge(name, help, level);
+    }
+    let Counters { failed_reads, repairs, bookkeeping_repairs, .. } = status.counters;
+    for (name, help, count) in [
+        ("failed_reads", "Reads of its disk that failed or gave wrong bytes", failed_reads),
+        ("repairs", "Damaged blocks repaired from another copy", repairs),
+        ("bookkeeping_repairs", "Damaged heads and journal pages rewritten", bookkeeping_repairs),
+    ] {
+        metrics.add(name, help, Figure::count(count));
+    }
+}
+
 fn add_totals(metrics: &mut Metrics, it: &Counters) {
     let counted = |(label, count)| (label, Figure::count(count));
     let reads = [("ram", it.ram_hits), ("peer", it.peer_hits), ("flash", it.flash_reads)];
@@ -126,7 +151,6 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
         ("declined_populations", "Blocks valued below those in a full RAM", it.declined),
         ("reloads", "Blocks read from flash in order to populate RAM", it.reloads),
         ("busy_replies", "Requests pushed back", it.busy),
-        ("repairs", "Damaged blocks repaired from the other copy", it.repairs),
         ("scrubbed_blocks", "Stored blocks that the scrub has read", it.scrubbed),
         ("resync_blocks", "Blocks sent to resync partners", it.resync_copies),
         (

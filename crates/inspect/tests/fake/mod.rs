@@ -36,6 +36,8 @@ pub struct World {
     pub is_fenced: bool,
     pub overcounting: Option<Place>,
     pub outdated_disk: Option<(ServerId, ShardId)>,
+    /// The blocks that each server cannot read, and whether they are lost.
+    pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
     pub restless: Vec<BlockAddr>,
     nodes: u64,
@@ -165,9 +167,18 @@ impl World {
             Query::Digests(shard) => {
                 Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
             }
-            Query::Owed { .. } => Answer::Owed(Vec::new()),
+            Query::Owed { shard, after } => {
+                let rest = self.owed_by(server, shard).filter(|it| Some(it.addr) > after);
+                Answer::Owed(rest.take(PAGE).collect())
+            }
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
         }
+    }
+
+    fn owed_by(&self, server: ServerId, shard: ShardId) -> impl Iterator<Item = OwedBlock> {
+        let is_its = move |&(by, addr): &_| by == server && self.map.locate(addr).shard == shard;
+        let owed = self.owed.iter().filter(move |(key, _)| is_its(key));
+        owed.map(|(&(_, addr), &is_lost)| OwedBlock { addr, version: COMMITTED, is_lost })
     }
 
     fn frames(&self, place: Place, scope: Scope) -> Answer {
@@ -189,7 +200,11 @@ impl World {
                 duty,
                 position: Some(COMMITTED),
                 resync: None,
-                damage: Default::default(),
+                damage: Damage {
+                    owed: self.owed_by(server, entry.shard).count() as u64,
+                    lost: self.owed_by(server, entry.shard).filter(|it| it.is_lost).count() as u64,
+                    unconfirmed: 0,
+                },
             }
         };
         let node = |id| NodeStatus { node: NodeId(id), label: "db\x1b[2J".into(), connected: true };

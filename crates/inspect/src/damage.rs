@@ -1,0 +1,113 @@
+//! What the servers know to be wrong with their disks' blocks.
+
+use onecopy_wire::inspect::{ServerStatus, ShardStatus};
+use onecopy_wire::{ServerId, ShardId};
+use serde::Serialize;
+
+use crate::census::Census;
+use crate::warnings::Warning;
+use crate::words::{count, name_some};
+use crate::{ServerReport, Status};
+
+/// The damage that is known and not yet repaired, on the servers that answered.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Damage {
+    /// Copies of blocks that their server cannot read.
+    pub damaged_copies: u64,
+    /// Blocks of which no server in service has a good copy.
+    pub lost_blocks: u64,
+    /// The servers whose disks fail most reads.
+    pub failing_disks: Vec<ServerId>,
+    /// The shards that have any of these.
+    pub shards: Vec<ShardId>,
+}
+
+impl Damage {
+    pub(crate) fn of(census: &Census) -> Self {
+        let mut damage = Self::default();
+        for status in census.present() {
+            damage.damaged_copies += damaged_copies(status);
+            damage.failing_disks.extend(status.fails_reads.then_some(status.member.server));
+            let unsound = held(status).filter(|shard| !is_sound(status, shard));
+            damage.shards.extend(unsound.map(|shard| shard.entry.shard));
+        }
+        damage.shards.sort();
+        damage.shards.dedup();
+        for entry in &census.map.shards {
+            // Each holder counts the same blocks.
+            let holders = entry.in_sync().filter_map(|it| census.account(Some(it), entry.shard));
+            damage.lost_blocks += holders.map(|it| it.damage.lost).max().unwrap_or_default();
+        }
+        damage
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    /// The worst of it in a few words, if there is any.
+    pub fn summary(&self) -> Option<String> {
+        let blocks = |number: u64| count(number as usize, "block");
+        match (self.lost_blocks, name_some("server", &self.failing_disks)) {
+            _ if self.is_empty() => None,
+            (0, Some(servers)) => Some(format!("most reads fail on {servers}")),
+            (0, None) => Some(format!("{} with a damaged copy", blocks(self.damaged_copies))),
+            (lost, _) => Some(format!("{} lost", blocks(lost))),
+        }
+    }
+}
+
+/// Whether the server can supply every block of its copy of the shard, as far as it knows.
+pub(crate) fn is_sound(status: &ServerStatus, shard: &ShardStatus) -> bool {
+    !status.fails_reads && shard.damage.owed == 0
+}
+
+/// How many blocks the server should have and cannot read.
+pub fn damaged_copies(status: &ServerStatus) -> u64 {
+    held(status).map(|shard| shard.damage.owed).sum()
+}
+
+/// Leaves out the shards that have moved away, whose copies here nobody repairs.
+fn held(status: &ServerStatus) -> impl Iterator<Item = &ShardStatus> {
+    status.shards.iter().filter(|shard| shard.entry.involves(status.member.server))
+}
+
+pub(crate) fn lost_warning(Status { damage, .. }: &Status) -> Option<Warning> {
+    (damage.lost_blocks > 0).then(|| Warning {
+        code: "blocks-lost",
+        cause: format!(
+            "no server in service has a good copy of {}, so their reads fail",
+            count(damage.lost_blocks as usize, "block")
+        ),
+        remedy: "start any server that is down, and erase no disk; `onecopy lost-blocks` lists \
+                 what to restore from a backup",
+    })
+}
+
+pub(crate) fn damaged_warning(status: &Status) -> Option<Warning> {
+    let servers = name_servers(status, |it| it.damaged_copies > 0)?;
+    let blocks = count(status.damage.damaged_copies as usize, "block");
+    Some(Warning {
+        code: "blocks-damaged",
+        cause: format!("{servers}: {blocks} cannot be read there, and no repair has come yet"),
+        remedy: "stop no server; a repair needs the other copy's server, and room on this disk",
+    })
+}
+
+pub(crate) fn errors_warning(status: &Status) -> Option<Warning> {
+    let errors = |it: &ServerReport| it.counters.failed_reads + it.counters.bookkeeping_repairs;
+    let servers = name_servers(status, |it| errors(it) > 0)?;
+    let errors = count(status.servers.iter().map(errors).sum::<u64>() as usize, "read");
+    Some(Warning {
+        code: "disk-errors",
+        cause: format!(
+            "{servers}: {errors} of the disk failed or gave wrong bytes since the start"
+        ),
+        remedy: "check the device, and `onecopy drain` the server if it recurs; a restart clears this",
+    })
+}
+
+fn name_servers(status: &Status, is_hit: impl Fn(&ServerReport) -> bool) -> Option<String> {
+    name_some("server", status.servers.iter().filter(|it| is_hit(it)).map(|it| it.id))
+}

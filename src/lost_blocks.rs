@@ -1,0 +1,53 @@
+//! `lost-blocks`: what to restore from a backup, by volume.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use onecopy_cluster::Control;
+use onecopy_inspect::{count, name_some};
+use onecopy_wire::VolumeId;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::global::Global;
+use crate::output::runs;
+
+#[derive(Serialize)]
+struct Row {
+    /// `None` while the coordinators have no leader.
+    name: Option<String>,
+    id: VolumeId,
+    lost_blocks: Vec<u64>,
+}
+
+pub fn run(global: &Global) -> Result<()> {
+    let file = global.current_cluster_file()?;
+    let lost = onecopy_inspect::lost_blocks(&file);
+    let volumes = Control::new(&file).with_timeout(Duration::from_secs(1)).volumes();
+    let volumes = volumes.unwrap_or_default();
+    let live = lost.by_volume.into_iter().filter(|&(id, _)| !volumes.is_deleted(id));
+    let rows = Vec::from_iter(live.map(|(id, blocks)| Row {
+        name: volumes.by_id.get(&id).map(|volume| volume.name.clone()),
+        id,
+        lost_blocks: blocks.into_iter().collect(),
+    }));
+    let text = match rows.is_empty() {
+        true => "no block is known to be lost".into(),
+        false => Vec::from_iter(rows.iter().map(Row::text)).join("\n"),
+    };
+    global.print(&json!({ "volumes": rows, "unknown_shards": lost.unknown }), text)?;
+    match name_some("shard", &lost.unknown) {
+        Some(shards) => {
+            bail!("the list may lack blocks: no primary of {shards} answers; see `onecopy status`")
+        }
+        None => Ok(()),
+    }
+}
+
+impl Row {
+    fn text(&self) -> String {
+        let name = self.name.clone().unwrap_or_else(|| format!("the volume with id {}", self.id));
+        let blocks = count(self.lost_blocks.len(), "block");
+        format!("{name} has lost {blocks}: {}", runs(&self.lost_blocks))
+    }
+}
