@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_client::{Client, Placement, Volume, WriteOptions};
+use onecopy_client::{Client, Error, Placement, Volume, WriteOptions};
 use onecopy_cluster::{ClusterFile, Refusal};
 use onecopy_wire::{BLOCK_SIZE, Version, map};
 use serde_json::json;
@@ -32,18 +32,22 @@ pub struct WriteFlags {
     evict: bool,
 }
 
-/// Opens a volume as a node without a cache, which leaves every cached copy where it is.
-pub fn open(file: &ClusterFile, volume: &str) -> Result<Volume> {
+/// A node without a cache, which leaves every cached copy where it is.
+fn connect(file: &ClusterFile) -> Result<Client> {
     let label = format!("onecopy command, pid {}", std::process::id());
-    let options = onecopy_client::Options { cache: 0, label, ..Default::default() };
-    Ok(Client::connect(file, options)?.volume(volume)?)
+    Ok(Client::connect(file, onecopy_client::Options { cache: 0, label, ..Default::default() })?)
 }
 
-/// The same for a volume whose name has been looked up already, and may be another's by now.
+pub fn open(file: &ClusterFile, volume: &str) -> Result<Volume> {
+    Ok(connect(file)?.volume(volume)?)
+}
+
+/// For a volume whose name has been looked up already, and may be another's by now.
 pub fn open_again(file: &ClusterFile, record: &map::Volume) -> Result<Volume> {
-    let volume = open(file, &record.name)?;
-    ensure!(volume.id() == record.id, Refusal::VolumeDeleted(record.name.clone()));
-    Ok(volume)
+    match connect(file)?.volume_by_id(record.id) {
+        Err(Error::UnknownVolume(_)) => Err(Refusal::VolumeDeleted(record.name.clone()).into()),
+        opened => Ok(opened?),
+    }
 }
 
 pub fn read(target: Target, global: &Global) -> Result<()> {

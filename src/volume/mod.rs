@@ -131,7 +131,7 @@ fn detach(file: &ClusterFile, volume: Volume, take_over: bool) -> Result<Volume>
     if volume.attachment.is_some() {
         let access = if take_over { Access::TakeOver } else { Access::Exclusive };
         let options = EngineOptions { access, ..EngineOptions::default() };
-        EngineVolume::open(file, &volume.name, options)?.detach()?;
+        EngineVolume::open_by_id(file, volume.id, options)?.detach()?;
     }
     Ok(Volume { attachment: None, ..volume })
 }

@@ -49,8 +49,6 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const FEW: [Self; 7] =
-        [CutWithNode, EmptyDisk, FreezeWithLeader, OldDisk, KillGateway, Restart, FullDisk];
     #[rustfmt::skip]
     pub const ALL: [Self; 24] = [
         Kill, Freeze, Cut, OldDisk, KillWithLeader, Deaf, EmptyDisk, FreezeWithLeader, Mute, Flap,

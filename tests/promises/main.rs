@@ -2,7 +2,7 @@
 //! `onecopy chaos`, and uses only the command line, NBD and the client library.
 //!
 //! ```sh
-//! cargo test --test promises                                                # a few faults
+//! cargo test --test promises                                                # every fault, once
 //! PROMISES_ROUNDS=3 cargo test --release --test promises -- --show-output   # every fault, 3 times
 //! ```
 //!
@@ -64,10 +64,7 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn promises_hold_through_faults() {
-    let faults = match setting("PROMISES_ROUNDS") {
-        Some(rounds) => Fault::ALL.repeat(rounds as usize),
-        None => Fault::FEW.to_vec(),
-    };
+    let faults = Fault::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
     check(Rig::start(SERVERS), faults, Fault::inject);
 }
 

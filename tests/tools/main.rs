@@ -4,6 +4,8 @@
 mod common;
 
 mod export;
+mod import;
+mod names;
 
 use std::ops::Range;
 use std::process::Output;

@@ -7,8 +7,8 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use onecopy_wire::Version;
 use onecopy_wire::frame::{self, PREFIX};
+use onecopy_wire::{Version, VolumeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub(crate) struct Home {
 /// A node's part in the run.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Setup {
-    pub volume: String,
+    pub volume: VolumeId,
     pub shape: Shape,
     pub cache_blocks: u64,
     /// A core for this node alone, on the machine of the run.

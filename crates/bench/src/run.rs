@@ -59,7 +59,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         }
     };
     crew.set_up(|node| Setup {
-        volume: volume.record.name.clone(),
+        volume: volume.record.id,
         shape: plan.shape(node),
         cache_blocks: plan.cache_blocks,
         core: cores.as_ref().map(|cores| cores[node as usize]),

@@ -26,7 +26,6 @@ const FINAL_PASS_THREADS: u64 = 16;
 pub struct Task {
     pub name: String,
     pub cluster_file: PathBuf,
-    pub volume: String,
     pub subject: Subject,
     pub records: PathBuf,
     /// Without a load, it reads every block once and ends.
@@ -39,7 +38,7 @@ pub fn run(task: &Task) -> Result<()> {
     let client = Client::connect(&ClusterFile::load(&task.cluster_file)?, options)?;
     let writer = rand::random_range(1..=u32::MAX);
     let recorder = Recorder::create(&task.records, &task.name, Some((writer, task.subject)))?;
-    let volume = RecordedVolume::new(client.volume(&task.volume)?, recorder, writer);
+    let volume = RecordedVolume::new(client.volume_by_id(task.subject.volume)?, recorder, writer);
     match task.load {
         Some(options) => {
             apply(&Load::new(task.subject, volume.volume.blocks())?, options, &volume)?

@@ -46,7 +46,6 @@ fn plan(options: &RecordOptions, name: String, cluster_file: Option<&Path>) -> R
     Ok(Task {
         name,
         cluster_file: cluster_file.into(),
-        volume: options.volume.clone(),
         subject,
         records: path::absolute(&options.dir)?,
         load: Some(options.load),

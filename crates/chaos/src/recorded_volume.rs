@@ -3,11 +3,11 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Result;
-use onecopy_bench::stamp::{Damage, Stamp};
+use onecopy_bench::stamp::Stamp;
 use onecopy_check::record::{Entry, Outcome, Recorder, Value, Via};
 use onecopy_client::{Error, Page, Source, Volume, WriteOptions};
 use onecopy_net::clock;
-use onecopy_wire::{BlockAddr, Time, Version, ZERO_BLOCK};
+use onecopy_wire::{Block, BlockAddr, Time, Version, ZERO_BLOCK, crc32c};
 use parking_lot::Mutex;
 
 /// A volume and its record. A method fails only if the record cannot be written.
@@ -42,8 +42,8 @@ impl RecordedVolume {
     pub fn write(&self, block: u64, options: WriteOptions) -> Result<()> {
         let number = self.writes.fetch_add(1, Ordering::Relaxed);
         let write = u64::from(self.writer) << 32 | u64::from(number);
-        let (value, mut bytes) = (value_of(write), ZERO_BLOCK);
-        Stamp { addr: BlockAddr::new(self.volume.id(), block), write }.fill(&mut bytes);
+        let stamp = Stamp { addr: BlockAddr::new(self.volume.id(), block), write };
+        let (value, bytes) = (value_of(write), bytes_of(stamp));
         let call = clock::now();
         let result = self.volume.write_with(block, &bytes, options);
         let done = clock::now();
@@ -99,13 +99,37 @@ impl RecordedVolume {
 
 /// The write that a page holds, unless its bytes are not wholly those of one.
 pub fn value_in(volume: &Volume, block: u64, page: &Page) -> Option<Value> {
-    match Stamp::verify(page, BlockAddr::new(volume.id(), block)) {
-        Ok(stamp) => Some(value_of(stamp.write)),
-        Err(Damage::Blank) => Some(Value::ZEROS),
-        Err(Damage::Torn | Damage::Misplaced(_)) => None,
+    let stamp = Stamp::of(page);
+    if stamp.addr == BlockAddr::new(volume.id(), block) && **page == bytes_of(stamp) {
+        return Some(value_of(stamp.write));
     }
+    (**page == ZERO_BLOCK).then_some(Value::ZEROS)
+}
+
+/// Most pages end in their own CRC-32C, as many engines' do. All of those have one CRC-32C, so
+/// anything that told blocks apart by it would confuse them.
+fn bytes_of(stamp: Stamp) -> Block {
+    let mut bytes = ZERO_BLOCK;
+    stamp.fill(&mut bytes);
+    if !stamp.write.is_multiple_of(4) {
+        let (body, end) = bytes.split_last_chunk_mut().expect("a block is longer than a CRC");
+        *end = crc32c(body).to_le_bytes();
+    }
+    bytes
 }
 
 fn value_of(write: u64) -> Value {
     Value { writer: (write >> 32) as u32, number: write as u32 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn most_pages_differ_and_have_one_crc() {
+        let [a, b, c, d] = [1, 2, 3, 4].map(|write| bytes_of(Stamp { addr: BlockAddr(7), write }));
+        assert!(a != b && b != c);
+        assert!(crc32c(&a) == crc32c(&b) && crc32c(&b) == crc32c(&c) && crc32c(&c) != crc32c(&d));
+    }
 }

@@ -183,7 +183,6 @@ fn create_volume(cluster: &LocalCluster, dir: &Path, options: &LocalOptions) -> 
     Ok(Task {
         name: "the final pass".into(),
         cluster_file: cluster.file_path().into(),
-        volume: volume.name,
         subject,
         records: dir.into(),
         load: Some(options.load),

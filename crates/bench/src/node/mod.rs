@@ -50,7 +50,6 @@ pub fn join(cluster: &ClusterFile, address: &str) -> Result<()> {
         .with_context(|| format!("cannot join a `bench --listen` at {address}"))?;
     let setup: Setup = receive(&mut line)
         .context("the run ended, has all its nodes, or wants an administrator")?;
-    ensure!(setup.volume.starts_with(VOLUME_PREFIX), "{:?} is no run's volume", setup.volume);
     let shared = SharedFile::new(setup.shape.nodes, setup.shape.pages)?;
     let mut out = line.writer();
     let node = Node { cluster, setup, ledger: &shared.path(), is_apart: true };
@@ -84,7 +83,9 @@ impl Node<'_> {
             label: format!("bench node {}", self.setup.shape.node),
             ..Default::default()
         };
-        Ok(Client::connect(self.cluster, options)?.volume(&self.setup.volume)?)
+        let volume = Client::connect(self.cluster, options)?.volume_by_id(self.setup.volume)?;
+        ensure!(volume.name().starts_with(VOLUME_PREFIX), "{:?} is no run's volume", volume.name());
+        Ok(volume)
     }
 
     fn obey(

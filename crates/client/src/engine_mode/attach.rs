@@ -9,6 +9,7 @@ use onecopy_cluster::ControlError;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::{Refusal, VolumeRef};
 use onecopy_protocol::node::Standing;
+use onecopy_wire::VolumeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
 
@@ -23,6 +24,19 @@ impl EngineVolume {
     /// Connects, and attaches unless access is shared. Attaching needs every shard to have a
     /// primary, and takes one lease (1.25 s). It fails with [`Error::Attached`] if it is refused.
     pub fn open(file: &ClusterFile, name: &str, options: EngineOptions) -> Result<Self> {
+        Self::open_with(file, options, |client| client.volume(name))
+    }
+
+    /// The same, for a tool that has resolved a name already.
+    pub fn open_by_id(file: &ClusterFile, id: VolumeId, options: EngineOptions) -> Result<Self> {
+        Self::open_with(file, options, |client| client.volume_by_id(id))
+    }
+
+    fn open_with(
+        file: &ClusterFile,
+        options: EngineOptions,
+        find: impl FnOnce(&Client) -> Result<Volume>,
+    ) -> Result<Self> {
         let EngineOptions { access, on_recall, node } = options;
         let (patience, capacity) = (node.connect_timeout, node.frames());
         if capacity == 0 {
@@ -39,7 +53,7 @@ impl EngineVolume {
             checker = Some(register.checker());
             Ok(Box::new(register))
         })?;
-        let volume = client.volume(name)?;
+        let volume = find(&client)?;
         let attachment = match access {
             Access::Shared => None,
             _ => Some(attach(&volume, access, patience)?),
