@@ -132,6 +132,22 @@ fn a_copy_that_no_node_has_reached_gives_way_when_the_original_returns() {
 }
 
 #[test]
+fn a_copy_that_starts_while_a_lone_original_is_frozen_costs_it_no_shard() {
+    let mut cluster = with_volume(2);
+    under_load(&mut cluster, |_| {});
+    cluster.terminate(server(1)).unwrap();
+    eventually("it is alone", || map(&cluster).shards.iter().all(|it| it.mirror.is_none()));
+    let (copy, before) = (Copy::of(&mut cluster, 0), revisions(&cluster));
+    cluster.freeze(server(0)).unwrap();
+    let process = copy.start(&cluster);
+    eventually("the copy runs", || copy.log().contains("listens on"));
+    cluster.thaw(server(0)).unwrap();
+    copy.expect_refusal(&cluster, process);
+    under_load(&mut cluster, |_| {});
+    assert_eq!(revisions(&cluster), before);
+}
+
+#[test]
 fn a_server_whose_file_and_whose_callers_files_give_it_a_new_address_moves() {
     let mut cluster = with_volume(2);
     under_load(&mut cluster, |_| {});

@@ -5,6 +5,7 @@ use std::io;
 
 use onecopy_auth::Holder;
 use onecopy_cluster::messages::ToLink;
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::runs::{CHALLENGE_PATIENCE, Run};
 use onecopy_wire::ServerId;
 use parking_lot::Mutex;
@@ -73,6 +74,9 @@ impl Tenure {
         if self.challenges.is_some() {
             return self.check();
         }
+        if !Guard::OneRunProposes.holds() {
+            return Ok(());
+        }
         let (link, challenges) = mpsc::channel(1);
         self.challenges = Some(challenges);
         match node.runs.contend(&run, link).await {
@@ -100,12 +104,7 @@ impl Tenure {
         let Some(Challenge { contender, answer }) = self.unanswered.pop_front() else {
             return Ok(());
         };
-        let address = {
-            let ledger = node.machine.ledger.borrow();
-            let seat = ledger.state.map().servers.by_id.get(&run.member.server);
-            seat.map(|seat| seat.address.clone()).unwrap_or_default()
-        };
-        if contender.displaces(&run, &address) {
+        if contender.displaces(&run, node.machine.ledger.borrow().state.map()) {
             let _ = answer.send(Answer::Displaced(run.address.clone()));
             return dismiss(framed, &run, contender.address).await;
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use onecopy_wire::Member;
+use onecopy_wire::map::ClusterMap;
 use serde::{Deserialize, Serialize};
 
 use crate::timing::SUSPECT;
@@ -44,16 +45,23 @@ impl Run {
         Self { member, address, since: None, reach: Reach::Nobody }
     }
 
-    /// Whether it takes the place of `holder`, which is alive. The map has them at `address`.
-    pub fn displaces(&self, holder: &Self, address: &str) -> bool {
+    /// Whether it takes the place of `holder`, which is alive.
+    pub fn displaces(&self, holder: &Self, map: &ClusterMap) -> bool {
+        let address = map.servers.by_id.get(&self.member.server).map_or("", |seat| &seat.address);
         let start = |run: &Self| run.since.unwrap_or(u64::MAX);
         if self.member == holder.member {
             false
+        } else if self.has_last_copy(map) != holder.has_last_copy(map) {
+            self.has_last_copy(map)
         } else if start(self) < start(holder) {
             !holder.succeeds(self, address)
         } else {
             self.succeeds(holder, address)
         }
+    }
+
+    fn has_last_copy(&self, map: &ClusterMap) -> bool {
+        map.shards.iter().any(|entry| entry.in_sync().eq([self.member]))
     }
 
     /// The earlier process stays, unless nodes have moved on from it or nobody can find it.
@@ -69,7 +77,8 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::{Incarnation, ServerId};
+    use onecopy_wire::map::{Seat, ShardEntry};
+    use onecopy_wire::{Incarnation, ServerId, ShardId};
 
     use super::Reach::{Nobody, Nodes, Others};
     use super::*;
@@ -78,6 +87,21 @@ mod tests {
         let incarnation = Incarnation(since.unwrap_or(0));
         let member = Member { server: ServerId(0), incarnation };
         Run { member, address: address.into(), since, reach }
+    }
+
+    fn map(primary: Option<Member>) -> ClusterMap {
+        let mut map = ClusterMap::default();
+        map.shards
+            .push(ShardEntry { primary, ..ShardEntry::unformed(ShardId(0), [0, 1].map(ServerId)) });
+        map.servers.by_id.insert(ServerId(0), Seat { address: "home".into(), ..Seat::default() });
+        map
+    }
+
+    #[test]
+    fn the_one_that_is_alone_on_a_shard_stays() {
+        let (original, copy) = (run("home", Some(1), Nodes), run("away", Some(2), Nobody));
+        let map = map(Some(copy.member));
+        assert!(copy.displaces(&original, &map) && !original.displaces(&copy, &map));
     }
 
     #[test]
@@ -97,14 +121,14 @@ mod tests {
             (run("away", Some(1), Nodes), run("home", None, Nobody)),
         ];
         for (winner, loser) in winners_and_losers {
-            assert!(winner.displaces(&loser, "home"), "{winner:?} against {loser:?}");
-            assert!(!loser.displaces(&winner, "home"), "{loser:?} against {winner:?}");
+            assert!(winner.displaces(&loser, &map(None)), "{winner:?} against {loser:?}");
+            assert!(!loser.displaces(&winner, &map(None)), "{loser:?} against {winner:?}");
         }
     }
 
     #[test]
     fn a_copy_of_the_memory_displaces_nobody() {
         let both = run("home", Some(1), Nodes);
-        assert!(!both.displaces(&both, "home"));
+        assert!(!both.displaces(&both, &map(None)));
     }
 }

@@ -7,6 +7,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::Stance;
 use onecopy_wire::{Member, Term};
 
+use super::Server;
 use super::fence::Witnesses;
 use super::host::Cx;
 use crate::disk::Ticket;
@@ -58,6 +59,13 @@ impl Candidate {
     }
 }
 
+impl Server {
+    /// A node, a partner or a tool has reached this process at its address.
+    pub fn note_dialled(&mut self) {
+        self.host.was_dialled = true;
+    }
+}
+
 /// Whether nobody else can lead, or has a better disk.
 fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> bool {
     let is_me = |member: &Member| member.server == cx.host.me.server;
@@ -68,7 +76,11 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> 
     if !entry.has_in_sync(cx.host.me.server) {
         return false;
     }
-    let Some(other) = entry.in_sync().find(|member| !is_me(member)) else { return true };
+    let Some(other) = entry.in_sync().find(|member| !is_me(member)) else {
+        // Cut off from all, this may be a copy, and a new term would put the original's disk behind.
+        let partner = entry.partner_of(cx.host.me.server);
+        return cx.host.was_dialled || cx.host.live_partner(partner).is_some();
+    };
     let has_restarted = cx.host.live_partner(other.server).is_some_and(|live| live != other);
     let Some(Stance::Outside { position: theirs }) = partner_stance.filter(|_| has_restarted)
     else {

@@ -25,6 +25,8 @@ pub(super) struct Host {
     pub me: Member,
     pub settings: ServerSettings,
     pub started: Time,
+    /// Somebody has reached this process at its address.
+    pub was_dialled: bool,
     /// When it was asked to stop.
     pub leaving_since: Option<Time>,
     /// Leases that were asked for until then are void.
@@ -60,6 +62,7 @@ impl Host {
             me,
             settings,
             started: now,
+            was_dialled: false,
             leaving_since: None,
             clock_jumped: Time::ZERO,
             shard_count: map.shards.len(),

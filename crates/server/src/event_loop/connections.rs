@@ -33,7 +33,7 @@ impl EventLoop {
         if let Err(full) = self.gate.room_for(Remote::Node, &self.machine.net.links) {
             return self.refuse(link, &full);
         }
-        self.own_run.note_reach(Reach::Nodes);
+        self.note_reach(Reach::Nodes);
         // The greeting goes first, as the machine may have something to say at once.
         self.machine.net.links.welcome(link, self.me, Remote::Node);
         let conn = ConnId(link.0);
@@ -51,7 +51,7 @@ impl EventLoop {
                 "another process of that server is still linked; if this lasts, one is a copy";
             return self.refuse(link, &reason);
         }
-        self.own_run.note_reach(Reach::Others);
+        self.note_reach(Reach::Others);
         self.machine.net.links.welcome(link, self.me, Remote::Partner(partner.server));
         self.on_partner_up(link, partner);
     }
@@ -61,22 +61,28 @@ impl EventLoop {
         let host =
             links.remote_address(link).map_or("another host".into(), |it| it.ip().to_string());
         links.refuse(link, "this server already runs here");
-        self.own_run.note_reach(Reach::Others);
+        self.note_reach(Reach::Others);
         self.own_run.note_copy(format!("on {host}"));
     }
 
     fn admit_tool(&mut self, link: LinkId) {
-        let links = &mut self.machine.net.links;
         // The server's own metrics show nothing of who can reach it.
-        if links.peer(link).is_some_and(|it| it.holder != Holder::Server(self.me.server)) {
-            self.own_run.note_reach(Reach::Others);
+        let caller = self.machine.net.links.peer(link);
+        if caller.is_some_and(|it| it.holder != Holder::Server(self.me.server)) {
+            self.note_reach(Reach::Others);
         }
+        let links = &mut self.machine.net.links;
         let remote =
             if rights::limits(links, link).is_some() { Remote::Lister } else { Remote::Tool };
         match self.gate.room_for(remote, links) {
             Ok(()) => links.welcome(link, self.me, remote),
             Err(full) => self.refuse(link, &full),
         }
+    }
+
+    fn note_reach(&mut self, reach: Reach) {
+        self.own_run.note_reach(reach);
+        self.machine.server.note_dialled();
     }
 
     pub(super) fn refuse(&mut self, link: LinkId, reason: &dyn Display) {

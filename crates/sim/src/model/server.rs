@@ -106,6 +106,7 @@ impl ServerHost {
     }
 
     pub fn ask(&mut self, world: &mut World, query: &Query) -> Option<Answer> {
+        self.running.as_mut()?.1.note_dialled();
         self.drive(world, |server, io| server.inspect(io, query))
     }
 
@@ -185,9 +186,13 @@ impl ServerHost {
     }
 
     fn greet(&mut self, world: &mut World, end: End, caller: Caller) {
-        if matches!(caller, Caller::Server(peer) if !self.links.expects(peer.server)) {
+        let (_, server) = self.running.as_mut().expect("it runs");
+        if let Caller::Server(Member { server: peer, .. }) = caller
+            && !(self.links.expects(peer) && server.may_link(peer))
+        {
             return self.links.close(world, end);
         }
+        server.note_dialled();
         world.send(end, &Greeting::Welcome(self.member().expect("it runs")));
         match caller {
             Caller::Server(peer) => self.link_up(world, end, peer),

@@ -71,7 +71,9 @@ impl HandOver {
 impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = &cx.host.partners[&self.partner];
-        let is_wanted = (entry.home[0] == self.partner && partner.fit_to_lead
+        // A partner that none of this server's nodes has found may be a copy, at another address.
+        let is_found = !partner.roster.is_empty() || cx.host.nodes.heard_lately == 0;
+        let is_wanted = (entry.home[0] == self.partner && partner.fit_to_lead && is_found
             || cx.leaves_to(self.partner))
             && !partner.is_shunned()
             && self.has_mirror(cx)
