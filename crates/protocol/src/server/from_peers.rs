@@ -118,11 +118,12 @@ impl Shards {
         (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
         partner.leaving_since = None;
         cx.host.beat_now(id);
-        if link.is_some() {
-            cx.remind(id);
-        }
         for shard in self.shared_with(id) {
             shard.on_link_changed(cx, id);
+        }
+        if link.is_some() {
+            self.send_due_beats(cx);
+            cx.remind(id);
         }
     }
 
