@@ -48,6 +48,8 @@ pub enum Fault {
     Rejoin(Host),
     /// Resets one of a host's connections. The two ends learn of it at different times.
     Reset(Host),
+    /// The second host sees its connections with the first end. The first hears no more on them.
+    HangUp(Host, Host),
     /// One of a host's connections goes silent for good, in one direction or both.
     Silence(Host),
     /// Limits a host to this many bytes a second each way. `None` ends that.
@@ -162,6 +164,7 @@ impl Sim {
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),
             Fault::Reset(host) => world.reset_one(host),
+            Fault::HangUp(from, at) => world.hang_up(from, at),
             Fault::Silence(host) => world.silence_one(host),
             Fault::Narrow(host, rate) => {
                 world.machine_mut(host).card = rate.map(Card::limited_to).unwrap_or_default();

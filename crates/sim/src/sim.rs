@@ -74,6 +74,11 @@ impl Sim {
         self.world.config.hosts()
     }
 
+    /// Whether the host has a process, awake or not.
+    pub fn is_running(&self, host: Host) -> bool {
+        self.world.machine(host).running
+    }
+
     /// Asks a server as a tool would. `None` if it is not running.
     pub fn ask(&mut self, server: usize, query: &Query) -> Option<Answer> {
         self.servers[server].ask(&mut self.world, query)

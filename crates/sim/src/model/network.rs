@@ -199,6 +199,15 @@ impl World {
         }
     }
 
+    pub fn hang_up(&mut self, from: Host, at: Host) {
+        for end in self.network.ends_of(at) {
+            if self.network.host_of(end.far()) == from {
+                self.network.deafen(end.far());
+                self.reset(end, Duration::ZERO);
+            }
+        }
+    }
+
     pub fn silence_one(&mut self, host: Host) {
         if let Some(end) = self.pick_end(host) {
             self.network.deafen(self.dice.pick(&[end, end.far()]));
