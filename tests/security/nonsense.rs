@@ -12,7 +12,8 @@ use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
 use onecopy_wire::{
-    BlockAddr, Bytes, Content, ServerId, SessionId, Time, Token, UNREAD, Version, ZERO_BLOCK,
+    BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, Version,
+    ZERO_BLOCK,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -33,6 +34,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         number: 5,
         confirmed_below: 2,
         retry_after: Some(version),
+        heard: LogicalTime(3),
         if_version: None,
         placement: Placement::Keep,
         content,
@@ -43,6 +45,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         Action::Scan,
         Action::Check,
         Action::Claim,
+        Action::Settle,
         Action::Reclaim { version, checksum: UNREAD },
     ];
     let volumes_revision = map.volumes.revision;
@@ -53,6 +56,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         ToServer::Notice(Notice { addr, token, reason: Reason::Evicted, hits: 1, bytes }),
         ToServer::Lend { addr, token, hits: 1, bytes },
         ToServer::Renew { asked: Time(1) },
+        ToServer::Answer { id: 1, addr, is_wanted: true },
         ToServer::Left(shard, SessionId(1)),
         ToServer::Witness { shard, term, seen: version },
         ToServer::Attend(Attend { volume, asked: Time(1), uncleared: vec![shard] }),

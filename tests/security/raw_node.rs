@@ -34,9 +34,11 @@ impl RawNode {
             self.wire.send(&ToServer::Request(request));
             loop {
                 let body = self.wire.next_body().unwrap();
-                let ToNode::Reply { grant, reply, .. } = frame::decode(&body).unwrap() else {
-                    continue;
-                };
+                let message = frame::decode(&body).unwrap();
+                if let ToNode::Challenge { id, addr } = message {
+                    self.wire.send(&ToServer::Answer { id, addr, is_wanted: true });
+                }
+                let ToNode::Reply { grant, reply, .. } = message else { continue };
                 answer = match reply {
                     Reply::Busy => return false,
                     Reply::Failed(failure) => Some(Err(failure)),

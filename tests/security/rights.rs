@@ -8,8 +8,8 @@ use onecopy_wire::frame::{self, Caller};
 use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Action, Failure, ToServer, Write};
 use onecopy_wire::{
-    BLOCK_SIZE, Content, Incarnation, Member, NodeId, ServerId, ShardId, Time, UNREAD, Version,
-    ZERO_BLOCK,
+    BLOCK_SIZE, Content, Incarnation, LogicalTime, Member, NodeId, ServerId, ShardId, Time, UNREAD,
+    Version, ZERO_BLOCK,
 };
 
 use crate::common::{pattern, server};
@@ -22,6 +22,7 @@ fn write_zeros() -> Action<'static> {
         number: 1,
         confirmed_below: 0,
         retry_after: None,
+        heard: LogicalTime::default(),
         if_version: None,
         placement: Placement::Uncached,
         content: Some(Content::of(&ZERO_BLOCK)),

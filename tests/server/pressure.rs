@@ -54,7 +54,8 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
                 blocks += 1;
             }
             ToNode::Reply { reply: Reply::Busy, .. } => busy += 1,
-            ToNode::Resume(shard) if busy > 0 && shard == map.locate(addr).shard => {}
+            ToNode::Resume(shard, _) if busy > 0 && shard == map.locate(addr).shard => {}
+            ToNode::Time(_) => {}
             other => panic!("{other:?}"),
         }
     }

@@ -6,7 +6,9 @@ use onecopy_wire::frame::{self, Caller, Greeting, Hello, PREFIX};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{self, ToNode, ToServer};
-use onecopy_wire::{BlockAddr, Bytes, ClusterId, Content, NodeId, Token, Version, ZERO_BLOCK};
+use onecopy_wire::{
+    BlockAddr, Bytes, ClusterId, Content, LogicalTime, NodeId, Token, Version, ZERO_BLOCK,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Target, files};
@@ -27,7 +29,7 @@ fn samples() -> Vec<Vec<u8>> {
     vec![
         body(&Hello { version: 1, cluster: ClusterId(7), caller }),
         body(&ToServer::Lend { addr, token, hits: 1, bytes: Some(Bytes(&ZERO_BLOCK)) }),
-        body(&ToNode::Reply { id: 1, addr, grant: None, reply }),
+        body(&ToNode::Reply { id: 1, addr, time: LogicalTime(1), grant: None, reply }),
         body(&Query::Versions(vec![addr; 8])),
         body(&FromLink::Watch { interest: Interest::Everything, seen: None, has_map: false }),
         body(&Reply::Message(ToLink::Update(Default::default(), map.into()))),

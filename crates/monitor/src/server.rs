@@ -146,6 +146,8 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
         ("loans", "Reads answered without a grant", it.loans),
         ("writes", "Writes committed as primary", it.writes),
         ("recalls", "Recalls sent to database nodes", it.recalls),
+        ("challenges", "Writes whose senders were asked if they still wanted them", it.challenges),
+        ("dropped_writes", "Writes dropped because they might have landed late", it.dropped_writes),
         ("evictions", "Evictions heard of", it.evictions),
         ("populations", "Blocks put in RAM", it.populations),
         ("declined_populations", "Blocks valued below those in a full RAM", it.declined),

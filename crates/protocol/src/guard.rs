@@ -118,6 +118,32 @@ pub enum Guard {
     AttachedNeverBorrows,
     /// 24: flash never fills RAM for an attached volume.
     AttachedNeverReloaded,
+    /// 40: a write is challenged if another connection has written its block since.
+    ChallengeAfterWrite,
+    /// 40: that includes a discard that changed nothing.
+    DiscardIsRival,
+    /// 40: it is challenged if the writes since then are no longer remembered.
+    ChallengeWhenForgotten,
+    /// 40: it is challenged if another node has connected since.
+    ChallengeAfterConnect,
+    /// 40: it is challenged if another connection has settled the shard since.
+    ChallengeAfterSettle,
+    /// 40: it is challenged if the term has opened since.
+    ChallengeAfterFence,
+    /// 41: an answer counts only for the write that it names.
+    AnswerNamesChallenge,
+    /// 41: a node vouches for a write only while its caller waits.
+    AnswerOnlyForWaitingCaller,
+    /// 41: a node sends a write only while its caller waits.
+    SendOnlyForWaitingCaller,
+    /// 42: a block's later writes wait behind one that is held.
+    HeldWriteKeepsPlace,
+    /// 42: a held write is dropped with its connection.
+    HeldWriteEndsWithLink,
+    /// 43: a settle waits for the writes that arrived before it.
+    SettleAwaitsWrites,
+    /// 43: a read waits for the block's writes that arrived before its connection did.
+    NewConnectionAwaitsWrites,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

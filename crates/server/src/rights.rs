@@ -8,7 +8,7 @@ use onecopy_net::{LinkId, Links};
 use onecopy_protocol::server::Server;
 use onecopy_wire::inspect::Query;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
-use onecopy_wire::{Version, VolumeId};
+use onecopy_wire::{LogicalTime, Version, VolumeId};
 
 use crate::network::Remote;
 
@@ -47,7 +47,8 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
                 _ => return Ruling::Pass,
             };
             let (id, addr, reply) = (request.id, request.addr, Reply::Failed(failure));
-            return Ruling::Answer(ToNode::Reply { id, addr, grant: None, reply });
+            let time = LogicalTime::default();
+            return Ruling::Answer(ToNode::Reply { id, addr, time, grant: None, reply });
         }
         ToServer::Notice(notice) => {
             notice.bytes = notice.bytes.filter(|_| may_write(notice.addr.volume()))
@@ -65,6 +66,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
             *seen = Version::ZERO;
         }
         ToServer::Attend(_)
+        | ToServer::Answer { .. }
         | ToServer::CannotReach(_)
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }

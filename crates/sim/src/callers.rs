@@ -40,6 +40,7 @@ pub enum Op {
 pub enum Done {
     Read(Version, Source),
     Claimed(Version),
+    Settled(Version),
     Written(Version),
     Conflict(Version),
     Failed(Failure),
@@ -228,6 +229,7 @@ impl Sim {
         let done = match outcome {
             Outcome::Read { version, source, .. } => Done::Read(version, source),
             Outcome::Claimed(version) => Done::Claimed(version),
+            Outcome::Settled(version) => Done::Settled(version),
             Outcome::Written(version) => Done::Written(version),
             Outcome::Conflict(version) => Done::Conflict(version),
             Outcome::Failed(failure) => Done::Failed(failure),

@@ -271,6 +271,10 @@ pub struct Counters {
     pub writes: u64,
     /// Recalls sent.
     pub recalls: u64,
+    /// Writes whose senders were asked whether they still wanted them.
+    pub challenges: u64,
+    /// Held writes that were dropped, as their senders did not say so.
+    pub dropped_writes: u64,
     /// Evictions that counted.
     pub evictions: u64,
     /// Notices ignored, because the directory no longer showed their grant.

@@ -24,4 +24,4 @@ pub use ids::{
     ClusterId, Incarnation, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term, Token,
     Version, VolumeId,
 };
-pub use time::Time;
+pub use time::{LogicalTime, Time};

@@ -7,7 +7,8 @@ pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::ShardEntry;
 use crate::{
-    BlockAddr, Bytes, Checksum, Content, ServerId, SessionId, ShardId, Term, Time, Token, Version,
+    BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
+    Token, Version,
 };
 
 /// From a node to a server.
@@ -51,6 +52,15 @@ pub enum ToServer<'a> {
     Inspected(u64, FramePage),
     /// Answered by [`ToNode::Attended`].
     Attend(Attend),
+    /// Answers [`ToNode::Challenge`].
+    Answer {
+        /// The write's request.
+        id: u64,
+        /// Its block.
+        addr: BlockAddr,
+        /// Its caller still waits for it. If not, it is dropped.
+        is_wanted: bool,
+    },
 }
 
 impl ToServer<'_> {
@@ -65,7 +75,7 @@ impl ToServer<'_> {
     }
 }
 
-/// A read, write or reclaim. A node has at most one in flight for a block, besides checks.
+/// A read, write, reclaim or settle. A node has at most one in flight for a block, besides checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// New for each attempt.
@@ -103,6 +113,9 @@ pub enum Action<'a> {
     Claim,
     /// The version in storage RAM, for a reader who may share the loan of an earlier request.
     Check,
+    /// An answer once every write that has reached the block's shard has ended. Those that were
+    /// sent before and are still on their way will be challenged.
+    Settle,
 }
 
 /// A write, or a retry of one.
@@ -114,6 +127,8 @@ pub struct Write<'a> {
     pub confirmed_below: u64,
     /// In a retry, a version that the shard had reached before the first attempt.
     pub retry_after: Option<Version>,
+    /// The last that the node had heard on this connection while the write's caller still waited.
+    pub heard: LogicalTime,
     /// Write only if the block is at this version.
     pub if_version: Option<Version>,
     /// Where the new copy should be.
@@ -121,6 +136,14 @@ pub struct Write<'a> {
     /// `None` discards the block.
     #[serde(borrow)]
     pub content: Option<Content<'a>>,
+}
+
+impl Write<'_> {
+    /// The same write, with its bytes elsewhere.
+    pub fn with_content(self, content: Option<Content<'_>>) -> Write<'_> {
+        let Self { number, confirmed_below, retry_after, heard, if_version, placement, .. } = self;
+        Write { number, confirmed_below, retry_after, heard, if_version, placement, content }
+    }
 }
 
 /// Where a write leaves the block's one cached copy.
@@ -173,6 +196,8 @@ pub enum ToNode<'a> {
         id: u64,
         /// Its block.
         addr: BlockAddr,
+        /// The server's.
+        time: LogicalTime,
         /// Lets the node cache the block.
         grant: Option<Grant>,
         /// The result.
@@ -192,19 +217,30 @@ pub enum ToNode<'a> {
     Renewed {
         /// Echoed.
         asked: Time,
+        /// The server's.
+        time: LogicalTime,
         /// The leases that could be extended.
         leases: Vec<(ShardId, Lease)>,
     },
     /// The session is over, or must end now. The node hides its frames and says that it left.
     Ended(ShardId, SessionId),
     /// Requests for this shard that were answered with [`Reply::Busy`] are worth sending again.
-    Resume(ShardId),
+    Resume(ShardId, LogicalTime),
     /// A tool asks, through this server, what the node's frames hold.
     Inspect(u64, Scope),
     /// The server wonders whether it is cut off. Answered by [`ToServer::Renew`].
     Probe,
     /// Answers [`ToServer::Attend`].
     Attended(Attended),
+    /// A write may be late, and is held until [`ToServer::Answer`].
+    Challenge {
+        /// Its request.
+        id: u64,
+        /// Its block.
+        addr: BlockAddr,
+    },
+    /// Told to a node that has been quiet, so that its next write needs no challenge.
+    Time(LogicalTime),
 }
 
 /// The time for which a session's frames are readable.
@@ -256,6 +292,8 @@ pub enum Reply<'a> {
     Claimed(Version),
     /// The block's version, if it is in storage RAM.
     Checked(Option<Version>),
+    /// The shard's earlier writes have ended, and the block is at this version.
+    Settled(Version),
 }
 
 /// The tier that answered a read.

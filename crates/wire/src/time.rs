@@ -1,4 +1,4 @@
-//! A reading of one process's monotonic clock.
+//! Readings of one process's monotonic clock, and of a server's logical one.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -34,3 +34,10 @@ impl Sub for Time {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// Counts the connections, writes and settles that have reached one run of a server. A node echoes
+/// it, and only on the connection on which it heard it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogicalTime(pub u64);

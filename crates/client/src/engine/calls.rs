@@ -58,7 +58,9 @@ fn result_of(outcome: Outcome<onecopy_pool::Page>, block: u64, closed: bool) -> 
         Outcome::Read { page, version, source } => {
             Ok(Response::Read(Page { bytes: page, version, source }))
         }
-        Outcome::Written(version) | Outcome::Claimed(version) => Ok(Response::Written(version)),
+        Outcome::Written(version) | Outcome::Claimed(version) | Outcome::Settled(version) => {
+            Ok(Response::Written(version))
+        }
         Outcome::Conflict(current) => Err(Error::Conflict { current }),
         Outcome::Failed(Failure::Unavailable) if closed => Err(Error::Closed),
         Outcome::Failed(cause) => Err(Error::Failed { block, cause }),
@@ -71,7 +73,7 @@ pub(super) fn count<P>(counters: &mut Counters, outcome: &Outcome<P>) {
         Outcome::Read { source: Source::Ram, .. } => &mut counters.ram_hits,
         Outcome::Read { source: Source::Peer, .. } => &mut counters.peer_hits,
         Outcome::Read { source: Source::Flash, .. } => &mut counters.flash_reads,
-        Outcome::Claimed(_) => return,
+        Outcome::Claimed(_) | Outcome::Settled(_) => return,
         Outcome::Written(_) => &mut counters.writes,
         Outcome::Conflict(_) => &mut counters.conflicts,
         Outcome::Failed(_) => &mut counters.failures,

@@ -32,6 +32,7 @@ pub(crate) fn convert<A, B>(operation: Operation<A>, bytes: impl FnOnce(A) -> B)
         Operation::Read => Operation::Read,
         Operation::Scan => Operation::Scan,
         Operation::Claim => Operation::Claim,
+        Operation::Settle => Operation::Settle,
         Operation::Write { page, if_version, placement } => {
             Operation::Write { page: page.map(bytes), if_version, placement }
         }

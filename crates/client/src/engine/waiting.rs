@@ -53,7 +53,7 @@ pub(super) struct Waiting {
 /// operator was answered, so both may be behind.
 pub(super) fn is_past_end<P>(volumes: &Volumes, addr: BlockAddr, operation: &Operation<P>) -> bool {
     volumes.by_id.get(&addr.volume()).is_some_and(|volume| addr.block() >= volume.blocks)
-        && !matches!(operation, Operation::Write { page: None, .. })
+        && !matches!(operation, Operation::Write { page: None, .. } | Operation::Settle)
 }
 
 impl Waiting {

@@ -21,6 +21,9 @@ pub enum Operation<P> {
     Scan,
     /// Takes its grant without its bytes. Only for frames that have no pages.
     Claim,
+    /// Waits until no write that has been given up, or whose node has died, can still change a
+    /// block of its shard. It is allowed past the volume's end.
+    Settle,
     /// Writes it.
     Write {
         /// The bytes. `None` discards the block, and is allowed past the volume's end.
@@ -46,6 +49,8 @@ pub enum Outcome<P> {
     },
     /// The claimed block is at this version.
     Claimed(Version),
+    /// The shard is settled, and the block is at this version.
+    Settled(Version),
     /// The write committed at this version.
     Written(Version),
     /// The conditional write did nothing, as the block was at this version.
@@ -69,6 +74,10 @@ pub trait NodeNet<P> {
     fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration);
     /// Whether so much is waiting to be sent that evicted bytes should be shed.
     fn is_backed_up(&self, server: ServerId) -> bool;
+    /// Whether the caller of a write has gone. Asked before each send of it, and for each challenge.
+    fn is_abandoned(&self, _op: OpId) -> bool {
+        false
+    }
     /// Ends an operation. Called once for each, possibly while it is being submitted.
     fn complete(&mut self, op: OpId, outcome: Outcome<P>);
     /// Tells the grant of an engine's operation, just before it ends.

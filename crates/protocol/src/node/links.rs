@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use onecopy_wire::session::{Request, ToServer};
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::session::{Request, ToNode, ToServer};
+use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
 use super::{Frames, Io, Node, NodeIo};
@@ -44,6 +44,8 @@ pub(super) struct Link {
     silent_since: Option<Time>,
     /// How many requests are in flight.
     pub requests: usize,
+    /// The last that the server has told on this connection.
+    pub time: LogicalTime,
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
     pub congestion: Congestion,
@@ -61,7 +63,21 @@ impl Link {
         self.state != State::Unwanted
     }
 
-    pub fn heard(&mut self) {
+    pub fn hear(&mut self, message: &ToNode<'_>) {
+        if let ToNode::Reply { time, .. }
+        | ToNode::Renewed { time, .. }
+        | ToNode::Resume(_, time)
+        | ToNode::Time(time) = *message
+        {
+            self.time = self.time.max(time);
+        }
+        // A server also tells the time to a node that it cannot hear.
+        if !matches!(message, ToNode::Time(_)) {
+            self.heard();
+        }
+    }
+
+    fn heard(&mut self) {
         (self.silent_since, self.calm_until) = (None, Time::ZERO);
     }
 
@@ -105,7 +121,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// A server welcomed the dial.
     pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerId) {
         let link = self.link(server);
-        link.state = State::Up;
+        (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
         for shard in self.led_by(server) {
             let entry = &self.shard(shard).entry;

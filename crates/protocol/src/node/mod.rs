@@ -6,6 +6,7 @@
 
 mod attachment;
 mod cache;
+mod challenges;
 mod checks;
 mod clock_jump;
 mod congestion;
@@ -118,15 +119,15 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// A server sent a message.
     pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerId, message: ToNode<'_>) {
-        self.link(server).heard();
+        self.link(server).hear(&message);
         match message {
-            ToNode::Reply { id, addr, grant, reply } => {
+            ToNode::Reply { id, addr, grant, reply, .. } => {
                 self.on_reply(io, server, (id, addr), grant, reply);
             }
             ToNode::Recall { addr, token, demand } => {
                 self.on_recall(io, server, addr, token, demand);
             }
-            ToNode::Renewed { asked, leases } => {
+            ToNode::Renewed { asked, leases, .. } => {
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {
                         self.extend_lease(io, shard, asked, lease);
@@ -139,7 +140,9 @@ impl<F: Frames + ?Sized> Node<F> {
                 }
                 io.net.send(server, &ToServer::Left(shard, session));
             }
-            ToNode::Resume(shard) => self.send_waiting(io, |entry| entry.shard == shard),
+            ToNode::Challenge { id, addr } => self.on_challenge(io, server, (id, addr)),
+            ToNode::Time(_) => {}
+            ToNode::Resume(shard, _) => self.send_waiting(io, |entry| entry.shard == shard),
             ToNode::Attended(answer) => self.on_attended(io, server, answer),
             ToNode::Probe => io.net.send(server, &ToServer::Renew { asked: io.now }),
             ToNode::Inspect(id, scope) => {

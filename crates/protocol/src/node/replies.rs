@@ -90,6 +90,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.take_grant(io, it, (version, UNREAD), blank);
                 self.finish(io, it, &Outcome::Claimed(version));
             }
+            Reply::Settled(version) => self.finish(io, it, &Outcome::Settled(version)),
             Reply::Reclaimed => match (self.frames.get(it.addr), it.grant) {
                 (Some((frame, _)), Some(Grant { token, is_proven, .. })) => {
                     it.grant = None;

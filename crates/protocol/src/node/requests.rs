@@ -61,6 +61,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 io.net.complete(waiter.op, outcome);
             }
         }
+        self.drop_abandoned(io, addr, &mut queue);
         if queue.waiters.is_empty() {
             return;
         }
@@ -69,6 +70,9 @@ impl<F: Frames + ?Sized> Node<F> {
                 0 if matches!(queue.waiters[0].operation, Operation::Claim) => {
                     self.remove_frame(io, addr);
                     self.send_request(io, server, addr, Action::Claim, 1)
+                }
+                0 if matches!(queue.waiters[0].operation, Operation::Settle) => {
+                    self.send_request(io, server, addr, Action::Settle, 1)
                 }
                 0 => {
                     // A block's writes go one at a time, so a wait would hold up all behind it.
@@ -226,6 +230,7 @@ impl<F: Frames + ?Sized> Node<F> {
             number: sent.number,
             confirmed_below: self.shard(shard).unconfirmed[0],
             retry_after: (sent.open_attempts > 0).then_some(sent.after),
+            heard: self.link(server).time,
             if_version,
             placement: match placement {
                 Placement::Keep if self.frames.capacity() == 0 => Placement::Evict,

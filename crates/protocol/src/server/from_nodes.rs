@@ -23,7 +23,7 @@ impl Server {
             }
             if let Some(old) = cx.host.nodes.connection_of(node) {
                 cx.net.close_node(old);
-                cx.host.nodes.disconnect(old);
+                shards.disconnect(cx, old);
             }
             // A node hides its frames before it dials again.
             for primary in shards.primaries() {
@@ -39,7 +39,7 @@ impl Server {
     /// A node's connection ended.
     pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
         self.handle(io, |shards, cx| {
-            cx.host.nodes.disconnect(conn);
+            shards.disconnect(cx, conn);
             shards.forget_departed_nodes(cx);
         });
     }
@@ -59,6 +59,11 @@ impl Shards {
         cx.host.nodes.forget_departed(|node| self.primaries().any(|it| it.has_session(node)));
     }
 
+    fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        cx.host.nodes.disconnect(conn);
+        self.primaries().for_each(|primary| primary.drop_writes_of(cx, conn));
+    }
+
     fn on_node_message(&mut self, cx: &mut Cx<'_>, sender: Sender, message: ToServer<'_>) {
         match message {
             ToServer::Request(request) => self.on_request(cx, sender, request),
@@ -69,6 +74,11 @@ impl Shards {
             ToServer::Lend { addr, token, hits, bytes } => {
                 if let Some(primary) = self.primary_of(addr) {
                     primary.on_lend(cx, addr, token, hits, bytes);
+                }
+            }
+            ToServer::Answer { id, addr, is_wanted } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
                 }
             }
             ToServer::Renew { asked } => self.on_renew(cx, sender, asked),
@@ -104,7 +114,7 @@ impl Shards {
 
     fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
         let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
-        let renewed = ToNode::Renewed { asked, leases: leases.collect() };
+        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time, leases: leases.collect() };
         cx.net.to_node(sender.conn, &renewed);
     }
 }

@@ -141,6 +141,7 @@ impl Server {
             cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
             cx.purge_deleted_volumes();
             cx.object_to_absence();
+            cx.tell_time();
             shards.leftovers.tick(cx);
             shards.tend_links(cx);
             let favoured = cx.disk.take_favoured();

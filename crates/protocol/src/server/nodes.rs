@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::session::{Grant, Reply, ToNode};
-use onecopy_wire::{BlockAddr, NodeId, ShardId, Time};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ShardId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ConnId;
@@ -15,6 +15,8 @@ use super::host::Cx;
 const LATELY: Duration = Duration::from_millis(600);
 /// How often quiet nodes are probed while a partner is silent.
 const PROBE_GAP: Duration = Duration::from_millis(250);
+/// How often quiet nodes are told the logical time, while it moves.
+const TELL_GAP: Duration = Duration::from_millis(500);
 
 /// A node on one connection.
 #[derive(Clone, Copy)]
@@ -23,6 +25,8 @@ pub(super) struct Sender {
     pub conn: ConnId,
     /// The roster revision that first listed the node.
     pub listed: u64,
+    /// When its hello arrived.
+    pub connected: LogicalTime,
 }
 
 /// A request that is owed a reply.
@@ -41,12 +45,24 @@ struct Listing {
     listed: u64,
 }
 
+struct Connection {
+    sender: Sender,
+    /// When it last spoke.
+    heard: Time,
+    /// What it was last told for being quiet.
+    told: LogicalTime,
+}
+
 /// Every node that is connected or may still have a session.
 #[derive(Default)]
 pub(super) struct Nodes {
     roster: BTreeMap<NodeId, Listing>,
-    /// Each connection's node, and when it last spoke.
-    connections: FxHashMap<ConnId, (Sender, Time)>,
+    connections: FxHashMap<ConnId, Connection>,
+    /// That of the last arrival.
+    pub time: LogicalTime,
+    /// When the newest connection arrived, even if it has ended.
+    pub last_connected: LogicalTime,
+    told_at: Time,
     /// Rises whenever the roster changes.
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
@@ -58,9 +74,15 @@ pub(super) struct Nodes {
 
 impl Nodes {
     pub fn tick(&mut self, now: Time) {
-        let recent = self.connections.values().filter(|(_, heard)| now - *heard < LATELY);
+        let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
         self.heard_lately = recent.count() as u32;
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
+    }
+
+    /// Gives an arrival its time.
+    pub fn advance_time(&mut self) -> LogicalTime {
+        self.time.0 += 1;
+        self.time
     }
 
     /// Whether a later dial of this node has already arrived.
@@ -72,11 +94,13 @@ impl Nodes {
         let listed = self.roster.get(&node).map_or(self.revision + 1, |listing| listing.listed);
         self.revision = self.revision.max(listed);
         self.roster.insert(node, Listing { dial, label: label.into(), conn: Some(conn), listed });
-        self.connections.insert(conn, (Sender { node, conn, listed }, now));
+        self.last_connected = self.advance_time();
+        let sender = Sender { node, conn, listed, connected: self.time };
+        self.connections.insert(conn, Connection { sender, heard: now, told: self.time });
     }
 
     pub fn disconnect(&mut self, conn: ConnId) {
-        if let Some((sender, _)) = self.connections.remove(&conn)
+        if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
             && let Some(listing) = self.roster.get_mut(&sender.node)
         {
             listing.conn = None;
@@ -92,7 +116,7 @@ impl Nodes {
 
     /// Notes that a connection spoke, and says whose it is.
     pub fn hear(&mut self, now: Time, conn: ConnId) -> Option<Sender> {
-        let (sender, heard) = self.connections.get_mut(&conn)?;
+        let Connection { sender, heard, .. } = self.connections.get_mut(&conn)?;
         *heard = now;
         Some(*sender)
     }
@@ -107,7 +131,7 @@ impl Nodes {
 
     /// When a connected node last spoke.
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
-        Some(self.connections.get(&self.connection_of(node)?)?.1)
+        Some(self.connections.get(&self.connection_of(node)?)?.heard)
     }
 
     pub fn ids(&self) -> Vec<NodeId> {
@@ -126,7 +150,7 @@ impl Nodes {
 
 impl Cx<'_> {
     pub fn reply(&mut self, caller: Caller, grant: Option<Grant>, reply: Reply<'_>) {
-        self.net.to_node(caller.sender.conn, &caller.reply(grant, reply));
+        self.net.to_node(caller.sender.conn, &caller.reply(self.host.nodes.time, grant, reply));
     }
 
     /// Sends a reply that asks the caller to try again, and remembers to tell it when.
@@ -143,23 +167,39 @@ impl Cx<'_> {
         if self.now - nodes.probed >= PROBE_GAP {
             nodes.probed = self.now;
             for (&conn, _) in
-                nodes.connections.iter().filter(|(_, it)| self.now - it.1 >= PROBE_GAP)
+                nodes.connections.iter().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
             {
                 self.net.to_node(conn, &ToNode::Probe);
             }
         }
     }
 
+    /// Keeps the logical time of quiet nodes fresh. Replies and renewals do that for the others.
+    pub fn tell_time(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.told_at < TELL_GAP {
+            return;
+        }
+        nodes.told_at = self.now;
+        for (&conn, it) in &mut nodes.connections {
+            if it.told < nodes.time && self.now - it.heard >= LATELY {
+                it.told = nodes.time;
+                self.net.to_node(conn, &ToNode::Time(nodes.time));
+            }
+        }
+    }
+
     /// Tells the nodes that were turned away from a shard to try again.
     pub fn resume(&mut self, shard: ShardId) {
+        let resume = ToNode::Resume(shard, self.host.nodes.time);
         for (_, conn) in self.host.nodes.turned_away.extract_if(|&(from, _)| from == shard) {
-            self.net.to_node(conn, &ToNode::Resume(shard));
+            self.net.to_node(conn, &resume);
         }
     }
 }
 
 impl Caller {
-    pub fn reply(self, grant: Option<Grant>, reply: Reply<'_>) -> ToNode<'_> {
-        ToNode::Reply { id: self.id, addr: self.addr, grant, reply }
+    pub fn reply(self, time: LogicalTime, grant: Option<Grant>, reply: Reply<'_>) -> ToNode<'_> {
+        ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
     }
 }

@@ -36,7 +36,8 @@ impl Primary {
         let is_ready = match request.action {
             Action::Read => self.may_grant_now(cx, sender.node, addr),
             Action::Write(_) => self.may_cache(cx.now),
-            Action::Scan | Action::Check | Action::Claim | Action::Reclaim { .. } => true,
+            Action::Scan | Action::Check | Action::Claim | Action::Settle => true,
+            Action::Reclaim { .. } => true,
         };
         (!is_ready && Guard::AttachedNeverBorrows.holds()).then_some(Reply::Busy)
     }

@@ -23,6 +23,7 @@ impl Primary {
             && self.is_safe(cx, ticket, Version::start_of(self.term))
         {
             self.phase = Phase::Open;
+            self.arrivals.note_opening(cx.host.nodes.advance_time());
             cx.host.beat_now(self.partner);
             cx.resume(self.shard);
         }
@@ -90,6 +91,7 @@ impl Primary {
         if let Some(content) = write.content()
             && self.may_cache(cx.now)
             && self.transits.writes(addr).is_empty()
+            && !self.held.has(addr)
         {
             let readership = old_copy.and_then(|(_, resident)| resident.readership);
             if write.placement == Placement::Evict {
@@ -109,5 +111,6 @@ impl Primary {
         for loser in write.conflicts {
             cx.reply(loser, None, Reply::Conflict(version));
         }
+        self.note_write_ended(cx, addr);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::session::Placement;
-use onecopy_wire::{Block, Bytes, Checksum, Content, Version};
+use onecopy_wire::{Block, Bytes, Checksum, Content, LogicalTime, Version};
 
 use crate::disk::Ticket;
 use crate::server::nodes::Caller;
@@ -19,6 +19,8 @@ const MAX_PENDING: usize = 512;
 pub(super) struct Pending {
     pub version: Version,
     pub id: WriteId,
+    /// Of the attempt that was ordered.
+    pub arrival: LogicalTime,
     pub ticket: Ticket,
     /// The checksum and bytes, kept to be sent again or put in RAM.
     pub block: Option<(Checksum, Box<Block>)>,

@@ -5,7 +5,9 @@
 //! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
 
 mod absence;
+mod arrivals;
 mod attached;
+mod challenges;
 mod commit;
 mod floor;
 mod follower;
@@ -18,6 +20,7 @@ mod repair;
 mod resync;
 mod scrub;
 mod sessions;
+mod settles;
 mod sharing;
 mod transits;
 mod witness;
@@ -27,10 +30,12 @@ use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{Record, Stance, ToMirror};
 use onecopy_wire::session::{Action, Failure, Reply, Request};
-use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
 use self::absence::Absences;
+use self::arrivals::Arrivals;
+use self::challenges::HeldWrites;
 use self::follower::{Follower, Standing};
 use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
@@ -40,6 +45,7 @@ use self::log::Log;
 use self::repair::Damage;
 use self::scrub::Scrub;
 use self::sessions::Session;
+use self::settles::Settles;
 pub use self::sharing::{Readership, Rivalry};
 use self::transits::Transits;
 use self::witness::Witnessing;
@@ -85,7 +91,10 @@ pub(super) struct Primary {
     sessions: FxHashMap<NodeId, Session>,
     holdings: Holdings,
     transits: Transits,
+    arrivals: Arrivals,
+    held: HeldWrites,
     log: Log,
+    settles: Settles,
     hand_over: HandOver,
     damage: Damage,
     scrub: Scrub,
@@ -122,6 +131,9 @@ impl Primary {
             holdings: Holdings::default(),
             transits: Transits::default(),
             log: Log::after(Version::start_of(entry.term)),
+            arrivals: Arrivals::default(),
+            held: HeldWrites::default(),
+            settles: Settles::default(),
             hand_over: HandOver::default(),
             damage: Damage::default(),
             scrub: Scrub::new(cx, entry.term.0.into()),
@@ -161,9 +173,21 @@ impl Primary {
         // A node never asks for a block whose grant it still uses. But a check may cross a grant.
         let is_holder = |it: &Holding| it.node == caller.sender.node;
         let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
-        if !is_check && self.holdings.get(caller.addr).is_some_and(is_holder) {
+        let is_settle = matches!(request.action, Action::Settle);
+        if !is_check && !is_settle && self.holdings.get(caller.addr).is_some_and(is_holder) {
             self.release(cx, caller.addr);
         }
+        self.admit(cx, caller, request, None);
+    }
+
+    /// `held` is the arrival of a write that was held, and whose turn has come.
+    fn admit(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        request: Request<'_>,
+        held: Option<LogicalTime>,
+    ) {
         if let Phase::Behind(_) = self.phase {
             return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
         }
@@ -174,8 +198,16 @@ impl Primary {
         match (request.action, refusal) {
             // Not even a receipt answers a write that has to wait.
             (_, Some(Reply::Busy)) => cx.turn_away(caller, Reply::Busy),
-            (Action::Write(write), refusal) => self.write(cx, caller, write, refusal),
+            (Action::Write(write), refusal) => {
+                self.write(cx, caller, (&request, write), held, refusal)
+            }
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
+            (Action::Settle, None) => self.settle(cx, caller),
+            (Action::Read | Action::Scan | Action::Claim, None)
+                if self.awaits_old_write(caller) =>
+            {
+                cx.turn_away(caller, Reply::Busy);
+            }
             (Action::Read, None) => self.read(cx, caller, true),
             (Action::Scan, None) => self.read(cx, caller, false),
             (Action::Check, None) => reads::check(cx, caller),
@@ -189,6 +221,8 @@ impl Primary {
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
         self.lease_itself(cx);
         self.expire_sessions(cx);
+        self.expire_challenges(cx);
+        self.note_ended_writes(cx);
         self.holdings.sweep();
         self.tend_witnesses(cx);
         self.log.examine_again();
@@ -250,6 +284,7 @@ impl Primary {
             cx.host.ram.void_shard(self.shard, token);
         }
         let mut callers: Vec<_> = self.transits.readers().collect();
+        callers.extend(self.held.all().map(|(caller, _)| caller).chain(self.settles.callers()));
         for write in self.log.into_pending() {
             // A resync undoes it, unless the new primary holds it too.
             cx.publish(write.ticket, write.caller.addr);
@@ -291,8 +326,9 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
     let volumes = &cx.host.volumes;
     // A shrink discards the blocks that it has cut off.
     let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
+    let may_pass_end = is_discard || matches!(request.action, Action::Settle);
     let failure = match volumes.by_id.get(&request.addr.volume()) {
-        Some(volume) if request.addr.block() < volume.blocks || is_discard => return None,
+        Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
         Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
         None => Failure::UnknownVolume,
     };

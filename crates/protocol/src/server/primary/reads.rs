@@ -107,7 +107,7 @@ impl Primary {
         cx.host.counters.loans += u64::from(grant.is_none());
         let content = cx.host.ram.content(slot, it);
         let reply = Reply::Block { version: it.version, source: Source::Ram, content };
-        cx.net.to_node(caller.sender.conn, &caller.reply(grant, reply));
+        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, grant, reply));
     }
 
     pub(super) fn reclaim(

@@ -1,8 +1,8 @@
 //! Orders writes: each gets a version once, and goes to both disks and the holder at the same time.
 
 use onecopy_wire::receipts::{Attempt, WriteId};
-use onecopy_wire::session::{Demand, Failure, Reply, Write};
-use onecopy_wire::{BlockAddr, Version};
+use onecopy_wire::session::{Demand, Failure, Reply, Request, Write};
+use onecopy_wire::{BlockAddr, LogicalTime, Version};
 
 use super::log::Pending;
 use super::{Phase, Primary};
@@ -17,7 +17,8 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
-        write: Write<'_>,
+        (request, write): (&Request<'_>, Write<'_>),
+        held: Option<LogicalTime>,
         refusal: Option<Reply<'static>>,
     ) {
         if self.phase != Phase::Open || !self.hand_over.allows_writes() {
@@ -30,7 +31,10 @@ impl Primary {
             false => Attempt::None,
         };
         let reply = match earlier {
-            Attempt::None => refusal.or_else(|| self.order(cx, caller, id, write)),
+            Attempt::None => refusal.or_else(|| {
+                let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
+                self.order(cx, caller, (id, arrival), write)
+            }),
             Attempt::Unknown => Some(Reply::Failed(Failure::OutcomeUnknown)),
             Attempt::Ordered(version) => match self.log.get_mut(version) {
                 Some(pending) if pending.caller.addr == caller.addr => {
@@ -51,12 +55,11 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
-        id: WriteId,
+        (id, arrival): (WriteId, LogicalTime),
         write: Write<'_>,
     ) -> Option<Reply<'static>> {
         let addr = caller.addr;
-        let uncommitted = self.transits.writes(addr).last().copied();
-        let last = uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr));
+        let last = self.last_version(cx, addr);
         if write.if_version.is_some_and(|expected| expected != last) {
             let Some(winner) = self.log.get_mut(last) else { return Some(Reply::Conflict(last)) };
             winner.conflicts.retain(|other| other.sender.node != caller.sender.node);
@@ -75,6 +78,7 @@ impl Primary {
         let mut pending = Pending {
             version: self.log.next_version(),
             id,
+            arrival,
             ticket: Ticket::default(),
             block: write.content.map(|content| (content.checksum, Box::new(*content.bytes.0))),
             placement: write.placement,
@@ -87,6 +91,12 @@ impl Primary {
         self.log.push(pending);
         self.recall(cx, addr, Demand::Drop);
         None
+    }
+
+    /// That of the block's last ordered write, committed or not.
+    pub(super) fn last_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
+        let uncommitted = self.transits.writes(addr).last().copied();
+        uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr))
     }
 
     /// Whether an uncommitted write is to one of the chosen blocks.

@@ -1,0 +1,50 @@
+//! Keeps a write that nobody waits for any more from being sent, or vouched for.
+
+use onecopy_wire::session::{Failure, ToServer};
+use onecopy_wire::{BlockAddr, ServerId};
+
+use super::queue::{Queue, Waiter};
+use super::{Frames, Io, Node, Operation, Outcome};
+use crate::guard::Guard;
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// A server asks whether a write is still wanted.
+    pub(super) fn on_challenge(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        (id, addr): (u64, BlockAddr),
+    ) {
+        let waiter = self.queues.get(&addr).and_then(|queue| {
+            let request = queue.in_flight.filter(|it| (it.server, it.id) == (server, id))?;
+            queue.waiters[..request.covers].first()
+        });
+        // A node that wakes may read the challenge before it sees that the write's time is up.
+        let is_wanted = waiter.is_some_and(|it| io.now < it.deadline && !is_abandoned(io, it))
+            || !Guard::AnswerOnlyForWaitingCaller.holds();
+        io.net.send(server, &ToServer::Answer { id, addr, is_wanted });
+    }
+
+    /// Fails the writes at the front whose callers have gone. Call it last before one is sent, so
+    /// that the logical time which it carries was heard while its caller was there.
+    pub(super) fn drop_abandoned(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) {
+        while Guard::SendOnlyForWaitingCaller.holds()
+            && queue.waiters.first().is_some_and(|waiter| is_abandoned(io, waiter))
+        {
+            let waiter = queue.pop_first();
+            if let Some(write) = waiter.write {
+                self.shard(self.shard_of(addr)).confirm(write.number);
+            }
+            io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
+        }
+    }
+}
+
+fn is_abandoned<P>(io: &super::NodeIo<'_, P>, waiter: &Waiter<P>) -> bool {
+    matches!(waiter.operation, Operation::Write { .. }) && io.net.is_abandoned(waiter.op)
+}
