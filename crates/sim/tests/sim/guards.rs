@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::server::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
-use onecopy_sim::{Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms, run_seed};
 use onecopy_wire::session::Placement;
 
 use crate::script::*;
@@ -158,8 +158,8 @@ fn a_commit_waits_for_the_newcomers_disk() {
 
 #[test]
 fn a_shard_that_comes_back_is_no_longer_freed() {
-    needs(Guard::ReturningShardSpared, Saved, || {
-        let mut sim = Sim::healthy(config_with_spare())?;
+    let scenario = |config| {
+        let mut sim = Sim::healthy(Config { servers: 3, ..config })?;
         // So many that freeing them takes several ticks.
         (0..3000).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
         sim.inject(&[Drain(1)])?;
@@ -167,7 +167,9 @@ fn a_shard_that_comes_back_is_no_longer_freed() {
         sim.inject(&[Add(1), Drain(2)])?;
         sim.run_for(ms(2000))?;
         sim.finish()
-    });
+    };
+    // The resync overtakes the freeing in about one timing of three.
+    needs(Guard::ReturningShardSpared, Saved, || for_each_timing(16, scenario));
 }
 
 #[test]
