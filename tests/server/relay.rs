@@ -12,9 +12,12 @@ use crate::wire::{Wire, node};
 /// Asks for the frames of node 1, and gives the number under which `node` is asked.
 fn ask(tool: &mut Wire, node: &mut Wire) -> u64 {
     tool.send(&Query::Frames(NodeId(1), Scope::Page(7)));
-    match frame::decode(&node.next_body().unwrap()).unwrap() {
-        ToNode::Inspect(number, Scope::Page(7)) => number,
-        other => panic!("{other:?}"),
+    loop {
+        match frame::decode(&node.next_body().unwrap()).unwrap() {
+            ToNode::Inspect(number, Scope::Page(7)) => return number,
+            ToNode::Time(_) => {}
+            other => panic!("{other:?}"),
+        }
     }
 }
 
