@@ -256,6 +256,34 @@ fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
 }
 
 #[test]
+fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
+    // The witness is the coordinators, or a third server.
+    for servers in [2, 3] {
+        let mut cluster = TestCluster::start(servers);
+        cluster.onecopy("volume create db --size 8MiB").ok();
+        let is_on_the_pair = |block: &u64| {
+            let place = cluster.onecopy(&format!("where db {block}")).json();
+            (&place["primary"], &place["mirror"]) == (&json!(0), &json!(1))
+        };
+        let block = BLOCKS.step_by(16).find(is_on_the_pair).unwrap();
+        cluster.kill(server(1));
+        let volume = cluster.client(0).volume("db").unwrap();
+        let write = |round| common::fill(&volume, block..block + 1, round, Placement::Uncached);
+        // The first write after a quiet spell is reported to the coordinators anyway.
+        (0..3).for_each(write);
+        cluster.freeze(server(0)).unwrap();
+        let old = back_up(&cluster, server(0));
+        cluster.thaw(server(0)).unwrap();
+        write(3);
+        cluster.freeze(server(0)).unwrap();
+        drop(volume);
+        swap_disk(&mut cluster, server(0), Some(&old));
+        cluster.restart(server(0)).unwrap();
+        cluster.onecopy(&format!("read db {block}")).fails("missing acknowledged writes");
+    }
+}
+
+#[test]
 fn reads_writes_status_and_audit_go_on_without_coordinators() {
     let mut cluster = filled_pair();
     let volume = cluster.client(1 << 20).volume("db").unwrap();
