@@ -9,6 +9,7 @@
 mod bypasses;
 #[path = "../common/mod.rs"]
 mod common;
+mod forks;
 mod lossy;
 mod shell;
 mod transfers;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, thread};
 
+use onecopy_process::sync::RwLock;
 use onecopy_wire::{ClusterId, Serial};
-use parking_lot::RwLock;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,9 @@ impl Credential {
         encryption: Encryption,
     ) -> Result<Self, CredentialError> {
         let (settings, revoked) = (read_current(path, cluster)?.into(), RwLock::default());
-        Ok(Self(Arc::new(Shared { path: path.into(), cluster, encryption, settings, revoked })))
+        // It is read again later, when the process may have changed its directory.
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked })))
     }
 
     /// From now on, new connections use whatever credential of the same name the file holds.
@@ -74,7 +76,7 @@ impl Credential {
                 thread::sleep(RELOAD);
             }
         };
-        thread::Builder::new().name("credential".into()).spawn(follow).map(drop)
+        onecopy_process::thread::spawn("credential", follow).map(drop)
     }
 
     /// The cluster that issued it.

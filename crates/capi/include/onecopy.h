@@ -2,7 +2,8 @@
  *
  * A call that returns an OnecopyStatus writes its results only on ONECOPY_STATUS_OK, except where it
  * says otherwise. A null pointer is refused, except for options and answers, and by calls that free.
- * Any thread may use a handle, but a queue only one at a time. No handle survives fork().
+ * Any thread may use a handle, but a queue only one at a time.
+ * In a forked child, calls through the parent's handles fail, and freeing them does no harm.
  * Nothing unwinds into the caller.
  */
 
@@ -82,7 +83,7 @@ typedef enum OnecopyStatus {
   ONECOPY_STATUS_QUEUE_FULL,
   // The queue has no completion.
   ONECOPY_STATUS_EMPTY,
-  // The client or engine was closed.
+  // The client or engine was closed, or this process only inherited it through `fork`.
   ONECOPY_STATUS_CLOSED,
   // Anything else. The message says what.
   ONECOPY_STATUS_FAILED,
@@ -215,7 +216,7 @@ extern "C" {
 // The library's `ONECOPY_ABI_VERSION`, which must equal the header's.
 uint32_t onecopy_abi_version(void);
 
-// A page's bytes. They never change, and are valid until it is released.
+// A page's bytes. They never change, and are valid until it is released. Null in a forked child.
 const void *onecopy_page_bytes(const struct OnecopyPage *page);
 
 // Unpins a page.

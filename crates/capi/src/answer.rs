@@ -5,6 +5,9 @@ use std::mem::MaybeUninit;
 use std::ptr;
 
 use onecopy_client::{Answer, Page, Response, Source};
+use onecopy_process::fork::Origin;
+
+use crate::status::{OnecopyStatus, check_origin, status_of};
 
 /// The tier that answered a read.
 #[repr(C)]
@@ -57,15 +60,16 @@ pub fn report(answer: &Answer, out: Option<&mut MaybeUninit<OnecopyAnswer>>) {
 }
 
 /// One version of a block, pinned in memory. Holding it delays nobody.
-pub struct OnecopyPage(Page);
+pub struct OnecopyPage(Page, Origin);
 
 pub fn pinned(page: Option<Page>) -> Option<Box<OnecopyPage>> {
-    page.map(|page| Box::new(OnecopyPage(page)))
+    page.map(|page| Box::new(OnecopyPage(page, Origin::here())))
 }
 
-/// A page's bytes. They never change, and are valid until it is released.
+/// A page's bytes. They never change, and are valid until it is released. Null in a forked child.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_page_bytes(page: Option<&OnecopyPage>) -> *const c_void {
+    let page = page.filter(|page| status_of(|| check_origin(page.1)) == OnecopyStatus::Ok);
     page.map_or(ptr::null(), |page| page.0.as_ptr().cast())
 }
 

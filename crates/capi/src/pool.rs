@@ -2,7 +2,7 @@
 
 use std::mem::MaybeUninit;
 
-use onecopy_client::{Client, Page, Response, Result, Volume};
+use onecopy_client::{Client, Error, Page, Response, Result, Volume};
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned, report};
 use crate::options::{OnecopyOptions, OnecopyWriteOptions, settings, write_options};
@@ -114,7 +114,11 @@ pub extern "C" fn onecopy_discard(
 /// Moves a block from the pool to storage RAM now. Never waits.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_evict(volume: Option<&OnecopyVolume>, block: u64) -> OnecopyStatus {
-    status_of(|| required(volume, "volume").map(|volume| volume.0.evict(block)))
+    status_of(|| {
+        let volume = &required(volume, "volume")?.0;
+        volume.evict(block);
+        if volume.client().is_inherited() { Err(Error::Inherited.into()) } else { Ok(()) }
+    })
 }
 
 fn pin(

@@ -6,13 +6,14 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use onecopy_client::{EngineCompletion, EngineQueue, EngineRequest, Queue, Request, Volume};
+use onecopy_process::fork::Origin;
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned};
 use crate::engine::OnecopyEngine;
 use crate::options::{OnecopyWriteOptions, write_options};
 use crate::pointers::{OnecopyBytes, required};
 use crate::pool::OnecopyVolume;
-use crate::status::{Fault, OnecopyStatus, Outcome, status_of};
+use crate::status::{Fault, OnecopyStatus, Outcome, check_origin, status_of};
 
 /// A pool's read, or an engine's take.
 pub const ONECOPY_READ: u32 = 0;
@@ -26,7 +27,7 @@ pub const ONECOPY_DISCARD: u32 = 3;
 pub const ONECOPY_CLAIM: u32 = 4;
 
 /// Takes requests without blocking. The thread that collects their completions does the I/O.
-pub struct OnecopyQueue(Mode);
+pub struct OnecopyQueue(Mode, Origin);
 
 enum Mode {
     Pool(Queue, Volume),
@@ -126,7 +127,9 @@ pub extern "C" fn onecopy_queue_next(
     let mut is_empty = false;
     let status = status_of(|| {
         let out = required(completion, "completion")?;
-        let next = required(queue, "queue")?.0.next(Duration::from_micros(timeout_us.into()));
+        let OnecopyQueue(queue, origin) = required(queue, "queue")?;
+        check_origin(*origin)?;
+        let next = queue.next(Duration::from_micros(timeout_us.into()));
         is_empty = next.map(|it| out.write(translate(it))).is_none();
         Ok(())
     });
@@ -164,7 +167,7 @@ impl Mode {
 }
 
 fn give(mode: Mode, queue: Option<&mut MaybeUninit<Box<OnecopyQueue>>>) -> Outcome {
-    required(queue, "queue")?.write(Box::new(OnecopyQueue(mode)));
+    required(queue, "queue")?.write(Box::new(OnecopyQueue(mode, Origin::here())));
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 
 use onecopy_client::{Error, Failure};
+use onecopy_process::fork::Origin;
 
 thread_local!(static LAST_ERROR: RefCell<CString> = RefCell::default());
 
@@ -37,7 +38,7 @@ pub enum OnecopyStatus {
     QueueFull,
     /// The queue has no completion.
     Empty,
-    /// The client or engine was closed.
+    /// The client or engine was closed, or this process only inherited it through `fork`.
     Closed,
     /// Anything else. The message says what.
     Failed,
@@ -64,7 +65,7 @@ impl From<Error> for Fault {
             Error::Attached(_) => Status::Attached,
             Error::Superseded => Status::Superseded,
             Error::QueueFull => Status::QueueFull,
-            Error::Closed => Status::Closed,
+            Error::Closed | Error::Inherited => Status::Closed,
             Error::Failed { cause, .. } => match cause {
                 Failure::UnknownVolume => Status::UnknownVolume,
                 Failure::OutOfRange { .. } => Status::OutOfRange,
@@ -79,6 +80,11 @@ impl From<Error> for Fault {
         };
         Self(status, error.to_string())
     }
+}
+
+/// For a handle that a forked child must not use.
+pub fn check_origin(origin: Origin) -> Outcome {
+    if origin.is_inherited() { Err(Error::Inherited.into()) } else { Ok(()) }
 }
 
 /// Runs a call, and keeps its message if it fails.

@@ -6,18 +6,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{fmt, io};
+use std::{fmt, io, mem};
 
 use onecopy_auth::{Credential, random};
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_pool::{Pool, Reader, Striped};
+use onecopy_process::sync::Mutex;
 use onecopy_protocol::node::{Node, NodeSettings};
 use onecopy_protocol::server::Population;
 use onecopy_wire::NodeId;
 use onecopy_wire::map::ClusterMap;
-use parking_lot::Mutex;
 
 use crate::engine::{AnyFrames, Engine, Identity};
 use crate::hub::{Hub, background};
@@ -98,7 +98,13 @@ impl Client {
 
     /// Whether its credential lets it only read.
     pub fn is_read_only(&self) -> bool {
-        self.0.credential.holder().is_read_only()
+        self.is_inherited() || self.0.credential.holder().is_read_only()
+    }
+
+    /// Whether it came through `fork`. Its calls then fail with [`Error::Inherited`], or do nothing
+    /// if they cannot fail.
+    pub fn is_inherited(&self) -> bool {
+        self.0.hub.is_inherited()
     }
 
     /// What `where` and `audit` call this node.
@@ -113,14 +119,15 @@ impl Client {
 
     /// What the node has done so far.
     pub fn counters(&self) -> Counters {
-        let mut counters = self.0.hub.with_engine(|engine| engine.counters());
+        let mut counters =
+            self.0.hub.with_own_engine(|engine| engine.counters()).unwrap_or_default();
         counters.local_hits += self.0.hits.iter().map(|hits| hits.load(Relaxed)).sum::<u64>();
         counters
     }
 
     /// How many blocks its cache holds.
     pub fn cached_blocks(&self) -> usize {
-        self.0.hub.with_engine(|engine| engine.cached_blocks())
+        self.0.hub.with_own_engine(|engine| engine.cached_blocks()).unwrap_or(0)
     }
 
     /// Gives every cached block up and tells the servers, so that nobody waits for a lease. Calls
@@ -160,7 +167,7 @@ impl Shared {
         work: impl FnOnce(&Hub) + Send + 'static,
     ) -> Result<JoinHandle<()>> {
         let hub = Arc::clone(&self.hub);
-        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&hub));
+        let thread = onecopy_process::thread::spawn(name, move || work(&hub));
         thread.map_err(Error::system("start a thread"))
     }
 
@@ -169,6 +176,9 @@ impl Shared {
     }
 
     fn close(&self) {
+        if self.hub.is_inherited() {
+            return;
+        }
         self.hub.close();
         let threads = self.threads.lock().take();
         // The background thread gets here itself if a task that it woke drops the last handle.
@@ -182,6 +192,10 @@ impl Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
+        if self.hub.is_inherited() {
+            // Their drops would join threads that are not here, and hang the parent's sockets up.
+            mem::forget((Arc::clone(&self.hub), self.threads.get_mut().take()));
+        }
         self.close();
     }
 }

@@ -47,6 +47,9 @@ pub enum Error {
     /// The client was closed.
     #[error("the client is closed; connect again")]
     Closed,
+    /// The handle came through `fork`.
+    #[error("this handle belongs to the process that forked this one; connect again in the child")]
+    Inherited,
     /// Another engine has the volume, and is alive.
     #[error("volume {0:?} is attached to a running engine; stop that one, or ask to take over")]
     Attached(String),

@@ -9,6 +9,7 @@ impl Client {
     /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
     /// it blocks. While they are down, it opens the volumes that the node last heard of.
     pub fn volume(&self, name: &str) -> Result<Volume> {
+        self.0.hub.check_origin()?;
         self.0.credential.holder().check_volume(name)?;
         match self.look_up(|volumes| volumes.named(name))? {
             Some(found) if found.importing => Err(Error::Importing(found.name)),
@@ -19,6 +20,7 @@ impl Client {
 
     /// For a tool that has resolved a name already. It opens an unfinished import too.
     pub fn volume_by_id(&self, id: VolumeId) -> Result<Volume> {
+        self.0.hub.check_origin()?;
         let found = self.look_up(|volumes| volumes.by_id.get(&id))?;
         let found = found.ok_or_else(|| Error::UnknownVolume(format!("with id {id}")))?;
         self.0.credential.holder().check_volume(&found.name)?;

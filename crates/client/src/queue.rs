@@ -8,6 +8,7 @@ use std::{fmt, io, mem};
 
 use onecopy_net::{Bell, clock};
 use rustix::event::epoll::{self, EventData, EventFlags};
+use slab::Slab;
 
 use crate::engine::Recipient;
 use crate::hub::{Hub, Waiter, watch_sockets};
@@ -24,22 +25,24 @@ pub struct Queue {
     client: Client,
     mailbox: Mailbox,
     depth: usize,
-    in_flight: usize,
+    /// The tags of what is in flight. The mailbox knows only their keys.
+    tags: Slab<u64>,
     unsent: bool,
     doorbell: Option<Arc<Doorbell>>,
 }
 
 impl Queue {
     pub(crate) fn new(client: Client, depth: usize) -> Result<Self> {
+        client.0.hub.check_origin()?;
         validate_depth("depth", depth)?;
         let mailbox = Mailbox::default();
-        Ok(Self { client, mailbox, depth, in_flight: 0, unsent: false, doorbell: None })
+        Ok(Self { client, mailbox, depth, tags: Slab::new(), unsent: false, doorbell: None })
     }
 
     /// Starts a request. It is sent by the next `flush`, `poll` or `wait`, together with others.
     ///
-    /// It fails only with [`Error::QueueFull`] or [`Error::ForeignVolume`]. Otherwise there will be
-    /// one completion with this `tag`, also for a hit or for bad input.
+    /// It fails only with [`Error::QueueFull`], [`Error::ForeignVolume`] or [`Error::Inherited`].
+    /// Otherwise there will be one completion with this `tag`, also for a hit or for bad input.
     pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
         if !Arc::ptr_eq(&volume.client().0, &self.client.0) {
             return Err(Error::ForeignVolume);
@@ -52,10 +55,11 @@ impl Queue {
         tag: u64,
         prepare: impl FnOnce() -> Prepared<'a>,
     ) -> Result<()> {
+        self.hub().check_origin()?;
         if self.is_full() {
             return Err(Error::QueueFull);
         }
-        self.in_flight += 1;
+        let tag = self.tags.insert(tag) as u64;
         match prepare() {
             Prepared::Done(result) => {
                 if let Some(waker) = self.mailbox.deliver(Completion { tag, result }.into()) {
@@ -107,17 +111,18 @@ impl Queue {
 
     /// How many operations were submitted and not yet collected.
     pub fn in_flight(&self) -> usize {
-        self.in_flight
+        self.tags.len()
     }
 
     /// Whether [`Self::submit`] would be refused.
     pub fn is_full(&self) -> bool {
-        self.in_flight == self.depth
+        self.in_flight() == self.depth
     }
 
     /// A descriptor for `poll(2)` or epoll. Call [`Self::poll`] until it gives `None`, and then
     /// sleep until this is readable. It may be readable without a completion.
     pub fn descriptor(&mut self) -> Result<BorrowedFd<'_>> {
+        self.hub().check_origin()?;
         let doorbell = match self.doorbell.take() {
             Some(doorbell) => doorbell,
             None => Arc::new(Doorbell::new(self.hub()).map_err(Error::system("make a poller"))?),
@@ -126,10 +131,14 @@ impl Queue {
     }
 
     fn collect(&mut self, fetch: impl FnOnce(&Self) -> Option<Delivery>) -> Option<Delivery> {
+        if let Err(error) = self.hub().check_origin() {
+            let (key, _) = self.tags.iter().next_back()?;
+            return Some(Completion { tag: self.tags.remove(key), result: Err(error) }.into());
+        }
         self.flush();
-        let completion = self.mailbox.take().or_else(|| fetch(self))?;
-        self.in_flight -= 1;
-        Some(completion)
+        let mut delivery = self.mailbox.take().or_else(|| fetch(self))?;
+        delivery.completion.tag = self.tags.remove(delivery.completion.tag as usize);
+        Some(delivery)
     }
 
     fn hub(&self) -> &Hub {
@@ -139,13 +148,17 @@ impl Queue {
 
 impl Drop for Queue {
     fn drop(&mut self) {
+        if self.hub().is_inherited() {
+            // The child may have closed its descriptors, and opened others under those numbers.
+            mem::forget((self.doorbell.take(), self.mailbox.clone()));
+        }
         self.flush();
     }
 }
 
 impl fmt::Debug for Queue {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Queue({} of {})", self.in_flight, self.depth)
+        write!(f, "Queue({} of {})", self.in_flight(), self.depth)
     }
 }
 

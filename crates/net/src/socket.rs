@@ -5,11 +5,13 @@ use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use onecopy_process::fork;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::NetError;
+use crate::{NetError, clock};
 
 /// Room for every node of a large cluster to dial at once. The kernel may cap it.
 const BACKLOG: i32 = 4096;
@@ -58,9 +60,26 @@ pub fn raise_open_files_limit() -> io::Result<u64> {
     Ok(maximum.unwrap_or(u64::MAX))
 }
 
-/// Starts to connect. The first send reports how that went.
+/// Connects within `patience`, and gives a socket that blocks. No forked child shares it.
+pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
+    let (socket, give_up) = (dial(address)?, clock::now() + patience);
+    loop {
+        let left = Timespec::try_from(give_up - clock::now()).map_err(io::Error::other)?;
+        match poll(&mut [PollFd::new(&socket, PollFlags::OUT)], Some(&left)) {
+            Ok(0) => return Err(io::ErrorKind::TimedOut.into()),
+            Ok(_) => break,
+            Err(Errno::INTR) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+    }
+    socket.take_error()?.map_or(Ok(()), Err)?;
+    socket.set_nonblocking(false)?;
+    Ok(socket)
+}
+
+/// Starts to connect. The first send reports how that went. No forked child shares the socket.
 pub(crate) fn dial(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = open(address)?;
+    let socket = fork::private_socket(|| open(address))?;
     match net::connect(&socket, &address) {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
         Err(errno) => Err(errno.into()),

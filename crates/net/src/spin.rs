@@ -8,7 +8,8 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::sync::LazyLock;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onecopy_wire::Time;
@@ -24,15 +25,21 @@ const LONG_YIELD: Duration = Duration::from_millis(1);
 const RESTS: [u64; 7] = [0, 0, 4, 16, 64, 256, 1000];
 
 /// Of the machine, not of this process, which may be kept to one core of many.
-static HAS_ONE_PROCESSOR: LazyLock<bool> = LazyLock::new(|| {
-    fs::read_to_string("/sys/devices/system/cpu/online").is_ok_and(|list| list.trim() == "0")
-});
+fn has_one_processor() -> bool {
+    // Not a `LazyLock`, which a fork could leave locked.
+    static PROCESSORS: AtomicU8 = AtomicU8::new(0);
+    if PROCESSORS.load(Relaxed) == 0 {
+        let online = fs::read_to_string("/sys/devices/system/cpu/online");
+        PROCESSORS.store(if online.is_ok_and(|list| list.trim() == "0") { 1 } else { 2 }, Relaxed);
+    }
+    PROCESSORS.load(Relaxed) == 1
+}
 
 thread_local!(static REST: Cell<Rest> = const { Cell::new(Rest::NONE) });
 
 /// Whether this thread should poll now, or rather sleep.
 pub fn pays(now: Time) -> bool {
-    now >= REST.get().until && !*HAS_ONE_PROCESSOR
+    now >= REST.get().until && !has_one_processor()
 }
 
 /// Offers the core to other threads between two polls. `now` must be a fresh reading, and so is

@@ -6,15 +6,13 @@ use std::{env, process};
 
 use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
+use onecopy_process::fork::{Origin, without_forks};
+use onecopy_process::sync::Mutex;
 use onecopy_wire::ClusterId;
-use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 
-/// A cluster, and the process that connected to it, since a client does not survive a fork.
-type Key = (u32, ClusterId);
-
-static CLIENTS: Mutex<Vec<(Key, Weak<Client>)>> = Mutex::new(Vec::new());
+static CLIENTS: Mutex<Vec<(ClusterId, Origin, Weak<Client>)>> = Mutex::new(Vec::new());
 
 /// Takes the URI's parameters. The pool's size is set by the first connection that is open.
 pub fn client(cluster: Option<&str>, pool: Option<&str>) -> Result<Arc<Client>> {
@@ -25,13 +23,23 @@ pub fn client(cluster: Option<&str>, pool: Option<&str>) -> Result<Arc<Client>> 
     if let Some(pool) = pool {
         options.cache = parse_size(pool).map_err(|why| Error::BadPool(why.to_string()))?;
     }
-    let key = (process::id(), file.id);
-    let mut clients = CLIENTS.lock();
-    clients.retain(|(_, client)| client.strong_count() > 0);
-    if let Some(client) = clients.iter().find(|it| it.0 == key).and_then(|it| it.1.upgrade()) {
+    if let Some(client) = find_or_add(file.id, None) {
         return Ok(client);
     }
+    // Outside the lock, so another thread may get there first.
     let client = Arc::new(Client::connect(&file, options)?);
-    clients.push((key, Arc::downgrade(&client)));
-    Ok(client)
+    Ok(find_or_add(file.id, Some(&client)).unwrap_or(client))
+}
+
+/// This process's client for a cluster. If it has none, `new` becomes that.
+fn find_or_add(cluster: ClusterId, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
+    let here = Origin::here();
+    without_forks(|| {
+        let mut clients = CLIENTS.lock();
+        clients.retain(|(_, origin, client)| !origin.is_inherited() && client.strong_count() > 0);
+        let found = clients.iter().filter(|it| it.0 == cluster).find_map(|it| it.2.upgrade());
+        clients
+            .extend(new.filter(|_| found.is_none()).map(|it| (cluster, here, Arc::downgrade(it))));
+        found
+    })
 }

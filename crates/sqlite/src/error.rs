@@ -10,6 +10,10 @@ pub enum Error {
         "this process was silent for so long that another took its lock; retry the transaction"
     )]
     LockLost,
+    #[error(
+        "this connection belongs to the process that forked this one; open another in the child"
+    )]
+    Inherited,
     #[error("no cluster file is named; set ONECOPY_CLUSTER, or add `&cluster=FILE` to the URI")]
     NoCluster,
     #[error("`pool` in the URI: {0}")]

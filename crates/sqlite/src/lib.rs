@@ -14,3 +14,4 @@ mod error;
 mod ffi;
 mod lock;
 mod seat;
+mod shared;

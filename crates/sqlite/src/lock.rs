@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use onecopy_client::Volume;
 use onecopy_net::clock;
+use onecopy_process::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use onecopy_wire::Time;
-use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::control::{Holder, Level};
 use crate::error::{Error, Result};
@@ -49,8 +49,8 @@ impl Lock {
         let state = State { seat: Seat::new(volume)?, usage: Use::Unlocked };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
-        let keeper = thread::Builder::new().name("onecopy-lock".into());
-        Ok(Self { shared, keeper: Some(keeper.spawn(move || keep(&kept.0, &kept.1))?) })
+        let keeper = onecopy_process::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
+        Ok(Self { shared, keeper: Some(keeper?) })
     }
 
     pub fn seat(&self) -> MappedMutexGuard<'_, Seat> {
@@ -160,7 +160,7 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
     let mut state = state.lock();
     loop {
         match state.usage {
-            Use::Unlocked => changed.wait(&mut state),
+            Use::Unlocked => state = changed.wait(state),
             Use::Closed => return drop(state.seat.lower(false)),
             Use::Lingering(until) if clock::now() >= until => {
                 state.usage = Use::Unlocked;

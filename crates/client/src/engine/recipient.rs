@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::task::Waker;
 
+use onecopy_process::sync::Mutex;
 use onecopy_wire::Version;
-use parking_lot::Mutex;
 
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Error, Grant, Response, Result};

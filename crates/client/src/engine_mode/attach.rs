@@ -69,6 +69,7 @@ impl EngineVolume {
     /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
     /// Without it the volume stays attached, as after a crash, until another engine attaches.
     pub fn detach(&self) -> Result<()> {
+        self.volume.hub().check_origin()?;
         self.close();
         let Some(attachment) = self.attachment else { return Ok(()) };
         match self.volume.client().0.control.detach(&self.volume, attachment) {
@@ -142,5 +143,5 @@ fn wait_for(
 }
 
 fn standing(volume: &Volume) -> Option<Standing> {
-    volume.hub().with_engine(|engine| engine.standing())
+    volume.hub().with_own_engine(|engine| engine.standing()).flatten()
 }

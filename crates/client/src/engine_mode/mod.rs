@@ -88,7 +88,8 @@ impl EngineVolume {
     /// With shared access: whether the grant's buffer may answer a read that began before this
     /// call. If not, take the block again. No lock and no system call.
     pub fn holds(&self, grant: Grant) -> bool {
-        self.checker.holds(grant, self.volume.hub().lease_clock.now())
+        let hub = self.volume.hub();
+        !hub.is_inherited() && self.checker.holds(grant, hub.lease_clock.now())
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After
@@ -162,9 +163,9 @@ impl EngineVolume {
     fn give_up(&self, grant: Grant, reason: Reason, bytes: Option<&Block>) -> bool {
         let hub = self.volume.hub();
         let was_current =
-            hub.with_engine(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
+            hub.with_own_engine(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
         hub.send_soon();
-        was_current == Some(true)
+        was_current.flatten() == Some(true)
     }
 }
 

@@ -15,7 +15,7 @@ pub struct EngineQueue {
 }
 
 impl EngineQueue {
-    /// Starts a request. It fails only with [`crate::Error::QueueFull`].
+    /// Starts a request. It fails only with [`crate::Error::QueueFull`], or in a forked child.
     pub fn submit(&mut self, tag: u64, request: EngineRequest<'_>) -> Result<()> {
         self.queue.start(tag, || self.engine.prepare(request))
     }

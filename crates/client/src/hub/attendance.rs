@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use onecopy_net::{Waker, clock};
+use onecopy_process::fork::Origin;
+use onecopy_process::sync::Mutex;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
-use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
 /// How often the background thread looks in while the node is in use, and how long a queue's
@@ -38,6 +39,7 @@ struct Roll {
 }
 
 pub(super) struct Attendance {
+    origin: Origin,
     roll: Mutex<Roll>,
     background: Waker,
     sockets: Waker,
@@ -52,6 +54,7 @@ impl Attendance {
     pub fn new(background: Waker, sockets: Waker) -> io::Result<Self> {
         watch_sockets(&background, &sockets)?;
         Ok(Self {
+            origin: Origin::here(),
             roll: Mutex::new(Roll {
                 attendants: 0,
                 dependants: 0,
@@ -153,6 +156,9 @@ impl Attendant<'_> {
 
 impl Drop for Attendant<'_> {
     fn drop(&mut self) {
+        if self.attendance.origin.is_inherited() {
+            return;
+        }
         self.attendance.note_activity();
         let mut roll = self.attendance.roll.lock();
         roll.attendants -= 1;
@@ -167,6 +173,8 @@ pub(super) struct Dependant<'a>(&'a Attendance);
 
 impl Drop for Dependant<'_> {
     fn drop(&mut self) {
-        self.0.roll.lock().dependants -= 1;
+        if !self.0.origin.is_inherited() {
+            self.0.roll.lock().dependants -= 1;
+        }
     }
 }

@@ -18,15 +18,18 @@ use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
 use errands::Errands;
 use onecopy_net::{LeaseClock, Poller, Waker, clock, spin};
+use onecopy_process::fork::Origin;
+use onecopy_process::sync::{Mutex, MutexGuard};
 use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr, Time};
-use parking_lot::{Mutex, MutexGuard};
 pub(crate) use wait::{Waiter, cooperate};
 
 use crate::engine::{Engine, Recipient};
-use crate::{Driver, Options};
+use crate::{Driver, Error, Options, Result};
 
 pub(crate) struct Hub {
+    /// In a forked child, nothing else here may be locked, sent through or dropped.
+    origin: Origin,
     engine: Mutex<Engine>,
     errands: Errands,
     /// How many threads need the engine. Those that only poll give way to them.
@@ -59,6 +62,7 @@ impl Hub {
         let sentry = Poller::new(Duration::ZERO)?;
         watch_sockets(sentry.waker(), &sockets)?;
         Ok(Self {
+            origin: Origin::here(),
             lease_clock: engine.lease_clock(),
             engine: Mutex::new(engine),
             errands: Errands::default(),
@@ -75,8 +79,24 @@ impl Hub {
         })
     }
 
+    /// Whether this process only inherited it through `fork`.
+    #[inline]
+    pub fn is_inherited(&self) -> bool {
+        self.origin.is_inherited()
+    }
+
+    pub fn check_origin(&self) -> Result<()> {
+        if self.is_inherited() { Err(Error::Inherited) } else { Ok(()) }
+    }
+
+    /// As [`Self::with_engine`], unless it is inherited.
+    pub fn with_own_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> Option<R> {
+        (!self.is_inherited()).then(|| self.with_engine(work))
+    }
+
     /// Does something with the engine, and then wakes the callers whose operations that ended.
     pub fn with_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> R {
+        assert!(!self.is_inherited(), "a child must leave its parent's engine alone");
         let mut engine = self.lock();
         // They were called first.
         self.errands.submit(&mut engine);
@@ -101,6 +121,7 @@ impl Hub {
     /// Gets what was submitted on its way.
     pub fn send(&self) {
         match self.driver {
+            _ if self.is_inherited() => {}
             Driver::Caller => {
                 self.errands.ask_to_send();
                 if let Some(engine) = self.engine.try_lock() {
@@ -114,7 +135,9 @@ impl Hub {
 
     /// Has the background thread send, within milliseconds, what is being held back.
     pub fn send_soon(&self) {
-        self.attendance.note_activity();
+        if !self.is_inherited() {
+            self.attendance.note_activity();
+        }
     }
 
     /// Closes the engine, after which the background thread ends.
@@ -125,7 +148,8 @@ impl Hub {
 
     /// See [`Engine::trusted_until`].
     pub fn trusted_until(&self) -> Option<Time> {
-        Some(Time(self.trusted_until.load(Acquire))).filter(|&until| until != Time::NEVER)
+        Some(Time(self.trusted_until.load(Acquire)))
+            .filter(|&until| until != Time::NEVER && !self.is_inherited())
     }
 
     fn deadline(&self) -> Time {

@@ -4,12 +4,14 @@
 use std::convert::identity;
 use std::future::poll_fn;
 use std::ops::Range;
+use std::task::Poll;
 
 use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::{Prepared, Volume};
 use crate::engine::{Recipient, Remainder};
+use crate::hub::Hub;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Page, Request, Response, Result};
 
@@ -23,14 +25,15 @@ pub(super) enum Excess {
 }
 
 /// A call's results to come. If it is dropped first, operations that still wait never start.
-struct Outstanding {
+struct Outstanding<'a> {
+    hub: &'a Hub,
     mailbox: Option<Mailbox>,
     count: usize,
 }
 
-impl Outstanding {
-    fn new() -> Self {
-        Self { mailbox: Some(Mailbox::spare()), count: 0 }
+impl<'a> Outstanding<'a> {
+    fn new(hub: &'a Hub) -> Self {
+        Self { hub, mailbox: Some(Mailbox::spare()), count: 0 }
     }
 
     fn mailbox(&self) -> &Mailbox {
@@ -38,16 +41,20 @@ impl Outstanding {
     }
 
     async fn next(&mut self) -> Delivery {
-        let delivery = poll_fn(|context| self.mailbox().poll(context.waker())).await;
+        let delivery = poll_fn(|context| match self.hub.check_origin() {
+            Ok(()) => self.mailbox().poll(context.waker()),
+            Err(error) => Poll::Ready(Completion { tag: 0, result: Err(error) }.into()),
+        })
+        .await;
         self.count -= 1;
         delivery
     }
 }
 
-impl Drop for Outstanding {
+impl Drop for Outstanding<'_> {
     fn drop(&mut self) {
         match self.mailbox.take() {
-            Some(mailbox) if self.count == 0 => mailbox.recycle(),
+            Some(mailbox) if self.count == 0 && !self.hub.is_inherited() => mailbox.recycle(),
             mailbox => mailbox.iter().for_each(Mailbox::abandon),
         }
     }
@@ -63,7 +70,7 @@ impl Volume {
         mut finish: impl FnMut(Delivery),
     ) {
         let hub = self.hub();
-        let (mut outstanding, mut rest) = (Outstanding::new(), Vec::new());
+        let (mut outstanding, mut rest) = (Outstanding::new(hub), Vec::new());
         for (tag, request) in (0..).zip(requests) {
             let is_full = outstanding.count == hub.max_in_flight;
             match prepare(request) {
@@ -85,7 +92,7 @@ impl Volume {
         if !rest.is_empty() {
             outstanding.count += rest.len();
             let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0), rest);
-            hub.with_engine(|engine| engine.submit_remainder(rest));
+            hub.with_own_engine(|engine| engine.submit_remainder(rest));
         }
         if outstanding.count > 0 {
             hub.send();
@@ -122,7 +129,7 @@ impl Volume {
         let finish = |it: Delivery| completions.push(it.completion);
         self.run((requests, excess), |request| self.prepare(request), finish).await;
         completions.sort_unstable_by_key(|completion| completion.tag);
-        completions.into_iter().map(|completion| completion.result).collect()
+        completions.into_iter().map(|it| self.hub().check_origin().and(it.result)).collect()
     }
 
     pub(super) async fn fetch_all(
@@ -148,16 +155,17 @@ impl Volume {
     }
 
     pub(super) async fn discard_all(&self, blocks: Range<u64>) -> Result<()> {
+        self.hub().check_origin()?;
         if blocks.end > BlockAddr::MAX_BLOCKS {
             return Err(self.out_of_range(blocks.end - 1));
         } else if blocks.is_empty() {
             return Ok(());
         }
-        let mut outstanding = Outstanding::new();
+        let mut outstanding = Outstanding::new(self.hub());
         outstanding.count = 1;
         let range =
             Remainder::discards(Recipient::of_range(outstanding.mailbox()), self.id, blocks);
-        self.hub().with_engine(|engine| engine.submit_remainder(range));
+        self.hub().with_own_engine(|engine| engine.submit_remainder(range));
         self.hub().send();
         outstanding.next().await.completion.result.map(drop)
     }

@@ -55,8 +55,8 @@ impl Volume {
 
     /// Its size in blocks, as the node last heard. Zero once it is deleted.
     pub fn blocks(&self) -> u64 {
-        self.hub()
-            .with_engine(|engine| engine.volumes().by_id.get(&self.id).map_or(0, |v| v.blocks))
+        let blocks = |engine: &mut Engine| Some(engine.volumes().by_id.get(&self.id)?.blocks);
+        self.hub().with_own_engine(blocks).flatten().unwrap_or(0)
     }
 
     /// The node that it was opened through.
@@ -72,6 +72,9 @@ impl Volume {
 
     #[inline]
     fn hit(&self, block: u64) -> Option<Page> {
+        if self.hub().is_inherited() {
+            return None;
+        }
         let (version, bytes) =
             self.client.0.pool.hit(self.addr(block)?, self.hub().lease_clock.now())?;
         self.client.0.hits.mine().fetch_add(1, Relaxed);
@@ -89,7 +92,7 @@ impl Volume {
                     .has_room()
                     .then(|| engine.submit(addr, Operation::Read, Recipient::of_prefetch()))
             };
-            if hub.with_engine(read).is_none() {
+            if hub.with_own_engine(read).flatten().is_none() {
                 break;
             }
             taken += 1;
@@ -101,12 +104,15 @@ impl Volume {
     /// Evicts a block now, if it is cached, and so offers it to storage RAM.
     pub fn evict(&self, block: u64) {
         if let Some(addr) = self.addr(block) {
-            self.hub().with_engine(|engine| engine.drive(|node, io| node.evict(io, addr)));
+            self.hub().with_own_engine(|engine| engine.drive(|node, io| node.evict(io, addr)));
             self.hub().send_soon();
         }
     }
 
     pub(crate) fn prepare<'a>(&self, request: Request<'a>) -> Prepared<'a> {
+        if self.hub().is_inherited() {
+            return Prepared::Done(Err(Error::Inherited));
+        }
         self.record(request);
         if let Request::Read(block) | Request::Scan(block) = request
             && let Some(page) = self.hit(block)

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onecopy_process::sync::Mutex;
 use onecopy_protocol::runs::{Reach, Run};
 use onecopy_wire::Member;
-use parking_lot::Mutex;
 
 /// Shared by a server and its [`super::MapLink`].
 #[derive(Clone)]

@@ -1,9 +1,11 @@
 //! Looks up host names on other threads, so that a slow name server stalls no loop.
 
 use std::collections::HashSet;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{io, thread};
+
+use onecopy_process::thread;
 
 use crate::{NetError, Waker, socket};
 
@@ -25,7 +27,7 @@ impl Resolver {
     pub fn look_up(&mut self, address: &str, waker: &Waker) -> io::Result<()> {
         if !self.running.contains(address) {
             let (name, sender, waker) = (address.to_owned(), self.sender.clone(), waker.clone());
-            thread::Builder::new().name("resolver".to_owned()).spawn(move || {
+            thread::spawn("resolver", move || {
                 let result = socket::resolve(&name);
                 if sender.send((name, result)).is_ok() {
                     waker.wake();

@@ -17,9 +17,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use claims::Claims;
 pub(crate) use header::{Header, Label};
 use memmap2::{Advice, MmapOptions, MmapRaw};
+use onecopy_process::sync::Mutex;
 use onecopy_wire::{BLOCK_SIZE, Block};
 pub use page::Page;
-use parking_lot::Mutex;
 
 /// A pointer to one of an arena's headers, or to none.
 #[derive(Default)]

@@ -1,20 +1,19 @@
 //! The methods of an open database or journal.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::sync::Arc;
 use std::{ptr, slice};
 
 use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
-use parking_lot::Mutex;
 
-use super::{code, vfs};
+use super::{closing_code, code, vfs};
 use crate::control::{File, Level};
 use crate::database::Database;
-use crate::error::Error;
+use crate::error::{Error, Result};
+use crate::shared::SharedDatabase;
 
 pub struct Handle {
-    database: Arc<Mutex<Database>>,
+    database: SharedDatabase,
     file: File,
     /// Where SQLite keeps the connection that uses this file.
     connection: *const *mut sqlite3,
@@ -23,7 +22,7 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub fn new(database: Arc<Mutex<Database>>, file: File) -> Self {
+    pub fn new(database: SharedDatabase, file: File) -> Self {
         Self { database, file, connection: ptr::null(), pinned: Vec::new() }
     }
 }
@@ -67,6 +66,15 @@ unsafe fn handle<'a>(file: *mut sqlite3_file) -> &'a mut Handle {
     &mut (*file.cast::<OpenFile>()).handle
 }
 
+/// Does something with the database that `file` belongs to, and tells it which file that is.
+unsafe fn with<T>(
+    file: *mut sqlite3_file,
+    work: impl FnOnce(&mut Database, File) -> Result<T>,
+) -> Result<T> {
+    let Handle { database, file, .. } = handle(file);
+    work(&mut *database.lock()?, *file)
+}
+
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
     if handle.file == File::Database {
@@ -81,9 +89,8 @@ unsafe extern "C" fn read(
     size: c_int,
     offset: i64,
 ) -> c_int {
-    let Handle { database, file, .. } = handle(file);
     let into = slice::from_raw_parts_mut(into.cast(), size as usize);
-    match database.lock().read(*file, offset as u64, into) {
+    match with(file, |it, file| it.read(file, offset as u64, into)) {
         Ok(false) => SQLITE_IOERR_SHORT_READ,
         result => code(result.map(drop), SQLITE_IOERR_READ),
     }
@@ -95,24 +102,21 @@ unsafe extern "C" fn write(
     size: c_int,
     offset: i64,
 ) -> c_int {
-    let Handle { database, file, .. } = handle(file);
     let from = slice::from_raw_parts(from.cast(), size as usize);
-    code(database.lock().write(*file, offset as u64, from), SQLITE_IOERR_WRITE)
+    code(with(file, |it, file| it.write(file, offset as u64, from)), SQLITE_IOERR_WRITE)
 }
 
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, length: i64) -> c_int {
-    let Handle { database, file, .. } = handle(file);
-    code(database.lock().truncate(*file, length as u64), SQLITE_IOERR_TRUNCATE)
+    closing_code(with(file, |it, file| it.truncate(file, length as u64)), SQLITE_IOERR_TRUNCATE)
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
-    code(handle(file).database.lock().sync(), SQLITE_IOERR_FSYNC)
+    closing_code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
 }
 
 unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
-    let Handle { database, file, .. } = handle(file);
-    *length = database.lock().length(*file) as i64;
-    SQLITE_OK
+    let found = with(file, |it, file| Ok(it.length(file)));
+    closing_code(found.map(|found| *length = found as i64), SQLITE_IOERR_FSTAT)
 }
 
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -130,7 +134,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // SQLite's private pages would be second copies, so each transaction starts without any.
         sqlite3_db_release_memory(connection);
     }
-    code(handle(file).database.lock().lock.acquire(level), SQLITE_IOERR_LOCK)
+    code(with(file, |it, _| it.lock.acquire(level)), SQLITE_IOERR_LOCK)
 }
 
 /// A pragma that names no schema applies to every database, but only the main one may refuse it.
@@ -146,14 +150,16 @@ unsafe fn has_volume_as_main(connection: *mut sqlite3) -> bool {
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
-    code(handle(file).database.lock().unlock(level == SQLITE_LOCK_SHARED), SQLITE_IOERR_UNLOCK)
+    closing_code(with(file, |it, _| it.unlock(level == SQLITE_LOCK_SHARED)), SQLITE_IOERR_UNLOCK)
 }
 
 unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
-    let database = handle(file).database.lock();
-    let mut seat = database.lock.seat();
-    let refreshed = seat.refresh();
-    *is_reserved = c_int::from(seat.others().chain(seat.mine()).any(|it| it.owns_journal));
+    let refreshed = with(file, |database, _| {
+        let mut seat = database.lock.seat();
+        let refreshed = seat.refresh();
+        *is_reserved = c_int::from(seat.others().chain(seat.mine()).any(|it| it.owns_journal));
+        refreshed
+    });
     code(refreshed, SQLITE_IOERR_CHECKRESERVEDLOCK)
 }
 
@@ -168,7 +174,9 @@ unsafe extern "C" fn control(
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.
-        SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
+        SQLITE_FCNTL_SYNC if argument.is_null() => {
+            code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
+        }
         SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),
         SQLITE_FCNTL_PRAGMA => vet_pragma(&mut *argument.cast()),
         _ => SQLITE_NOTFOUND,
@@ -212,7 +220,7 @@ unsafe extern "C" fn fetch(
 ) -> c_int {
     let Handle { database, pinned, .. } = handle(file);
     *at = ptr::null_mut();
-    let page = database.lock().pin(offset as u64, size as usize);
+    let page = database.lock().and_then(|it| it.pin(offset as u64, size as usize));
     let lend = |page: Page| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);

@@ -8,7 +8,6 @@ mod file;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};
-use std::io::{self, Write};
 use std::{mem, ptr};
 
 use libsqlite3_sys::*;
@@ -50,6 +49,11 @@ unsafe extern "C" fn on_open(
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }
 
+/// As [`code`], for a call that closing a connection makes. A child that only exits says nothing.
+unsafe fn closing_code(result: Result<()>, otherwise: c_int) -> c_int {
+    if matches!(result, Err(Error::Inherited)) { otherwise } else { code(result, otherwise) }
+}
+
 /// The result code for a call. A VFS can return no text, so the cause goes to standard error.
 unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
     let error = match result {
@@ -65,7 +69,8 @@ unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
         _ => otherwise,
     };
     let message = format!("onecopy: {error}");
-    let _ = writeln!(io::stderr(), "{message}");
+    // Not through `io::stderr`, whose lock a fork may have left held.
+    let _ = rustix::io::write(rustix::stdio::stderr(), format!("{message}\n").as_bytes());
     sqlite3_log(code, c"%s".as_ptr(), CString::new(message).unwrap_or_default().as_ptr());
     code
 }

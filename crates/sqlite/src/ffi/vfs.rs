@@ -2,25 +2,26 @@
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
-use parking_lot::Mutex;
+use onecopy_process::fork::without_forks;
+use onecopy_process::sync::Mutex;
 
-use super::code;
 use super::file::{Handle, OpenFile};
+use super::{closing_code, code};
 use crate::connect;
 use crate::control::File;
 use crate::database::Database;
 use crate::error::{Error, Result};
+use crate::shared::SharedDatabase;
 
 pub const NAME: &CStr = c"onecopy";
 
 /// The open databases, by the address of their journal's name. SQLite passes that same pointer
 /// whenever it means the journal, which tells two connections to one volume apart.
-static BY_JOURNAL: Mutex<Vec<(usize, Arc<Mutex<Database>>)>> = Mutex::new(Vec::new());
+static BY_JOURNAL: Mutex<Vec<(usize, SharedDatabase)>> = Mutex::new(Vec::new());
 
 pub unsafe fn create() -> *mut sqlite3_vfs {
     let local = sqlite3_vfs_find(ptr::null());
@@ -38,12 +39,14 @@ pub unsafe fn create() -> *mut sqlite3_vfs {
     }))
 }
 
-pub fn forget(database: &Arc<Mutex<Database>>) {
-    BY_JOURNAL.lock().retain(|(_, open)| !Arc::ptr_eq(open, database));
+pub fn forget(database: &SharedDatabase) {
+    without_forks(|| BY_JOURNAL.lock().retain(|(_, open)| !open.is(database)));
 }
 
-fn database_of(journal: *const c_char) -> Option<Arc<Mutex<Database>>> {
-    BY_JOURNAL.lock().iter().find(|it| it.0 == journal.addr()).map(|it| Arc::clone(&it.1))
+fn database_of(journal: *const c_char) -> Option<SharedDatabase> {
+    without_forks(|| {
+        BY_JOURNAL.lock().iter().find(|it| it.0 == journal.addr()).map(|it| it.1.clone())
+    })
 }
 
 unsafe extern "C" fn open(
@@ -78,9 +81,9 @@ unsafe fn open_database(name: *const c_char) -> Result<Handle> {
         (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy())
     };
     let client = connect::client(parameter(c"cluster").as_deref(), parameter(c"pool").as_deref())?;
-    let database = Database::open(client, &volume_of(name))?;
-    let database = Arc::new(Mutex::new(database));
-    BY_JOURNAL.lock().push((sqlite3_filename_journal(name).addr(), Arc::clone(&database)));
+    let database = SharedDatabase::new(Database::open(client, &volume_of(name))?);
+    let entry = (sqlite3_filename_journal(name).addr(), database.clone());
+    without_forks(|| BY_JOURNAL.lock().push(entry));
     Ok(Handle::new(database, File::Database))
 }
 
@@ -92,17 +95,17 @@ unsafe fn refuse_unlocked_reads(name: *const c_char) -> Result<()> {
     setting.map_or(Ok(()), |it| Err(Error::Unlocked(it.to_string_lossy().into())))
 }
 
-fn open_journal(database: Arc<Mutex<Database>>, flags: c_int) -> Result<Handle> {
+fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
     // A writer that died before it touched the database may have left one.
     if flags & SQLITE_OPEN_CREATE != 0 {
-        database.lock().truncate(File::Journal, 0)?;
+        database.lock()?.truncate(File::Journal, 0)?;
     }
     Ok(Handle::new(database, File::Journal))
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
-    let emptied = database_of(name).map_or(Ok(()), |it| it.lock().truncate(File::Journal, 0));
-    code(emptied, SQLITE_IOERR_DELETE)
+    let emptied = database_of(name).map_or(Ok(()), |it| it.lock()?.truncate(File::Journal, 0));
+    closing_code(emptied, SQLITE_IOERR_DELETE)
 }
 
 unsafe extern "C" fn access(
@@ -111,12 +114,12 @@ unsafe extern "C" fn access(
     _: c_int,
     exists: *mut c_int,
 ) -> c_int {
-    *exists = c_int::from(match database_of(name) {
-        Some(database) => database.lock().length(File::Journal) > 0,
+    let found = match database_of(name) {
+        Some(database) => database.lock().map(|it| it.length(File::Journal) > 0),
         // A journal whose super-journal is gone counts as committed. None such ever commits here.
-        None => CStr::from_ptr(name).to_bytes().starts_with(b"/"),
-    });
-    SQLITE_OK
+        None => Ok(CStr::from_ptr(name).to_bytes().starts_with(b"/")),
+    };
+    closing_code(found.map(|found| *exists = found.into()), SQLITE_IOERR_ACCESS)
 }
 
 /// Gives `VOLUME:NUMBER`, never the same twice. Connections with one path may share a cache, in which

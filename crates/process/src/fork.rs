@@ -1,0 +1,137 @@
+//! Tells a forked child what it has only inherited, and takes its parent's connections from it.
+//!
+//! A child has one of its parent's threads, and shares its sockets and epoll sets. Whatever it
+//! inherited may be locked for good or half changed, so it must be neither used nor dropped.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+
+use memmap2::MmapMut;
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::sync::Mutex;
+
+/// A file's device and inode.
+type FileId = (u64, u64);
+
+/// By descriptor, the connection that it last stood for. A fork holds this lock.
+static CONNECTIONS: Mutex<Vec<Option<FileId>>> = Mutex::new(Vec::new());
+/// Points to this process's number, which is zero until it is asked for.
+static MARK: AtomicPtr<AtomicU64> = AtomicPtr::new((&raw const PLAIN_MARK).cast_mut());
+static PLAIN_MARK: AtomicU64 = AtomicU64::new(0);
+/// A child counts on from here, so its number is none of its ancestors'. A pid could be.
+static LAST_NUMBER: AtomicU64 = AtomicU64::new(0);
+/// Set in a child, which must not install them twice if the fork interrupted that.
+static HAS_HANDLERS: AtomicBool = AtomicBool::new(false);
+
+/// The process that made something.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    mark: &'static AtomicU64,
+    number: u64,
+}
+
+impl Origin {
+    /// This process. Only the first call takes a lock or makes a system call.
+    pub fn here() -> Self {
+        watch_forks();
+        let mark = mark();
+        if mark.load(Relaxed) == 0 {
+            let _ =
+                mark.compare_exchange(0, LAST_NUMBER.fetch_add(1, Relaxed) + 1, Relaxed, Relaxed);
+        }
+        Self { mark, number: mark.load(Relaxed) }
+    }
+
+    /// Whether this is another process, forked since. No lock and no system call.
+    #[inline]
+    pub fn is_inherited(self) -> bool {
+        self.mark.load(Relaxed) != self.number
+    }
+}
+
+/// Holds forks up during brief `work`, so that no child inherits a lock that it takes. The work
+/// must not dial, or call this again.
+pub fn without_forks<T>(work: impl FnOnce() -> T) -> T {
+    watch_forks();
+    let _no_forks = CONNECTIONS.lock();
+    work()
+}
+
+/// Opens a socket that no child will have. So the other end sees it close when this process dies.
+pub fn private_socket(open: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<OwnedFd> {
+    watch_forks();
+    let mut connections = CONNECTIONS.lock();
+    let socket = open()?;
+    let index = socket.as_raw_fd() as usize;
+    if connections.len() <= index {
+        connections.resize(index + 1, None);
+    }
+    connections[index] = file_id(socket.as_raw_fd());
+    Ok(socket)
+}
+
+fn mark() -> &'static AtomicU64 {
+    // SAFETY: it points to a static, or to a page that is never unmapped.
+    unsafe { &*MARK.load(Acquire) }
+}
+
+fn watch_forks() {
+    static mut ONCE: libc::pthread_once_t = libc::PTHREAD_ONCE_INIT;
+    // SAFETY: only this call touches `ONCE`. Unlike Rust's, it recovers from a fork in its midst.
+    unsafe { libc::pthread_once(&raw mut ONCE, install) };
+}
+
+extern "C" fn install() {
+    if HAS_HANDLERS.load(Relaxed) {
+        return;
+    }
+    // The kernel wipes this page even for a bare `clone`, which runs no handler.
+    if let Ok(mut page) = MmapMut::map_anon(size_of::<AtomicU64>()) {
+        // SAFETY: the page is ours, and zeros are a valid mark.
+        unsafe { libc::madvise(page.as_mut_ptr().cast(), page.len(), libc::MADV_WIPEONFORK) };
+        MARK.store(page.as_mut_ptr().cast(), Release);
+        std::mem::forget(page);
+    }
+    // SAFETY: the handlers allocate nothing, and take no lock but their own.
+    unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) };
+}
+
+extern "C" fn before_fork() {
+    std::mem::forget(CONNECTIONS.lock());
+}
+
+extern "C" fn in_parent() {
+    // SAFETY: this thread has just locked it.
+    unsafe { CONNECTIONS.force_unlock() };
+}
+
+extern "C" fn in_child() {
+    mark().store(0, Relaxed);
+    HAS_HANDLERS.store(true, Relaxed);
+    in_parent();
+    // The numbers stay taken, so that whatever still names one cannot reach another file.
+    let stand_in = eventfd(0, EventfdFlags::CLOEXEC);
+    for (descriptor, id) in (0..).zip(CONNECTIONS.lock().iter_mut()) {
+        if id.take().is_some_and(|id| file_id(descriptor) == Some(id)) {
+            // SAFETY: it is still the parent's connection, whose owner never runs here.
+            unsafe {
+                match &stand_in {
+                    Ok(stand_in) => libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC),
+                    Err(_) => libc::close(descriptor),
+                }
+            };
+        }
+    }
+}
+
+fn file_id(descriptor: RawFd) -> Option<FileId> {
+    let mut status = std::mem::MaybeUninit::<libc::stat>::uninit();
+    // SAFETY: any number may be asked about, and success fills `status`.
+    let status = unsafe {
+        (libc::fstat(descriptor, status.as_mut_ptr()) == 0).then(|| status.assume_init())?
+    };
+    Some((status.st_dev, status.st_ino))
+}
