@@ -78,6 +78,8 @@ pub enum Fault {
     OldDisk(usize),
     /// Cuts a server's power, and gives it an empty disk.
     EmptyDisk(usize),
+    /// Starts a copy of a server's disk on [`Host::Clone`], with the same address or another.
+    CloneDisk(usize, bool),
     /// An operator stops a server and declares it lost, accepting no loss of data.
     DeclareLost(usize),
     /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
@@ -123,7 +125,8 @@ impl Sim {
             ];
             ends.into_iter().try_for_each(|end| self.apply(end))?;
         }
-        self.apply(Fault::Rejoin(Host::Coordinators))
+        self.apply(Fault::Rejoin(Host::Coordinators))?;
+        self.remove_clone()
     }
 
     /// Whether a proposal of this server is on its way to the coordinators.
@@ -133,7 +136,7 @@ impl Sim {
 
     /// Whether every shard of a server would keep a current disk without this one.
     pub(crate) fn can_spare_disk(&self, server: usize) -> bool {
-        !self.is_proposing(server) && self.resting_on(server).is_empty()
+        self.cloned.is_none() && !self.is_proposing(server) && self.resting_on(server).is_empty()
     }
 
     /// The shards of a server that have no current disk elsewhere.
@@ -188,6 +191,7 @@ impl Sim {
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
+            Fault::CloneDisk(at, has_same_address) => self.clone_disk(at, has_same_address)?,
             Fault::DeclareLost(at) => self.declare_lost(at, false)?,
             Fault::WriteOff(at) => self.declare_lost(at, true)?,
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
@@ -216,7 +220,11 @@ impl Sim {
         match host {
             Host::Server(server) => self.servers[server].start(&mut self.world),
             Host::Node(node) => self.nodes[node].start(&mut self.world),
+            Host::Clone => self.start_clone(),
             Host::Coordinators => return Ok(()),
+        }
+        if self.cloned.is_some() && !self.seek_admission(host, true)? {
+            return Ok(());
         }
         let first_tick = self.world.dice.up_to(TICK);
         self.world.wake(host, first_tick, Input::Tick);
@@ -231,6 +239,7 @@ impl Sim {
                 self.nodes[node].stop();
                 self.callers.orphan(node);
             }
+            Host::Clone => self.stop_clone(),
             Host::Coordinators => {}
         }
     }

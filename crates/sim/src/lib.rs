@@ -6,6 +6,7 @@
 
 mod callers;
 mod check;
+mod clones;
 mod config;
 mod dice;
 mod faults;

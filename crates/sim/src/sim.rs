@@ -9,6 +9,7 @@ use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use crate::callers::Callers;
 use crate::check::Verdict;
+use crate::clones::Cloned;
 use crate::config::Config;
 use crate::faults::Fault;
 use crate::model::node::NodeHost;
@@ -21,6 +22,7 @@ pub struct Sim {
     pub(crate) world: World,
     pub(crate) servers: Vec<ServerHost>,
     pub(crate) nodes: Vec<NodeHost>,
+    pub(crate) cloned: Option<Cloned>,
     pub(crate) callers: Callers,
     /// The versions of blocks that were damaged on some disk.
     pub(crate) damaged: Vec<(BlockAddr, Version)>,
@@ -40,6 +42,7 @@ impl Sim {
             servers: (0..config.servers).map(ServerHost::new).collect(),
             nodes: (0..config.nodes).map(NodeHost::new).collect(),
             world: World::new(config),
+            cloned: None,
             callers: Callers::default(),
             damaged: Vec::new(),
             ruined: Vec::new(),
@@ -123,6 +126,7 @@ impl Sim {
                 match process.host {
                     Host::Server(at) => self.servers[at].on_packet(&mut self.world, end, packet),
                     Host::Node(at) => self.nodes[at].on_packet(&mut self.world, end, packet),
+                    Host::Clone => self.on_clone_packet(end, packet),
                     Host::Coordinators => unreachable!("nobody dials them"),
                 }
                 self.after_step(process.host)
@@ -143,12 +147,16 @@ impl Sim {
         if matches!(input, Input::Tick) {
             let delay = TICK + self.world.dice.up_to(TICK / 10);
             self.world.wake(host, delay, Input::Tick);
+            if !self.seek_admission(host, false)? {
+                return Ok(());
+            }
         }
         match (host, input) {
             (Host::Server(server), input) => {
                 let changed = self.servers[server].on_input(&mut self.world, input);
                 changed.into_iter().try_for_each(|addr| self.check_saved(addr))?;
             }
+            (Host::Clone, input) => self.on_clone_input(input),
             (Host::Node(node), Input::Call) => return self.call_at_random(node),
             (Host::Node(node), Input::Map(update)) => {
                 self.nodes[node].drive(&mut self.world, |it, io| it.on_map(io, (*update).clone()));
@@ -175,6 +183,7 @@ impl Sim {
                     self.judge(node, id, outcome)?;
                 }
             }
+            Host::Clone => return self.after_clone_step(),
             Host::Coordinators => return Ok(()),
         }
         self.check_engines()?;

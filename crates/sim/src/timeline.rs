@@ -23,6 +23,8 @@ pub enum Host {
     Node(usize),
     /// All the coordinators, as one.
     Coordinators,
+    /// A spare machine, for a copy of another.
+    Clone,
 }
 
 impl From<ServerId> for Host {
@@ -37,6 +39,7 @@ impl fmt::Debug for Host {
             Self::Server(index) => write!(f, "s{index}"),
             Self::Node(index) => write!(f, "n{index}"),
             Self::Coordinators => f.write_str("map"),
+            Self::Clone => f.write_str("clone"),
         }
     }
 }

@@ -58,7 +58,11 @@ impl World {
             history: History::default(),
             ledger: Ledger::new(config.server.fence),
             verdict: Ok(()),
-            machines: config.hosts().chain([Host::Coordinators]).map(|_| <_>::default()).collect(),
+            machines: config
+                .hosts()
+                .chain([Host::Coordinators, Host::Clone])
+                .map(|_| <_>::default())
+                .collect(),
             config,
         }
     }
@@ -77,6 +81,7 @@ impl World {
             Host::Server(index) => index,
             Host::Node(index) => self.config.servers + index,
             Host::Coordinators => self.config.servers + self.config.nodes,
+            Host::Clone => self.config.servers + self.config.nodes + 1,
         }
     }
 
@@ -104,6 +109,10 @@ impl World {
         self.retransmit();
     }
 
+    pub fn share_clock(&mut self, from: Host, to: Host) {
+        self.machine_mut(to).clock = self.machine(from).clock;
+    }
+
     /// Ends the process. Only a machine that keeps its power tells the far ends.
     pub fn halt(&mut self, host: Host, powered: bool) {
         let machine = self.machine_mut(host);
@@ -111,6 +120,7 @@ impl World {
         machine.powered &= powered;
         machine.waiting.clear();
         self.ledger.died(host);
+        self.coordinators.unbar(host);
         for end in self.network.ends_of(host) {
             if powered {
                 self.close(end);
@@ -174,6 +184,10 @@ impl World {
 
     pub fn observe(&mut self, host: Host, event: CopyEvent) {
         self.trace(host, format_args!("{event:?}"));
+        // No caller can read what a clone holds.
+        if host == Host::Clone {
+            return;
+        }
         let verdict = self.ledger.observe(host, event, self.timeline.now(), &self.history);
         if self.verdict.is_ok() {
             self.verdict = verdict;

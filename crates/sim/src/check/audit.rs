@@ -109,7 +109,7 @@ impl Sim {
                 _ => FramePage::default(),
             },
             Host::Node(node) => self.nodes[node].inspect(self.world.clock(host), scope),
-            Host::Coordinators => FramePage::default(),
+            Host::Coordinators | Host::Clone => FramePage::default(),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Coordinators {
     past: Vec<Rc<MapUpdate>>,
     /// Watchers that have missed an update.
     behind: BTreeSet<Host>,
+    /// Processes that they neither tell nor hear, as another has taken their server's name.
+    barred: BTreeSet<Host>,
     in_flight: BTreeMap<Host, usize>,
     orders: u64,
     /// Calls that have reached them.
@@ -51,6 +53,7 @@ impl Coordinators {
             state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
             past: Vec::new(),
             behind: BTreeSet::new(),
+            barred: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             orders: 0,
             calls: 0,
@@ -69,6 +72,18 @@ impl Coordinators {
         self.state.map()
     }
 
+    pub fn bar(&mut self, host: Host) {
+        self.barred.insert(host);
+    }
+
+    pub fn unbar(&mut self, host: Host) {
+        self.barred.remove(&host);
+    }
+
+    pub fn is_barred(&self, host: Host) -> bool {
+        self.barred.contains(&host)
+    }
+
     /// Whether a proposal of this host may still change the map.
     pub fn awaits(&self, host: Host) -> bool {
         self.in_flight.get(&host).is_some_and(|&count| count > 0)
@@ -84,7 +99,9 @@ impl Coordinators {
 
 impl World {
     pub fn reaches_map(&self, host: Host) -> bool {
-        self.is_awake(Host::Coordinators) && !self.network.is_cut(Host::Coordinators, host)
+        self.is_awake(Host::Coordinators)
+            && !self.network.is_cut(Host::Coordinators, host)
+            && !self.coordinators.is_barred(host)
     }
 
     pub fn propose(&mut self, host: Host, proposals: &[Proposal]) {
@@ -92,7 +109,9 @@ impl World {
         self.machine_mut(host).sent += 1;
         let is_change = |proposal: &&Proposal| matches!(proposal.change, Change::Members { .. });
         self.coordinators.proposed += proposals.iter().filter(is_change).count() as u64;
-        let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
+        let lost = self.network.is_cut(host, Host::Coordinators)
+            || self.coordinators.is_barred(host)
+            || self.mishap();
         if let (Some(process), false) = (self.process(host), lost) {
             *self.coordinators.in_flight.entry(host).or_default() += 1;
             let delay = self.map_delay();
@@ -124,7 +143,8 @@ impl World {
         self.coordinators.applied += update.shards.len() as u64;
         self.coordinators.past.push(Rc::new(update));
         let newest = self.coordinators.past.len() - 1;
-        for host in self.config.hosts() {
+        let clone = self.machine(Host::Clone).running.then_some(Host::Clone);
+        for host in self.config.hosts().chain(clone) {
             self.tell(host, &self.coordinators.past[newest].clone());
             if self.mishap() {
                 let stale = self.coordinators.past[self.dice.below(newest + 1)].clone();

@@ -63,8 +63,14 @@ impl Links {
         world.close(end);
     }
 
+    /// Forgets every connection without a word to its far end. Returns what they were.
+    pub fn lose_all(&mut self) -> Vec<(End, Role)> {
+        self.peers.clear();
+        self.roles.drain().collect()
+    }
+
     /// Dials the partners that have no link.
-    pub fn redial(&mut self, world: &mut World, me: Member) {
+    pub fn redial(&mut self, world: &mut World, host: Host, me: Member) {
         let now = world.timeline.now();
         let is_due = |&(peer, &last): &(&ServerId, &Time)| match self.peers.get(peer) {
             None => now - last >= DIAL_GAP,
@@ -74,7 +80,7 @@ impl Links {
             self.dialled.range(me.server..).filter(is_due).map(|(&peer, _)| peer).collect();
         for peer in due {
             self.dialled.insert(peer, now);
-            let end = world.dial(me.server.into(), peer.into(), Caller::Server(me));
+            let end = world.dial(host, peer.into(), Caller::Server(me));
             self.assign(world, end, Role::Dialling(peer));
         }
     }

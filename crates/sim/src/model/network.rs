@@ -182,7 +182,7 @@ impl World {
     }
 
     pub fn isolate(&mut self, host: Host) {
-        for other in self.config.hosts().chain([Host::Coordinators]) {
+        for other in self.config.hosts().chain([Host::Coordinators, Host::Clone]) {
             self.network.cuts.extend([(host, other), (other, host)]);
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::disk::Loaded;
+use onecopy_protocol::runs::{Reach, Run};
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::inspect::{Answer, Query};
@@ -20,7 +21,10 @@ const CRAWL: Duration = Duration::from_millis(900);
 
 pub struct ServerHost {
     id: ServerId,
-    running: Option<(Member, Server)>,
+    host: Host,
+    /// What its own cluster file calls it.
+    address: String,
+    running: Option<(Run, Server)>,
     links: Links,
     pub disk: SimDisk,
     /// The runs that have used this very disk.
@@ -41,6 +45,8 @@ impl ServerHost {
     pub fn new(index: usize) -> Self {
         Self {
             id: ServerId(index as u32),
+            host: Host::Server(index),
+            address: index.to_string(),
             running: None,
             links: Links::default(),
             disk: SimDisk::default(),
@@ -56,20 +62,44 @@ impl ServerHost {
     }
 
     pub fn member(&self) -> Option<Member> {
-        self.running.as_ref().map(|(member, _)| *member)
+        self.running.as_ref().map(|(run, _)| run.member)
+    }
+
+    pub fn id(&self) -> ServerId {
+        self.id
+    }
+
+    pub fn run(&self) -> &Run {
+        &self.running.as_ref().expect("it runs").0
+    }
+
+    /// The same server on the spare machine, with what is durable on this one's disk.
+    pub fn clone_disk(&self, has_same_address: bool) -> Self {
+        let address = if has_same_address { self.address.clone() } else { "elsewhere".into() };
+        let disk = SimDisk::holding(self.disk.durable.clone());
+        Self { host: Host::Clone, address, disk, ..Self::new(self.id.0 as usize) }
+    }
+
+    /// Goes on running on the spare machine, where every connection that it had is reset.
+    pub fn resume_as_clone(&mut self, world: &mut World) {
+        (self.host, self.syncing) = (Host::Clone, false);
+        for (end, role) in self.links.lose_all() {
+            self.on_closed(world, end, Some(role));
+        }
     }
 
     pub fn start(&mut self, world: &mut World) {
         let me = Member { server: self.id, incarnation: Incarnation(world.dice.any()) };
         let (map, settings) = (world.coordinators.map().clone(), world.config.server);
         let arena = Box::new(vec![0; world.config.ram_blocks * BLOCK_SIZE]);
-        let (host, now) = (self.id.into(), world.clock(self.id.into()));
+        let (host, now) = (self.host, world.clock(self.host));
         world.trace(host, format_args!("runs as {:?}", Short(Some(me))));
         let net = &mut ServerWires { host, world, links: &mut self.links };
         let io = &mut ServerIo { now, net, disk: &mut self.disk };
         let server = Server::new(io, me, &map, settings, arena);
         self.disk_users.push(me.incarnation);
-        self.running = Some((me, server));
+        let since = Some(world.timeline.now().0);
+        self.running = Some((Run { since, ..Run::starting(me, self.address.clone()) }, server));
     }
 
     pub fn leave(&mut self, world: &mut World) {
@@ -81,7 +111,7 @@ impl ServerHost {
     }
 
     pub fn has_left(&self, world: &World) -> bool {
-        self.running.as_ref().is_some_and(|(_, it)| it.has_left(world.clock(self.id.into())))
+        self.running.as_ref().is_some_and(|(_, it)| it.has_left(world.clock(self.host)))
     }
 
     /// Loses the process, and any tail of what it had not synced.
@@ -101,12 +131,12 @@ impl ServerHost {
     pub fn resume_disk(&mut self, world: &mut World) {
         (self.reads_stall, self.syncs_stall, self.crawls) = (false, false, false);
         for input in self.stalled.drain(..) {
-            world.wake(self.id.into(), Duration::ZERO, input);
+            world.wake(self.host, Duration::ZERO, input);
         }
     }
 
     pub fn ask(&mut self, world: &mut World, query: &Query) -> Option<Answer> {
-        self.running.as_mut()?.1.note_dialled();
+        self.note_reach(Reach::Others);
         self.drive(world, |server, io| server.inspect(io, query))
     }
 
@@ -116,7 +146,7 @@ impl ServerHost {
             Input::Synced(_) if self.syncs_stall => self.stalled.push(input),
             Input::Loaded(_) if self.reads_stall => self.stalled.push(input),
             Input::Synced(ticket) => {
-                world.trace(self.id.into(), format_args!("synced {ticket:?}"));
+                world.trace(self.host, format_args!("synced {ticket:?}"));
                 let changed = self.disk.sync(ticket);
                 self.syncing = false;
                 self.drive(world, |server, io| server.on_durable(io, ticket));
@@ -129,7 +159,7 @@ impl ServerHost {
             Input::Tick => {
                 self.drive(world, |server, io| server.tick(io));
                 if let Some(me) = self.member() {
-                    self.links.redial(world, me);
+                    self.links.redial(world, self.host, me);
                 }
             }
             Input::Call => unreachable!("only nodes have callers"),
@@ -138,17 +168,12 @@ impl ServerHost {
     }
 
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
-        let (host, from) = (Host::from(self.id), world.network.host_of(end.far()));
+        let (host, from) = (self.host, world.network.host_of(end.far()));
         let role = self.links.role(end);
         let Packet::Frame(bytes) = packet else {
             world.trace(host, format_args!("<- {from:?} closed"));
             self.links.close(world, end);
-            self.drive(world, |server, io| match role {
-                Some(Role::Node) => server.on_node_down(io, end.into()),
-                Some(Role::Peer(peer)) => server.on_peer_down(io, peer),
-                Some(Role::Dialling(_)) | None => {}
-            });
-            return;
+            return self.on_closed(world, end, role);
         };
         match role {
             None => self.greet(world, end, decode::<Hello>(&bytes).caller),
@@ -173,26 +198,42 @@ impl ServerHost {
     pub fn start_disk_work(&mut self, world: &mut World) -> Verdict {
         for tag in self.disk.new_reads.drain(..) {
             let delay = world.dice.around(world.config.read_delay);
-            world.wake(self.id.into(), delay, Input::Loaded(tag));
+            world.wake(self.host, delay, Input::Loaded(tag));
         }
         if !self.syncing && self.disk.unsynced() > 0 {
             self.syncing = true;
             let records = 1 + world.dice.most_of(self.disk.unsynced() - 1);
             let delay = world.dice.around(world.config.sync_delay);
             let (records, delay) = if self.crawls { (1, CRAWL) } else { (records, delay) };
-            world.wake(self.id.into(), delay, Input::Synced(self.disk.ticket_after(records)));
+            world.wake(self.host, delay, Input::Synced(self.disk.ticket_after(records)));
         }
         self.disk.verdict.take().unwrap_or(Ok(()))
     }
 
+    fn note_reach(&mut self, reach: Reach) {
+        if let Some((run, server)) = &mut self.running {
+            run.reach = run.reach.max(reach);
+            server.note_dialled();
+        }
+    }
+
+    fn on_closed(&mut self, world: &mut World, end: End, role: Option<Role>) {
+        self.drive(world, |server, io| match role {
+            Some(Role::Node) => server.on_node_down(io, end.into()),
+            Some(Role::Peer(peer)) => server.on_peer_down(io, peer),
+            Some(Role::Dialling(_)) | None => {}
+        });
+    }
+
     fn greet(&mut self, world: &mut World, end: End, caller: Caller) {
-        let (_, server) = self.running.as_mut().expect("it runs");
+        let (_, server) = self.running.as_ref().expect("it runs");
         if let Caller::Server(Member { server: peer, .. }) = caller
             && !(self.links.expects(peer) && server.may_link(peer))
         {
             return self.links.close(world, end);
         }
-        server.note_dialled();
+        let is_node = matches!(caller, Caller::Node { .. });
+        self.note_reach(if is_node { Reach::Nodes } else { Reach::Others });
         world.send(end, &Greeting::Welcome(self.member().expect("it runs")));
         match caller {
             Caller::Server(peer) => self.link_up(world, end, peer),
@@ -209,14 +250,14 @@ impl ServerHost {
     }
 
     fn link_up(&mut self, world: &mut World, end: End, peer: Member) {
-        world.trace(self.id.into(), format_args!("linked to {:?}", Short(Some(peer))));
+        world.trace(self.host, format_args!("linked to {:?}", Short(Some(peer))));
         self.links.assign(world, end, Role::Peer(peer.server));
         self.drive(world, |server, io| server.on_peer_up(io, peer));
     }
 
     fn finish_read(&mut self, world: &mut World, tag: u64) {
         let cell = self.disk.finish_read(tag);
-        world.trace(self.id.into(), format_args!("loaded {tag}: {cell:?}"));
+        world.trace(self.host, format_args!("loaded {tag}: {cell:?}"));
         let bytes = cell.stamp.map(|stamp| stamp.block());
         let loaded = match &bytes {
             _ if cell.damaged => Loaded::Damaged,
@@ -232,7 +273,7 @@ impl ServerHost {
         event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
     ) -> Option<T> {
         let (_, server) = self.running.as_mut()?;
-        let (host, now) = (self.id.into(), world.clock(self.id.into()));
+        let (host, now) = (self.host, world.clock(self.host));
         let net = &mut ServerWires { host, world, links: &mut self.links };
         Some(event(server, &mut ServerIo { now, net, disk: &mut self.disk }))
     }

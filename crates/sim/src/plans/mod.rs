@@ -1,6 +1,7 @@
 //! What a seed does: it draws a cluster, a load and a plan of faults, and ends with a full audit.
 
 mod attachments;
+mod clones;
 mod lost_disks;
 pub mod scale;
 mod single;
@@ -24,6 +25,8 @@ use crate::{Config, Load, Op, Sim};
 pub enum Plan {
     /// No faults. No call may fail, and the map may not change.
     Quiet,
+    /// A clone of a server runs beside it. No call may fail, and the map may not change.
+    Cloned,
     /// One server fails at a time. No call may fail or wait for over 5 s.
     Single,
     /// Any faults at once, but every shard keeps a current disk.
@@ -53,6 +56,7 @@ impl Plan {
             0 | 1 if seed >= Self::FIRST_WITH_MOVES => Self::Upkeep,
             _ if seed >= Self::FIRST_WITH_MOVES => Self::MovingStorm,
             _ if seed >= Self::FIRST_WITH_ENGINES => Self::Attachments,
+            0 if seed % 20 == 10 => Self::Cloned,
             0 => Self::Quiet,
             1 | 2 => Self::Single,
             3 => Self::LostDisks,
@@ -112,9 +116,10 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
     }
     let run = || {
-        let mut sim = Sim::boot(config)?;
+        let mut sim = Sim::boot(config.clone())?;
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
+            Plan::Cloned => clones::run(&mut sim, dice, config, &load)?,
             Plan::Single => single::run(&mut sim, dice, &load)?,
             Plan::Attachments => {
                 let moves: &[_] = if seed >= Plan::FIRST_WITH_BOTH { &storm::MOVES } else { &[] };

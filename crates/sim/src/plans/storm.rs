@@ -27,10 +27,11 @@ pub enum Kind {
     Drain,
     Leave,
     Garbling,
+    Cloning,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
-const KINDS: [(Kind, u32, Option<Failure>); 17] = [
+const KINDS: [(Kind, u32, Option<Failure>); 18] = [
     (Kind::Restart, 10, None),
     (Kind::Blackout, 2, None),
     (Kind::Pause, 8, None),
@@ -43,6 +44,7 @@ const KINDS: [(Kind, u32, Option<Failure>); 17] = [
     (Kind::FullDisk, 2, Some(Failure::DiskFull)),
     (Kind::Damage, 4, Some(Failure::Corrupt)),
     (Kind::DiskSwap, 6, Some(Failure::DiskBehind)),
+    (Kind::Cloning, 4, Some(Failure::DiskBehind)),
     (Kind::DeclaredLost, 2, None),
     (Kind::MapTrouble, 4, None),
     (Kind::VolumeDeletion, 1, Some(Failure::UnknownVolume)),
@@ -132,7 +134,17 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             one(dice.pick(&[OldDisk(at), OldDisk(at), EmptyDisk(at)]), Start(server))
         }
         Kind::DeclaredLost if sim.can_spare_disk(at) => one(DeclareLost(at), Start(server)),
-        Kind::DiskSwap | Kind::DeclaredLost => (vec![BackUp(at)], vec![]),
+        Kind::Cloning if sim.can_spare_disk(at) => {
+            let (away, back) = dice.pick(&[
+                (Thaw(server), Thaw(server)),
+                (Freeze(server), Thaw(server)),
+                (Crash(server), Start(server)),
+                (Isolate(server), Rejoin(server)),
+                (Cut(server, Host::Coordinators), Rejoin(server)),
+            ]);
+            (vec![away, CloneDisk(at, dice.chance(0.5))], vec![back])
+        }
+        Kind::DiskSwap | Kind::DeclaredLost | Kind::Cloning => (vec![BackUp(at)], vec![]),
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),

@@ -5,6 +5,8 @@ mod attachments;
 mod caches;
 #[cfg(debug_assertions)]
 mod clocks;
+#[cfg(debug_assertions)]
+mod clones;
 mod disks;
 #[cfg(debug_assertions)]
 mod guards;

@@ -1,0 +1,33 @@
+//! A server's disk, or its whole machine, is cloned and runs beside it. Nothing else fails, so no
+//! call may fail and the map may not change.
+
+use crate::check::{Promise, Verdict, ensure};
+use crate::dice::{Dice, ms};
+use crate::{Config, Fault, Host, Load, Sim};
+
+pub fn run(sim: &mut Sim, dice: &mut Dice, config: Config, load: &Load) -> Verdict {
+    let (at, age) = (dice.below(config.servers), dice.any_scale(ms(1)..=ms(2000)));
+    let partner = Some(dice.below(config.servers)).filter(|&it| it != at && dice.chance(0.3));
+    let run_up = |sim: &mut Sim| {
+        sim.await_health()?;
+        // Every node comes to know every server.
+        sim.run_for(ms(500))?;
+        if let Some(partner) = partner {
+            sim.inject(&[Fault::Crash(Host::Server(partner))])?;
+            sim.run_for(ms(3000))?;
+        }
+        sim.set_load(Some(load.clone()));
+        sim.run_for(age)
+    };
+    run_up(sim)?;
+    if dice.chance(0.5) {
+        sim.inject(&[Fault::CloneDisk(at, dice.chance(0.5))])?;
+    } else {
+        let mut twin = Sim::boot(Config { trace: false, ..config })?;
+        run_up(&mut twin)?;
+        sim.run_for(dice.any_scale(ms(1)..=ms(2000)))?;
+        sim.clone_memory(twin, at)?;
+    }
+    sim.run_without_failover(ms(4000))?;
+    ensure(!sim.is_running(Host::Clone), Promise::Progress, || "the clone still runs".into())
+}
