@@ -76,6 +76,9 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     if is_change {
         control.change_coordinators(next.clone())?;
     }
+    // The file may have been edited during the wait.
+    let text = with_coordinators(path, &next.members)?;
+    replace_file(&draft, text.as_bytes()).with_context(|| format!("cannot write {draft:?}"))?;
     durable::rename(&draft, path)
         .with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
     let stop = name_some("coordinator", drain).map(|names| format!("stop {names}, and "));

@@ -67,18 +67,24 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
         file.servers.push(entry.clone());
         file.validate()?;
     }
-    let authority = (!members.by_id.contains_key(&id)).then(|| file.authority()).transpose()?;
-    let moving = control.change_servers(Some(&entry), replaces.map(ServerId).as_slice())?;
-    authority.map(|it| it.issue(Role::Server(id).into(), None)).transpose()?;
-    if known.is_none_or(|index| index >= listed) {
+    let (seat, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
+    let authority = (seat.is_none() || !is_listed).then(|| file.authority()).transpose()?;
+    // The file comes last, so a server that only the map lists was left by an interrupted run.
+    let is_in_map =
+        !is_listed && seat.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
+    let added = (!is_in_map).then_some(&entry);
+    let moving = control.change_servers(added, replaces.map(ServerId).as_slice())?;
+    if let Some(authority) = authority
+        && (seat.is_none()
+            || !authority.issued()?.iter().any(|it| it.holder == Role::Server(id).into()))
+    {
+        authority.issue(Role::Server(id).into(), None)?;
+    }
+    if !is_listed {
         // Saving the file afresh would drop its comments.
         let append = |old| replace_file(path, format!("{old}\n{}", entry.to_toml()).as_bytes());
         fs::read_to_string(path).and_then(append).with_context(|| {
-            format!(
-                "server {id} was added, but not to {}; add\n{}",
-                path.display(),
-                entry.to_toml()
-            )
+            format!("server {id} was added, but not to {path:?}; run the command again")
         })?;
     }
     let text = format!(

@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::io::Read;
-use std::process::{Child, Output};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::thread;
 
 use onecopy_client::{Access, EngineOptions, EngineVolume, Placement};
-use onecopy_wire::BLOCK_SIZE;
+use onecopy_cluster::Control;
+use onecopy_inspect::{ListError, Lister};
+use onecopy_wire::{BLOCK_SIZE, ShardId};
 use rustix::process::Signal;
 
 use crate::common::process::send_signal;
-use crate::common::{StopOnDrop, TestCluster, eventually, fill, pattern, server};
+use crate::common::{BINARY, PATIENCE, StopOnDrop, TestCluster, eventually, fill, pattern, server};
 use crate::{WRITTEN, assert_fails, filled, image};
 
 const SIZE: usize = 32 << 20;
@@ -179,4 +181,62 @@ fn a_killed_export_leaves_no_file_and_no_stream_that_looks_whole() {
     }
     (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
     assert!(fs::read(&good).unwrap() == before);
+}
+
+#[test]
+fn a_shard_that_gets_another_primary_while_it_is_listed_is_listed_again() {
+    let mut cluster = TestCluster::start(2);
+    let mut lister = Lister::new(cluster.file(), PATIENCE).unwrap();
+    let shards = Control::new(cluster.file()).map().unwrap().shards;
+    let mut visits = vec![0; shards.len()];
+    let visit = |_: &mut _, shard: ShardId| {
+        visits[shard.0 as usize] += 1;
+        if cluster.pid(server(0)).is_some() {
+            cluster.kill(server(0));
+            cluster.wait_until(PATIENCE, |it| it.shards.not_serving.is_empty()).unwrap();
+        }
+        Ok::<_, ListError>(())
+    };
+    lister.each_shard(visit).unwrap();
+    assert_eq!(
+        visits,
+        Vec::from_iter(shards.iter().map(|it| if it.home[0].0 == 0 { 2 } else { 1 }))
+    );
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_file_is_durable_before_it_has_its_name_and_before_the_command_says_so() {
+    let cluster = TestCluster::start(2);
+    filled(&cluster);
+    let steps = |target: &str, stdout: Stdio| {
+        let mut strace = Command::new("strace");
+        strace.args(["-qq", "-y", "-e", "trace=write,fsync,ftruncate,linkat", "-o", "trace"]);
+        strace.args([BINARY, "volume", "export", "db", target, "--cluster", "cluster.toml"]);
+        assert!(
+            strace.current_dir(cluster.dir()).stdout(stdout).output().unwrap().status.success()
+        );
+        let trace = fs::read_to_string(cluster.dir().join("trace")).unwrap();
+        let dir = cluster.dir().canonicalize().unwrap().display().to_string();
+        let mut steps = Vec::from_iter(trace.lines().filter_map(|call| match call {
+            _ if call.contains("\"exported") => Some("report"),
+            _ if call.starts_with("linkat") => Some("name"),
+            _ if call.starts_with("fsync") && call.contains(&format!("{dir}>")) => {
+                Some("sync name")
+            }
+            _ if call.starts_with("fsync") => Some("sync"),
+            _ => call.contains(&dir).then_some("write"),
+        }));
+        steps.dedup();
+        steps
+    };
+    assert_eq!(
+        steps("image", Stdio::piped()),
+        ["write", "sync", "name", "sync", "sync name", "report"]
+    );
+    let redirected = fs::File::create(cluster.dir().join("redirected")).unwrap();
+    assert_eq!(
+        steps("-", redirected.into()),
+        ["write", "sync", "write", "sync", "sync name", "report"]
+    );
 }

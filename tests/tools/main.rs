@@ -5,6 +5,7 @@ mod common;
 
 mod export;
 mod import;
+mod members;
 mod names;
 
 use std::ops::Range;

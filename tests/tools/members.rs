@@ -1,0 +1,47 @@
+//! Changes to the servers and coordinators that are interrupted, or run beside each other.
+
+use std::fs;
+
+use onecopy_cluster::{ClusterFile, Control, ServerEntry};
+use onecopy_launch::{Port, Process};
+use onecopy_wire::ServerId;
+
+use crate::common::{TestCluster, eventually};
+
+#[test]
+fn an_add_server_that_was_killed_after_its_order_is_finished_by_the_next() {
+    let mut cluster = TestCluster::start(2);
+    let port = Port::claim_any(1).unwrap().remove(0);
+    let entry = ServerEntry {
+        id: ServerId(2),
+        address: port.address().into(),
+        domain: None,
+        metrics: None,
+    };
+    Control::new(cluster.file()).change_servers(Some(&entry), &[]).unwrap();
+
+    let line = format!("add-server {}", port.address());
+    assert_eq!(cluster.onecopy(&line).json()["id"], 2);
+    cluster.onecopy(&line).fails("already has");
+    let _added = cluster.start_by_hand("server", 2, cluster.file_path());
+    cluster.settle();
+    assert!(cluster.onecopy("status").json()["servers"][2]["leads"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_server_that_is_added_while_add_coordinator_waits_stays_in_the_file() {
+    let cluster = TestCluster::start(2);
+    let ports = Port::claim_any(2).unwrap();
+    let line = format!("add-coordinator {} --replaces 0", ports[0].address());
+    let mut waiting = Process(cluster.onecopy(&line).spawn());
+    let draft = cluster.file_path().with_added_extension("next");
+    eventually("there is a draft", || draft.exists());
+    cluster.onecopy(&format!("add-server {}", ports[1].address())).ok();
+
+    let its_file = cluster.dir().join("coordinator-3.toml");
+    fs::copy(&draft, &its_file).unwrap();
+    let _added = cluster.start_by_hand("coordinator", 3, &its_file);
+    assert!(waiting.0.wait().unwrap().success());
+    let file = ClusterFile::load(cluster.file_path()).unwrap();
+    assert!(file.server(ServerId(2)).is_ok() && file.coordinator(3).is_ok());
+}
