@@ -60,9 +60,10 @@ for before, attempt in [
 ]:
     for sql in before:
         db.execute(sql).fetchall()
-    assert in_child(lambda: None) == ""
-    assert in_child(db.close) == ""
-    assert "forked this one" in in_child(lambda: refused(attempt))
+    for leave in [lambda: None, db.close]:
+        said = in_child(leave)
+        assert said == "", (before, said)
+    assert "forked this one" in in_child(lambda: refused(attempt)), before
     if before:
         db.execute("COMMIT")
 assert db.execute("SELECT count(*) FROM notes").fetchall() == [(201,)]

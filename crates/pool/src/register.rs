@@ -1,5 +1,10 @@
 //! The frames of an engine that keeps the bytes itself: which blocks it holds, and by what right.
+//!
+//! A grant is a round's number above a badge's index. There are more badges than frames, and the
+//! spares are used in turn, so no badge is used twice in a round. Whatever the capacity, a grant
+//! could recur only after 2^58 others, which is 18,000 years at 500,000 a second.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -14,22 +19,25 @@ use rustc_hash::FxHashMap;
 use crate::arena::{Allocator, Page};
 use crate::leases::Lease;
 
-/// A grant is a serial number above its entry's index.
-const INDEX_BITS: u32 = 28;
+const MAX_CAPACITY: usize = 1 << 28;
+/// There is a spare badge for so many frames, and a round has one grant for each spare.
+const FRAMES_A_SPARE: usize = 16;
 /// Buffers for bytes on their way to or from the engine. More are mapped if need be.
 const TRANSIT_BUFFERS: usize = 256;
 
-/// What other threads see of an entry.
+/// What other threads see of a grant.
 #[derive(Default)]
 struct Badge {
-    /// Zero while the entry is vacant.
+    /// Zero while it is spare.
     grant: AtomicU64,
     /// The shard above the epoch.
     lease: AtomicU64,
 }
 
 struct Shared {
+    /// The first is never used, so that no grant is zero.
     badges: Box<[Badge]>,
+    index_bits: u32,
     leases: Box<[Lease]>,
 }
 
@@ -49,12 +57,22 @@ impl Checker {
     }
 
     fn badge(&self, grant: Grant) -> Option<&Badge> {
-        self.0.badges.get(index_of(grant)).filter(|badge| badge.grant.load(SeqCst) == grant.0.get())
+        self.0
+            .badges
+            .get(self.index_of(grant))
+            .filter(|badge| badge.grant.load(SeqCst) == grant.0.get())
+    }
+
+    fn index_of(&self, grant: Grant) -> usize {
+        (grant.0.get() & ((1 << self.0.index_bits) - 1)) as usize
     }
 }
 
-fn index_of(grant: Grant) -> usize {
-    (grant.0.get() & ((1 << INDEX_BITS) - 1)) as usize
+/// Where a block's frame and badge are.
+#[derive(Clone, Copy)]
+struct Place {
+    frame: u32,
+    badge: u32,
 }
 
 /// An engine's frames. No read is answered from it.
@@ -62,8 +80,13 @@ pub struct Register {
     checker: Checker,
     allocator: Allocator,
     frames: Vec<Option<Frame>>,
-    indexes: FxHashMap<BlockAddr, u32>,
+    indexes: FxHashMap<BlockAddr, Place>,
     vacant: Vec<u32>,
+    /// By badge, its block.
+    blocks: Vec<BlockAddr>,
+    /// The longest unused first.
+    spare_badges: VecDeque<u32>,
+    round_length: u64,
     /// The last victim. An engine that sends its notices never fills the register.
     hand: usize,
     serial: u64,
@@ -79,11 +102,14 @@ impl Register {
         serial: u64,
         on_revoke: impl FnMut(BlockAddr, Grant) + Send + 'static,
     ) -> io::Result<Self> {
-        if capacity > 1 << INDEX_BITS {
+        if capacity > MAX_CAPACITY {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
+        let spares = capacity / FRAMES_A_SPARE + 1;
+        let badges = 1 + capacity + spares;
         let shared = Shared {
-            badges: iter::repeat_with(Badge::default).take(capacity).collect(),
+            badges: iter::repeat_with(Badge::default).take(badges).collect(),
+            index_bits: badges.next_power_of_two().ilog2(),
             leases: iter::repeat_with(Lease::default).take(shards).collect(),
         };
         Ok(Self {
@@ -92,8 +118,12 @@ impl Register {
             frames: vec![None; capacity],
             indexes: FxHashMap::with_capacity_and_hasher(capacity, Default::default()),
             vacant: (0..capacity as u32).rev().collect(),
+            blocks: vec![BlockAddr(0); badges],
+            spare_badges: (1..badges as u32).collect(),
+            round_length: spares as u64,
             hand: 0,
-            serial,
+            // With room to count.
+            serial: serial & (u64::MAX >> 1),
             on_revoke: Box::new(on_revoke),
         })
     }
@@ -107,10 +137,10 @@ impl Register {
         &self.checker.0.badges[index as usize]
     }
 
-    fn record(&mut self, index: u32, frame: Frame) {
+    fn record(&mut self, place: Place, frame: Frame) {
         let LeaseKey { shard, epoch } = frame.lease;
-        self.badge(index).lease.store(u64::from(shard.0) << 32 | u64::from(epoch), SeqCst);
-        self.frames[index as usize] = Some(frame);
+        self.badge(place.badge).lease.store(u64::from(shard.0) << 32 | u64::from(epoch), SeqCst);
+        self.frames[place.frame as usize] = Some(frame);
     }
 }
 
@@ -130,13 +160,17 @@ impl Frames for Register {
     }
 
     fn install(&mut self, frame: Frame, _: Page) {
-        let index = self.vacant.pop().expect("the register has room");
-        assert!(self.indexes.insert(frame.addr, index).is_none(), "{:?} has a frame", frame.addr);
-        self.record(index, frame);
-        self.serial = self.serial.wrapping_add(1);
-        // The top bit keeps a grant from being zero.
-        let grant = 1 << 63 | self.serial << INDEX_BITS | u64::from(index);
-        self.badge(index).grant.store(grant, SeqCst);
+        let place = Place {
+            frame: self.vacant.pop().expect("the register has room"),
+            badge: self.spare_badges.pop_front().expect("there are more badges than frames"),
+        };
+        assert!(self.indexes.insert(frame.addr, place).is_none(), "{:?} has a frame", frame.addr);
+        self.record(place, frame);
+        self.blocks[place.badge as usize] = frame.addr;
+        self.serial += 1;
+        let round = self.serial / self.round_length;
+        let grant = round << self.checker.0.index_bits | u64::from(place.badge);
+        self.badge(place.badge).grant.store(grant, SeqCst);
     }
 
     fn regrant(&mut self, frame: Frame) {
@@ -144,10 +178,11 @@ impl Frames for Register {
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
-        let index = self.indexes.remove(&addr)?;
-        self.badge(index).grant.store(0, SeqCst);
-        self.vacant.push(index);
-        Some((self.frames[index as usize].take()?, None, 0))
+        let Place { frame, badge } = self.indexes.remove(&addr)?;
+        self.badge(badge).grant.store(0, SeqCst);
+        self.spare_badges.push_back(badge);
+        self.vacant.push(frame);
+        Some((self.frames[frame as usize].take()?, None, 0))
     }
 
     fn revoke(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
@@ -158,16 +193,16 @@ impl Frames for Register {
     }
 
     fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Page>)> {
-        Some((self.frame_at(*self.indexes.get(&addr)? as usize)?, None))
+        Some((self.frame_at(self.indexes.get(&addr)?.frame as usize)?, None))
     }
 
     fn grant_of(&self, addr: BlockAddr) -> Option<Grant> {
-        NonZeroU64::new(self.badge(*self.indexes.get(&addr)?).grant.load(SeqCst)).map(Grant)
+        NonZeroU64::new(self.badge(self.indexes.get(&addr)?.badge).grant.load(SeqCst)).map(Grant)
     }
 
     fn block_of(&self, grant: Grant) -> Option<BlockAddr> {
         self.checker.badge(grant)?;
-        Some(self.frame_at(index_of(grant))?.addr)
+        Some(self.blocks[self.checker.index_of(grant)])
     }
 
     fn hit(&self, _: BlockAddr, _: Time) -> Option<(Version, Page)> {

@@ -111,7 +111,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, length: i64) -> c_int {
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, _: c_int) -> c_int {
-    closing_code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
+    code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
 }
 
 unsafe extern "C" fn size(file: *mut sqlite3_file, length: *mut i64) -> c_int {
@@ -174,9 +174,7 @@ unsafe extern "C" fn control(
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.
-        SQLITE_FCNTL_SYNC if argument.is_null() => {
-            code(with(file, |it, _| it.sync()), SQLITE_IOERR_FSYNC)
-        }
+        SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
         SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),
         SQLITE_FCNTL_PRAGMA => vet_pragma(&mut *argument.cast()),
         _ => SQLITE_NOTFOUND,
