@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clocks::Clock;
 use crate::host::{Host, Record, only_subject};
+use crate::late::Life;
 use crate::one_copy::{self, Span};
 use crate::record::{Outcome, Subject};
 use crate::{Error, Fault, faults};
@@ -43,6 +44,8 @@ pub struct Evidence {
     pub(crate) subject: Subject,
     /// The writers whose records end early.
     pub(crate) cut_off: FxHashSet<u32>,
+    /// One for each of `nodes`.
+    pub(crate) lives: Vec<Life>,
     /// Sorted by block, then by start.
     pub(crate) spans: Vec<Span>,
     /// The owner of each copy log.
@@ -69,6 +72,7 @@ impl Evidence {
             origin: Time::ZERO,
             subject,
             cut_off: FxHashSet::default(),
+            lives: Vec::new(),
             spans: Vec::new(),
             holders: Vec::new(),
             primaries: BTreeSet::new(),
@@ -141,6 +145,13 @@ impl Evidence {
     }
 
     fn add_records(&mut self, host: Host, clock: &Clock) {
+        let bounds = |&(call, done): &(_, _)| (clock.earliest(call), clock.latest(done));
+        self.lives.extend(host.records.iter().map(|record| Life {
+            writer: record.header.writer,
+            started: clock.earliest(record.header.started),
+            died: host.death_of(record).map(|at| clock.latest(at)),
+            settles: record.settles.iter().map(bounds).collect(),
+        }));
         for Record { header, events, finished, .. } in host.records {
             let node = self.nodes.len() as u32;
             self.events.extend(events.into_iter().map(|event| Event {

@@ -21,7 +21,8 @@ pub(crate) struct Link<'a> {
     pub first_seen: Option<&'a Event>,
     /// Of those, the last to be called. Any other fits between these two.
     pub last_seen: Option<&'a Event>,
-    value: Option<(Value, &'a Event)>,
+    /// What it holds, and an operation that says so.
+    pub value: Option<(Value, &'a Event)>,
 }
 
 impl<'a> Link<'a> {

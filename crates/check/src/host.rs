@@ -13,6 +13,7 @@ use crate::{Error, Event, Fault, Sample};
 pub struct Record {
     pub header: Header,
     pub events: Vec<Event>,
+    pub settles: Vec<(Time, Time)>,
     pub finished: bool,
     pub pid: Option<u32>,
 }
@@ -26,6 +27,7 @@ pub struct Host {
     pub is_reference: bool,
     pub faults: Vec<Fault>,
     pub kills: Vec<(u32, Time)>,
+    reaped: Vec<(u32, Time)>,
 }
 
 impl Host {
@@ -46,7 +48,7 @@ impl Host {
     }
 
     fn read_record(&mut self, path: &Path) -> Result<(), Error> {
-        let (mut events, mut finished) = (Vec::new(), false);
+        let (mut events, mut settles, mut finished) = (Vec::new(), Vec::new(), false);
         let header = record::read(path, |entry| match entry {
             Entry::Done { block, call, nanos, outcome } => {
                 let done = Time(call.0.saturating_add(nanos));
@@ -57,8 +59,10 @@ impl Host {
             Entry::Fault(fault) => self.faults.push(fault),
             Entry::Killed { pid, at } => self.kills.push((pid, at)),
             Entry::Finished => finished = true,
+            Entry::Settled { call, done } => settles.push((call, done)),
+            Entry::Reaped { pid, at } => self.reaped.push((pid, at)),
         })?;
-        self.records.push(Record { header, events, finished, pid: record::pid_of(path) });
+        self.records.push(Record { header, events, settles, finished, pid: record::pid_of(path) });
         Ok(())
     }
 
@@ -67,6 +71,12 @@ impl Host {
         let nodes = self.records.iter().filter(|it| it.header.subject.is_some());
         let begun = nodes.filter(|it| it.pid == Some(pid) && it.header.started <= time);
         begun.max_by_key(|it| it.header.started).is_some_and(|it| !it.finished)
+    }
+
+    /// A time by which the record's process had ended, if one is known. Process ids are reused.
+    pub fn death_of(&self, record: &Record) -> Option<Time> {
+        let is_its = |&&(pid, at): &&(_, _)| Some(pid) == record.pid && at >= record.header.started;
+        self.reaped.iter().filter(is_its).map(|&(_, at)| at).min()
     }
 
     /// How this host's clock relates to the one that wrote `anchor`.

@@ -8,6 +8,7 @@ mod evidence;
 mod faults;
 mod history;
 mod host;
+mod late;
 mod linearizable;
 mod one_copy;
 pub mod record;

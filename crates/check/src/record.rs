@@ -162,6 +162,20 @@ pub enum Entry {
     },
     /// Nothing is missing from this record.
     Finished,
+    /// The node has connected, or settled its volume.
+    Settled {
+        /// Read before it was called.
+        call: Time,
+        /// Read after it returned.
+        done: Time,
+    },
+    /// A node of this host is certainly dead.
+    Reaped {
+        /// Which.
+        pid: u32,
+        /// Read after its end.
+        at: Time,
+    },
 }
 
 /// Writes one record.

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::record::{Outcome, Via};
 use crate::{Event, Evidence, RESUME_LIMIT, Resumption, Verdict};
-use crate::{history, linearizable, one_copy, resume};
+use crate::{history, late, linearizable, one_copy, resume};
 
 /// What the checks found.
 #[derive(Clone, Debug, Serialize)]
@@ -22,7 +22,7 @@ pub struct Report {
 /// Runs every check.
 pub fn check(evidence: &Evidence) -> Report {
     let (failover, resumptions) = resume::check(evidence);
-    let checks = [saved, fresh_answers, fresh_copies, one_copy, no_errors];
+    let checks = [saved, fresh_answers, fresh_copies, late::check, one_copy, no_errors];
     let verdicts = checks.iter().map(|check| check(evidence)).chain([failover]).collect();
     Report { verdicts, resumptions }
 }
