@@ -266,6 +266,9 @@ enum OnecopyStatus onecopy_engine_discard(const struct OnecopyEngine *engine,
                                           uint64_t first,
                                           uint64_t end);
 
+// As `onecopy_settle`. A write that commits meanwhile ends its block's grant, as any does.
+enum OnecopyStatus onecopy_engine_settle(const struct OnecopyEngine *engine);
+
 // Gives a clean buffer up, so that it lands in storage RAM. One from a scan's ring takes only a
 // free slot there. Never waits. Tells whether the grant was current; if not, nothing happens.
 bool onecopy_engine_evict(const struct OnecopyEngine *engine,
@@ -325,6 +328,10 @@ enum OnecopyStatus onecopy_write(const struct OnecopyVolume *volume,
 enum OnecopyStatus onecopy_discard(const struct OnecopyVolume *volume,
                                    uint64_t first,
                                    uint64_t end);
+
+// Ends every write of the volume whose node had died, or whose outcome had been reported unknown,
+// before this call. What this client reads afterwards is final. A new client need not call it.
+enum OnecopyStatus onecopy_settle(const struct OnecopyVolume *volume);
 
 // Moves a block from the pool to storage RAM now. Never waits.
 enum OnecopyStatus onecopy_evict(const struct OnecopyVolume *volume, uint64_t block);

@@ -150,6 +150,12 @@ pub extern "C" fn onecopy_engine_discard(
     status_of(|| Ok(required(engine, "engine")?.0.discard_range(first..end)?))
 }
 
+/// As `onecopy_settle`. A write that commits meanwhile ends its block's grant, as any does.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_engine_settle(engine: Option<&OnecopyEngine>) -> OnecopyStatus {
+    status_of(|| Ok(required(engine, "engine")?.0.settle()?))
+}
+
 /// Gives a clean buffer up, so that it lands in storage RAM. One from a scan's ring takes only a
 /// free slot there. Never waits. Tells whether the grant was current; if not, nothing happens.
 #[unsafe(no_mangle)]

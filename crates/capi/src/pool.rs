@@ -111,6 +111,13 @@ pub extern "C" fn onecopy_discard(
     status_of(|| Ok(required(volume, "volume")?.0.discard_range(first..end)?))
 }
 
+/// Ends every write of the volume whose node had died, or whose outcome had been reported unknown,
+/// before this call. What this client reads afterwards is final. A new client need not call it.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_settle(volume: Option<&OnecopyVolume>) -> OnecopyStatus {
+    status_of(|| Ok(required(volume, "volume")?.0.settle()?))
+}
+
 /// Moves a block from the pool to storage RAM now. Never waits.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_evict(volume: Option<&OnecopyVolume>, block: u64) -> OnecopyStatus {

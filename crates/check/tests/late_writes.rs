@@ -67,7 +67,7 @@ impl Run {
         self
     }
 
-    fn is_late(mut self) -> bool {
+    fn has_late_write(mut self) -> bool {
         self.records[STANDBY].append(&Entry::Finished).unwrap();
         drop(self.records);
         let report = check(&Evidence::load(&[self.dir.path().into()], None).unwrap());
@@ -84,9 +84,12 @@ const ENDS: [fn() -> Run; 2] = [Run::after_a_death, Run::after_giving_up];
 #[test]
 fn an_orphan_on_top_of_a_later_write_is_found() {
     for end in ENDS {
-        assert!(end().write(101, 1).read(STANDBY, 200, ORPHAN, 2).is_late());
-        assert!(!end().write(99, 1).read(STANDBY, 200, ORPHAN, 2).is_late(), "they overlap");
-        assert!(!end().write(120, 2).read(STANDBY, 115, ORPHAN, 1).is_late(), "it came first");
+        assert!(end().write(101, 1).read(STANDBY, 200, ORPHAN, 2).has_late_write());
+        assert!(!end().write(99, 1).read(STANDBY, 200, ORPHAN, 2).has_late_write(), "they overlap");
+        assert!(
+            !end().write(120, 2).read(STANDBY, 115, ORPHAN, 1).has_late_write(),
+            "it came first"
+        );
     }
 }
 
@@ -94,7 +97,7 @@ fn an_orphan_on_top_of_a_later_write_is_found() {
 fn an_orphan_after_a_read_is_found_if_the_reader_had_settled() {
     for end in ENDS {
         let is_late = |run: Run| {
-            run.read(STANDBY, 150, Value::ZEROS, 0).read(STANDBY, 200, ORPHAN, 1).is_late()
+            run.read(STANDBY, 150, Value::ZEROS, 0).read(STANDBY, 200, ORPHAN, 1).has_late_write()
         };
         assert!(is_late(end().settle(101)));
         assert!(!is_late(end()));
@@ -106,10 +109,10 @@ fn an_orphan_after_a_read_is_found_if_the_reader_had_settled() {
 #[test]
 fn an_orphan_after_a_read_of_its_own_node_is_found() {
     let run = Run::after_giving_up().read(WRITER, 150, Value::ZEROS, 0);
-    assert!(run.read(STANDBY, 200, ORPHAN, 1).is_late());
+    assert!(run.read(STANDBY, 200, ORPHAN, 1).has_late_write());
 }
 
 #[test]
 fn a_node_that_is_not_known_to_have_died_may_write_at_any_time() {
-    assert!(!Run::new().write(101, 1).read(STANDBY, 200, ORPHAN, 2).is_late());
+    assert!(!Run::new().write(101, 1).read(STANDBY, 200, ORPHAN, 2).has_late_write());
 }

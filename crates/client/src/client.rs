@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub pool: Reader,
     /// The hits that never reached the engine.
     pub hits: Striped<AtomicU64>,
+    pub shards: usize,
     id: NodeId,
     pub credential: Credential,
     pub control: Control,
@@ -72,6 +73,7 @@ impl Client {
         let seed = NodeId(random::number());
         let id = credential.holder().node_id(seed);
         let map = link.first_map(options.connect_timeout)?;
+        let shards = map.shards.len();
         let (size_bell, sizes_wanted) = mpsc::sync_channel(1);
         let copy_log = CopyLog::from_env(Owner::Node(id)).map_err(Error::system("log copies"))?;
         let label = options.label.clone();
@@ -82,6 +84,7 @@ impl Client {
             hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
             pool,
             hits: Striped::default(),
+            shards,
             id,
             control: link.control().with_timeout(options.connect_timeout),
             credential,

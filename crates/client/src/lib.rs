@@ -43,7 +43,7 @@ pub use error::{Error, Result};
 pub use onecopy_cluster::ClusterFile;
 pub use onecopy_protocol::server::Population;
 pub use onecopy_wire::session::{Failure, Placement, Source};
-pub use onecopy_wire::{BLOCK_SIZE, Block, NodeId, Version, VolumeId};
+pub use onecopy_wire::{BLOCK_SIZE, Block, NodeId, ShardId, Version, VolumeId};
 pub use options::{Driver, Options};
 pub use queue::Queue;
 pub use recording::Recording;

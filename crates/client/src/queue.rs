@@ -7,7 +7,10 @@ use std::time::Duration;
 use std::{fmt, io, mem};
 
 use onecopy_net::{Bell, clock};
+use onecopy_protocol::node::Operation;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use slab::Slab;
 
 use crate::engine::Recipient;
@@ -29,6 +32,7 @@ pub struct Queue {
     tags: Slab<u64>,
     unsent: bool,
     doorbell: Option<Arc<Doorbell>>,
+    tied_to: Option<Arc<OwnedFd>>,
 }
 
 impl Queue {
@@ -36,7 +40,15 @@ impl Queue {
         client.0.hub.check_origin()?;
         validate_depth("depth", depth)?;
         let mailbox = Mailbox::default();
-        Ok(Self { client, mailbox, depth, tags: Slab::new(), unsent: false, doorbell: None })
+        Ok(Self {
+            client,
+            mailbox,
+            depth,
+            tags: Slab::new(),
+            unsent: false,
+            doorbell: None,
+            tied_to: None,
+        })
     }
 
     /// Starts a request. It is sent by the next `flush`, `poll` or `wait`, together with others.
@@ -44,10 +56,31 @@ impl Queue {
     /// It fails only with [`Error::QueueFull`], [`Error::ForeignVolume`] or [`Error::Inherited`].
     /// Otherwise there will be one completion with this `tag`, also for a hit or for bad input.
     pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
-        if !Arc::ptr_eq(&volume.client().0, &self.client.0) {
-            return Err(Error::ForeignVolume);
-        }
+        self.check_client(volume)?;
         self.start(tag, || volume.prepare(request))
+    }
+
+    /// As [`Volume::settle`], for the one shard that stores `block`. It is submitted as a request
+    /// is, and completes with [`crate::Response::Written`] and that block's version.
+    pub fn settle(&mut self, volume: &Volume, tag: u64, block: u64) -> Result<()> {
+        self.check_client(volume)?;
+        self.start(tag, || volume.prepare_settle(block))
+    }
+
+    /// For a gateway: later writes are made on behalf of the client at the other end of `socket`.
+    /// Once that has hung up they count as a dead node's, so they fail rather than land late.
+    /// It costs each write a system call.
+    pub fn tie_to(&mut self, socket: OwnedFd) {
+        self.tied_to = Some(Arc::new(socket));
+    }
+
+    /// Whether the socket that it is tied to has been hung up.
+    pub fn has_hung_up(&self) -> bool {
+        self.tied_to.as_deref().is_some_and(has_hung_up)
+    }
+
+    fn check_client(&self, volume: &Volume) -> Result<()> {
+        Arc::ptr_eq(&volume.client().0, &self.client.0).then_some(()).ok_or(Error::ForeignVolume)
     }
 
     pub(crate) fn start<'a>(
@@ -67,7 +100,9 @@ impl Queue {
                 }
             }
             Prepared::ForEngine(addr, operation) => {
-                let recipient = Recipient::of_queue(&self.mailbox, tag);
+                let is_write = matches!(operation, Operation::Write { .. });
+                let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
+                let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to);
                 self.hub().with_engine(|engine| engine.submit(addr, operation, recipient));
                 self.unsent = true;
             }
@@ -160,6 +195,13 @@ impl fmt::Debug for Queue {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Queue({} of {})", self.in_flight(), self.depth)
     }
+}
+
+/// A socket that is only shut for writing still has a client, who waits for its answers.
+pub(crate) fn has_hung_up(socket: &OwnedFd) -> bool {
+    // With no interest, only a hang-up or an error is reported.
+    let mut sockets = [PollFd::new(socket, PollFlags::empty())];
+    retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default()))) != Ok(0)
 }
 
 /// Readable when a socket is, so that the queue's owner reads its replies itself, and when another

@@ -1,6 +1,7 @@
 //! One client's connection. One thread takes it from request to storage to reply.
 
 use std::io::{self, ErrorKind};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ fn converse(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Resu
     }
     stream.set_nonblocking(true)?;
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-    let jobs = Jobs::new(volume, file).map_err(io::Error::other)?;
+    let jobs = Jobs::new(volume, file, stream.try_clone()?.into()).map_err(io::Error::other)?;
     let (inbound, outbound) = (Inbound::default(), Outbound::default());
     Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(file.poll)
 }
@@ -109,6 +110,13 @@ impl Connection {
         let storage = storage.map(|queue| PollFd::from_borrowed_fd(queue, PollFlags::IN));
         let mut sources: Vec<_> = socket.into_iter().chain(storage).collect();
         unless_blocked(poll(&mut sources, None).map_err(Into::into)).map(drop)
+    }
+}
+
+impl Drop for Connection {
+    /// Writes that are still under way keep the socket open, and must see that it has ended.
+    fn drop(&mut self) {
+        let _ = self.stream.shutdown(Shutdown::Both);
     }
 }
 

@@ -2,44 +2,31 @@
 //!
 //! A write to part of a block is a patch: read the block, change it, and write it back if its
 //! version is still the same. Patches that wait for one block go together, in one write.
+//!
+//! A client that has gone may have left writes under way, here or at another gateway. So a
+//! connection settles each shard before it first reads from it. A request that clears settles its
+//! own shards every time, as it skips the blocks that it finds to be zeros.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 
 use onecopy_client::{
     ClusterFile, Completion, Error, Failure, Page, Queue, Request, Response, Volume, WriteOptions,
 };
-use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
-use rustc_hash::FxHashMap;
+use onecopy_wire::{BLOCK_SIZE, ShardId, ZERO_BLOCK};
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
-use crate::message::{Command, Errno, Header};
+use crate::job::{Job, Piece};
+use crate::message::{Command, Header};
 use crate::outbound::Outbound;
-use crate::thin::{Thin, Visits};
+use crate::thin::Thin;
 
 /// The most pieces of one connection that are under way.
 const DEPTH: usize = 256;
-
-/// One request.
-struct Job {
-    header: Header,
-    /// What it writes, or has read.
-    data: Vec<u8>,
-    unstarted: Range<u64>,
-    /// If it clears a long range, the only blocks that need it.
-    visits: Option<Visits>,
-    running: usize,
-    error: Option<Errno>,
-}
-
-/// The part of a job that lies in one block.
-struct Piece {
-    job: usize,
-    block: u64,
-    in_block: Range<usize>,
-    in_data: Range<usize>,
-}
+/// Why the queue is never full.
+const ONE_AT_A_TIME: &str = "a piece has one operation at a time";
 
 /// The pieces that patch one block. The first lends its key to the operation in flight.
 #[derive(Default)]
@@ -59,27 +46,44 @@ pub struct Jobs {
     turns: VecDeque<usize>,
     pieces: Slab<Piece>,
     patches: FxHashMap<u64, Patches>,
+    settled: FxHashSet<ShardId>,
 }
 
 impl Jobs {
-    pub fn new(volume: &Volume, file: &ClusterFile) -> Result<Self, Error> {
+    /// Nothing more is written once `socket` has been hung up.
+    pub fn new(volume: &Volume, file: &ClusterFile, socket: OwnedFd) -> Result<Self, Error> {
+        let mut queue = volume.client().queue(DEPTH)?;
+        queue.tie_to(socket);
         Ok(Self {
             volume: volume.clone(),
-            queue: volume.client().queue(DEPTH)?,
+            queue,
             thin: Thin::new(file),
             jobs: Slab::new(),
             turns: VecDeque::new(),
             pieces: Slab::new(),
             patches: FxHashMap::default(),
+            settled: FxHashSet::default(),
         })
     }
 
     /// Takes on a request for `range`, which is not empty.
     pub fn add(&mut self, header: Header, range: Range<u64>, payload: Vec<u8>) {
         let data = if header.command == Command::Read { vec![0; header.memory()] } else { payload };
-        let clears = !matches!(header.command, Command::Read | Command::Write);
-        let visits = clears.then(|| self.thin.visits(self.volume.id(), &range)).flatten();
-        let job = Job { header, data, unstarted: range, visits, running: 0, error: None };
+        let blocks = range.start / BLOCK_SIZE as u64..range.end.div_ceil(BLOCK_SIZE as u64);
+        let looked_at = if header.command == Command::Write { 0..0 } else { blocks };
+        let mut unsettled = self.volume.one_block_per_shard(looked_at);
+        if header.command == Command::Read {
+            unsettled.retain(|shard, _| !self.settled.contains(shard));
+        }
+        let job = Job {
+            header,
+            data,
+            unsettled,
+            unstarted: range,
+            visits: None,
+            running: 0,
+            error: None,
+        };
         self.turns.push_back(self.jobs.insert(job));
     }
 
@@ -112,12 +116,15 @@ impl Jobs {
 
     fn start_piece(&mut self, key: usize, replies: &mut Outbound) {
         let job = &mut self.jobs[key];
-        let (command, piece) = (job.header.command, job.cut_piece(key));
-        if !job.unstarted.is_empty() {
+        let (command, (piece, has_more)) = (job.header.command, job.cut_piece(key));
+        if has_more {
             self.turns.push_back(key);
         }
-        let (block, in_data) = (piece.block, piece.in_data.clone());
+        let (block, in_data, settles) = (piece.block, piece.in_data.clone(), piece.settles);
         let tag = self.pieces.insert(piece);
+        if settles.is_some() {
+            return self.queue.settle(&self.volume, tag as u64, block).expect(ONE_AT_A_TIME);
+        }
         let request = match command {
             Command::Read => match self.volume.cached(block) {
                 Some(page) => return self.deliver(tag, &page, replies),
@@ -141,6 +148,12 @@ impl Jobs {
     fn complete(&mut self, Completion { tag, result }: Completion, replies: &mut Outbound) {
         let tag = tag as usize;
         let piece = &self.pieces[tag];
+        if let Some(shard) = piece.settles {
+            if result.is_ok() {
+                self.note_settled(piece.job, shard);
+            }
+            return self.finish(tag, result.as_ref().err(), replies);
+        }
         let is_read = self.jobs[piece.job].header.command == Command::Read;
         match result {
             Ok(Response::Read(page)) if is_read => self.deliver(tag, &page, replies),
@@ -154,6 +167,18 @@ impl Jobs {
                 submit(&mut self.queue, &self.volume, tag, Request::Discard(piece.block));
             }
             _ => self.finish(tag, result.as_ref().err(), replies),
+        }
+    }
+
+    /// After a job's last settle, lets it start on its blocks.
+    fn note_settled(&mut self, key: usize, shard: ShardId) {
+        self.settled.insert(shard);
+        let job = &mut self.jobs[key];
+        if job.running == 1 && job.unsettled.is_empty() && job.error.is_none() {
+            if job.header.command != Command::Read {
+                job.visits = self.thin.visits(self.volume.id(), &job.unstarted);
+            }
+            self.turns.push_back(key);
         }
     }
 
@@ -202,7 +227,9 @@ impl Jobs {
         if let Some(error) = error
             && job.error.replace(error.into()).is_none()
         {
-            tracing::warn!("a request failed: {error}");
+            if !self.queue.has_hung_up() {
+                tracing::warn!("a request failed: {error}");
+            }
             job.unstarted = 0..0;
             self.turns.retain(|&waiting| waiting != key);
         }
@@ -214,21 +241,6 @@ impl Jobs {
     }
 }
 
-impl Job {
-    fn cut_piece(&mut self, key: usize) -> Piece {
-        if let Some(visits) = &mut self.visits {
-            self.unstarted.start = visits.next(self.unstarted.start);
-        }
-        let Range { start, end } = self.unstarted;
-        let (block, skipped) = (start / BLOCK_SIZE as u64, start as usize % BLOCK_SIZE);
-        let length = (BLOCK_SIZE - skipped).min((end - start) as usize);
-        let done = (start - self.header.offset) as usize;
-        self.unstarted.start += length as u64;
-        self.running += 1;
-        Piece { job: key, block, in_block: skipped..skipped + length, in_data: done..done + length }
-    }
-}
-
 fn submit(queue: &mut Queue, volume: &Volume, tag: usize, request: Request<'_>) {
-    queue.submit(volume, tag as u64, request).expect("a piece has one operation at a time");
+    queue.submit(volume, tag as u64, request).expect(ONE_AT_A_TIME);
 }

@@ -2,11 +2,13 @@
 //!
 //! A write is answered only once it is durable, so flush and FUA have nothing left to do, on any
 //! connection to any gateway. A write to part of a block never undoes another's write to the rest.
+//! A connection that has closed writes nothing on top of what follows it.
 //! Connections, and the memory of each, are bounded.
 
 mod connection;
 mod handshake;
 mod inbound;
+mod job;
 mod jobs;
 mod listener;
 mod message;

@@ -33,8 +33,11 @@ pub enum Failure {
     /// No primary answered in time.
     #[error("no server for this block answered in time; see `onecopy status`")]
     Unavailable,
-    /// The write may have been applied, or may be later, once at most.
-    #[error("the write's outcome is unknown; read the block to learn it, and see `onecopy status`")]
+    /// The write may have been applied, or may be later: once at most, and never on a later write.
+    #[error(
+        "the write's outcome is unknown; to learn it, read the block from this node or a newly \
+         connected one, or call `settle` first on any other; see `onecopy status`"
+    )]
     OutcomeUnknown,
     /// Another node has attached the volume.
     #[error(

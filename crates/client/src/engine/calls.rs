@@ -10,6 +10,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Recipient;
+use crate::queue::has_hung_up;
 use crate::{Counters, Error, Page, Response, Result};
 
 /// The callers of ended operations, to be woken once the engine is unlocked.
@@ -34,6 +35,10 @@ impl Calls {
 
     pub fn note_grant(&mut self, op: OpId, grant: Grant) {
         self.open[op.0 as usize].2 = Some(grant);
+    }
+
+    pub fn has_hung_up(&self, op: OpId) -> bool {
+        self.open[op.0 as usize].1.tied_to.as_deref().is_some_and(has_hung_up)
     }
 
     pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {

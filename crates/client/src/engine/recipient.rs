@@ -1,5 +1,6 @@
 //! Who gets an operation's result.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -15,6 +16,8 @@ pub(crate) struct Recipient {
     pub(super) tag: u64,
     /// Whether it counts against `max_in_flight`. A queue has its own bound.
     pub(super) takes_room: bool,
+    /// The socket of the client on whose behalf it writes.
+    pub(super) tied_to: Option<Arc<OwnedFd>>,
 }
 
 #[derive(Clone)]
@@ -28,20 +31,20 @@ pub(super) enum Destination {
 impl Recipient {
     /// For a blocking or async call.
     pub fn of(mailbox: &Mailbox, tag: u64) -> Self {
-        Self { to: Destination::Mailbox(mailbox.clone()), tag, takes_room: true }
+        Self { to: Destination::Mailbox(mailbox.clone()), tag, takes_room: true, tied_to: None }
     }
 
-    pub fn of_queue(mailbox: &Mailbox, tag: u64) -> Self {
-        Self { takes_room: false, ..Self::of(mailbox, tag) }
+    pub fn of_queue(mailbox: &Mailbox, tag: u64, tied_to: Option<Arc<OwnedFd>>) -> Self {
+        Self { takes_room: false, tied_to, ..Self::of(mailbox, tag) }
     }
 
     pub fn of_range(mailbox: &Mailbox) -> Self {
         let range = Arc::new((mailbox.clone(), Mutex::new(None)));
-        Self { to: Destination::Range(range), tag: 0, takes_room: true }
+        Self { to: Destination::Range(range), tag: 0, takes_room: true, tied_to: None }
     }
 
     pub fn of_prefetch() -> Self {
-        Self { to: Destination::Nobody, tag: 0, takes_room: true }
+        Self { to: Destination::Nobody, tag: 0, takes_room: true, tied_to: None }
     }
 
     /// Whether its future was dropped.

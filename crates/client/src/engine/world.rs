@@ -147,6 +147,10 @@ impl NodeNet<Page> for World {
         self.link_to.get(&server).is_some_and(|link| self.links.backlog(*link) > 0)
     }
 
+    fn is_abandoned(&self, op: OpId) -> bool {
+        self.calls.has_hung_up(op)
+    }
+
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
         calls::count(&mut self.counters, &outcome);
         self.calls.end(op, outcome, self.closed);

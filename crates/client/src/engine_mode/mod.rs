@@ -85,6 +85,12 @@ impl EngineVolume {
         self.volume.discard_range(blocks).map_err(|error| self.explain(error))
     }
 
+    /// See [`Volume::settle`]. A write that commits meanwhile ends its block's grant, as any does.
+    /// Attaching has the same effect.
+    pub fn settle(&self) -> Result<()> {
+        self.volume.settle().map_err(|error| self.explain(error))
+    }
+
     /// With shared access: whether the grant's buffer may answer a read that began before this
     /// call. If not, take the block again. No lock and no system call.
     pub fn holds(&self, grant: Grant) -> bool {

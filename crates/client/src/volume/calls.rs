@@ -63,7 +63,7 @@ impl Drop for Outstanding<'_> {
 impl Volume {
     /// Starts the requests in order, and hands `finish` each result, tagged with its request's
     /// position.
-    async fn run<'a, R>(
+    pub(super) async fn run<'a, R>(
         &self,
         (requests, excess): (impl IntoIterator<Item = R>, Excess),
         prepare: impl Fn(R) -> Prepared<'a>,

@@ -3,6 +3,7 @@
 mod asynchronous;
 mod blocking;
 mod calls;
+mod settle;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
