@@ -11,11 +11,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
-use crate::messages::{Answer, Call, Hello, MAX_REPLY, Purpose, Reply, VERSION};
+use crate::messages::{Answer, Call, Hello, MAX_REPLY, Purpose, Reply, VERSION, Welcome};
 use crate::roster::Roster;
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a call to a leader waits for the others to show their epoch, before it tries again.
+const CONFIRMATION: Duration = Duration::from_millis(100);
 
 /// Why one coordinator gave no answer.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +38,8 @@ pub(crate) enum Failure {
     Rejected(String),
     #[error("{0}")]
     TryAgain(String),
+    #[error("it leads, but no majority of the coordinators that this process reaches is behind it")]
+    Unconfirmed,
 }
 
 impl Failure {
@@ -69,6 +73,7 @@ pub(crate) fn describe<'a>(
 pub(crate) struct Connection {
     stream: Arc<Stream>,
     received: Vec<u8>,
+    leads: bool,
 }
 
 impl Connection {
@@ -84,10 +89,12 @@ impl Connection {
         socket.set_write_timeout(Some(left(deadline)?))?;
         let stream = Stream::dial(socket, credential, Holder::Coordinator(to.id), deadline)?;
         let cluster = credential.cluster();
-        let mut connection = Self { stream: Arc::new(stream), received: Vec::new() };
+        let mut connection = Self { stream: Arc::new(stream), received: Vec::new(), leads: false };
         connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
-        roster.learn(connection.receive(deadline)?);
-        Ok(connection)
+        let Welcome { panel, epoch, leads } = connection.receive(deadline)?;
+        roster.learn(panel);
+        roster.note_epoch(to.id, epoch);
+        Ok(Self { leads, ..connection })
     }
 
     /// Makes one call on a connection of its own.
@@ -99,6 +106,9 @@ impl Connection {
         deadline: Instant,
     ) -> Result<Answer, Failure> {
         let mut connection = Self::open(credential, roster, to, Purpose::Call, deadline)?;
+        if connection.leads && !matches!(call, Call::Status) {
+            roster.confirm(to.id, deadline.min(after(CONFIRMATION)))?;
+        }
         connection.send(call)?;
         match connection.receive(deadline)? {
             Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
@@ -110,7 +120,7 @@ impl Connection {
         Arc::clone(&self.stream)
     }
 
-    fn send(&self, message: &impl Serialize) -> io::Result<()> {
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
         self.stream.send(&frame::framed(message))
     }
 

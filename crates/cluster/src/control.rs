@@ -36,10 +36,17 @@ pub enum ControlError {
     Rejected(String),
     /// The coordinators' map does not descend from one that this process has seen.
     #[error(
-        "its map lacks changes that this process has seen, so every coordinator's disk was set \
-         back; stop them, and restore the newest of their directories"
+        "its map lacks changes that this process has seen, so the coordinators' disks were set \
+         back or this process comes from a copy of the cluster; \
+         start the coordinators on their latest directories, or stop the copy"
     )]
     SetBack,
+    /// The coordinators' map comes from another founding than one that this process has seen.
+    #[error(
+        "its map is of another history than this process has seen, so one of them started on an \
+         empty directory; mount the right disks, and restart whichever did"
+    )]
+    OtherHistory,
 }
 
 /// Calls to the coordinators. Each finds the leader, retries until its time is up, sees every

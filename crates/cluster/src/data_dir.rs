@@ -1,16 +1,19 @@
 //! A data directory that belongs to one process of one cluster.
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use onecopy_auth::durable;
+use onecopy_auth::{durable, random};
+use onecopy_wire::history::HistoryId;
 use onecopy_wire::{ClusterId, ServerId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::held::{Gone, HeldFiles};
 use crate::units::cluster_id_text;
 
 const IDENTITY: &str = "identity.toml";
@@ -44,6 +47,8 @@ impl fmt::Display for Role {
 pub enum DataDirError {
     #[error("cannot use {path} as a data directory: {cause}")]
     Io { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path}: {cause}; repair the disk")]
+    File { path: PathBuf, cause: io::Error },
     #[error("{path} is already in use by another process; stop that one, or check --data")]
     InUse { path: PathBuf },
     #[error(
@@ -52,25 +57,59 @@ pub enum DataDirError {
     OtherCluster { path: PathBuf, found: ClusterId, wanted: ClusterId },
     #[error("{path} belongs to {found}, not to {wanted}; check --data and --id")]
     OtherRole { path: PathBuf, found: Role, wanted: Role },
-    #[error("{path} is damaged ({cause}); restore it, or start with an empty directory")]
-    Damaged { path: PathBuf, cause: String },
+    #[error(
+        "{path} is damaged ({cause}); if its directory is surely that of {role} of this cluster, \
+         delete this one file, and the next start writes it again"
+    )]
+    Damaged { path: PathBuf, cause: String, role: Role },
+    #[error(transparent)]
+    Gone(#[from] Gone),
 }
 
-#[derive(Serialize, Deserialize)]
-struct Identity {
+/// What `identity.toml` says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
     #[serde(with = "cluster_id_text")]
     cluster: ClusterId,
+    /// The [`HistoryId`] of the directory's data, once it has had a map.
+    #[serde(default, with = "id_text", skip_serializing_if = "Option::is_none")]
+    pub history: Option<u64>,
+    /// The id of the last epoch that a server ran in.
+    #[serde(default, with = "id_text", skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
     role: Role,
+}
+
+/// TOML's integers have 63 bits, so these ids are written as a cluster's is.
+mod id_text {
+    use serde::{Deserializer, Serializer};
+
+    use super::{ClusterId, cluster_id_text};
+
+    pub fn serialize<S: Serializer>(id: &Option<u64>, out: S) -> Result<S::Ok, S::Error> {
+        cluster_id_text::serialize(&ClusterId(id.unwrap_or_default()), out)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(text: D) -> Result<Option<u64>, D::Error> {
+        cluster_id_text::deserialize(text).map(|id| Some(id.0))
+    }
 }
 
 /// A locked data directory. The lock ends with this value, or with the process.
 #[derive(Debug)]
 pub struct DataDir {
     path: PathBuf,
+    identity: Mutex<Identity>,
+    held: Mutex<HeldFiles>,
+    /// What this process wrote into the lock. A copy over the directory keeps every inode.
+    token: Option<[u8; 8]>,
     _lock: File,
 }
 
 impl DataDir {
+    /// How often a running process should [`Self::check`] its directory.
+    pub const CHECK_GAP: Duration = Duration::from_millis(250);
+
     /// Locks `path` and checks whose it is. A missing or unclaimed directory becomes `role`'s.
     /// Other users are shut out of it.
     pub fn open(
@@ -78,15 +117,16 @@ impl DataDir {
         cluster: ClusterId,
         role: Role,
     ) -> Result<Self, DataDirError> {
-        let path = path.as_ref().to_owned();
-        let failed = |cause| DataDirError::Io { path: path.clone(), cause };
+        let failed = |cause| DataDirError::Io { path: path.as_ref().into(), cause };
+        let path = path::absolute(&path).map_err(failed)?;
         durable::create_dirs(&path, PRIVATE).map_err(failed)?;
-        let lock = File::create(path.join(LOCK)).map_err(failed)?;
+        let lock = File::options().write(true).create(true).truncate(false).open(path.join(LOCK));
+        let lock = lock.map_err(failed)?;
         let locked = lock_soon(&lock);
         // A wrong directory is the likelier mistake, so it is named even if it is also in use.
-        let claimed = match fs::read_to_string(path.join(IDENTITY)) {
-            Ok(text) => check_identity(&path, &text, cluster, role).map(|()| true)?,
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => false,
+        let claimed = match fs::read(path.join(IDENTITY)) {
+            Ok(text) => Some(check_identity(&path, &text, cluster, role)?),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => None,
             Err(cause) => return Err(failed(cause)),
         };
         match locked {
@@ -97,17 +137,88 @@ impl DataDir {
         if fs::metadata(&path).map_err(failed)?.mode() & 0o077 != 0 {
             fs::set_permissions(&path, Permissions::from_mode(PRIVATE)).map_err(failed)?;
         }
-        if !claimed {
-            let text = toml::to_string(&Identity { cluster, role }).expect("it has a TOML form");
-            replace_file(&path.join(IDENTITY), text.as_bytes()).map_err(failed)?;
-            durable::sync_parent(&path).map_err(failed)?;
+        let identity = claimed.unwrap_or(Identity { cluster, history: None, epoch: None, role });
+        // A full disk may have no room for it.
+        let token = Some(random::bytes()).filter(|it| lock.write_all_at(it, 0).is_ok());
+        let dir =
+            Self { path, identity: identity.into(), held: Mutex::default(), token, _lock: lock };
+        dir.hold(LOCK)?;
+        if claimed.is_none() {
+            dir.write_identity(identity)?;
+            durable::sync_parent(&dir.path).map_err(failed)?;
         }
-        Ok(Self { path, _lock: lock })
+        dir.hold(IDENTITY)?;
+        Ok(dir)
     }
 
     /// The directory.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whose it is.
+    pub fn identity(&self) -> Identity {
+        *self.identity.lock()
+    }
+
+    /// Durably notes the history and the epoch of its data. These repeat what another of its files
+    /// says, so a full disk is no error.
+    pub fn bind(&self, history: HistoryId, epoch: Option<u64>) -> Result<(), DataDirError> {
+        let mut identity = self.identity.lock();
+        let bound = Identity { history: Some(history.0), epoch, ..*identity };
+        match (bound != *identity).then(|| self.write_identity(bound)) {
+            Some(Ok(())) => *identity = bound,
+            Some(Err(error)) if !error.is_full() => return Err(error),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// From now on, [`Self::check`] wants this file of the directory to stay the one that it is.
+    pub fn hold(&self, name: &str) -> Result<(), DataDirError> {
+        self.held.lock().hold(self.path.join(name)).map_err(|cause| self.failed(name, cause))
+    }
+
+    /// Replaces one of its files and holds the new one, unless the path leads elsewhere by now.
+    pub fn replace(&self, name: &str, contents: &[u8]) -> Result<(), DataDirError> {
+        let (mut held, path) = (self.held.lock(), self.path.join(name));
+        held.check()?;
+        self.check_token()?;
+        let replaced = replace_file(&path, contents).and_then(|()| held.hold(path));
+        replaced.map_err(|cause| self.failed(name, cause))
+    }
+
+    /// Whether a new process would find the files that this one has. It may block.
+    pub fn check(&self) -> Result<(), Gone> {
+        self.held.lock().check()?;
+        self.check_token()
+    }
+
+    fn check_token(&self) -> Result<(), Gone> {
+        let path = self.path.join(LOCK);
+        match (fs::read(&path), self.token) {
+            // A process of an earlier release empties the lock when it tries to take it.
+            (Ok(found), Some(token)) if !found.is_empty() && !found.starts_with(&token) => {
+                Err(Gone::overwritten(path))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn write_identity(&self, identity: Identity) -> Result<(), DataDirError> {
+        self.replace(IDENTITY, toml::to_string(&identity).expect("it has a TOML form").as_bytes())
+    }
+
+    fn failed(&self, name: &str, cause: io::Error) -> DataDirError {
+        DataDirError::File { path: self.path.join(name), cause }
+    }
+}
+
+impl DataDirError {
+    fn is_full(&self) -> bool {
+        use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        matches!(self, Self::File { cause, .. }
+            if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
     }
 }
 
@@ -125,11 +236,12 @@ fn lock_soon(lock: &File) -> Result<(), TryLockError> {
 
 fn check_identity(
     dir: &Path,
-    text: &str,
+    text: &[u8],
     cluster: ClusterId,
     role: Role,
-) -> Result<(), DataDirError> {
-    let found: Identity = toml::from_str(text).map_err(|error| DataDirError::Damaged {
+) -> Result<Identity, DataDirError> {
+    let found: Identity = toml::from_slice(text).map_err(|error| DataDirError::Damaged {
+        role,
         path: dir.join(IDENTITY),
         cause: error.message().to_owned(),
     })?;
@@ -140,7 +252,7 @@ fn check_identity(
     if found.role != role {
         return Err(DataDirError::OtherRole { path, found: found.role, wanted: role });
     }
-    Ok(())
+    Ok(found)
 }
 
 /// Replaces the file at `path`, so that a crash leaves either the old contents or the new.

@@ -1,20 +1,22 @@
 //! What callers and coordinators say to each other, in the frames of [`onecopy_wire::frame`].
 //!
-//! The dialler sends a [`Hello`] and waits for a `Reply<Panel>`. Its [`Purpose`] decides what follows.
+//! The dialler sends a [`Hello`] and waits for a `Reply<Welcome>`. Its [`Purpose`] decides what follows.
 //! Every frame from a coordinator is a [`Reply`], so it can say why before it hangs up.
 
 use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_protocol::runs::Run;
-use onecopy_wire::ClusterId;
+use onecopy_wire::history::Epoch;
+pub use onecopy_wire::history::Mark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
+use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CoordinatorState, Interest, Panel};
 
 /// The version of these messages, and of those between coordinators.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The longest frame that a coordinator accepts from a caller.
 pub const MAX_REQUEST: usize = 64 << 10;
 /// The most proposals in one frame. So many fit [`MAX_REQUEST`].
@@ -35,6 +37,17 @@ pub struct Hello {
     pub coordinator: u32,
     /// What follows.
     pub purpose: Purpose,
+}
+
+/// The answer to a [`Hello`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The set that the coordinator takes to be at work.
+    pub panel: Panel,
+    /// The epoch of its map.
+    pub epoch: Epoch,
+    /// Whether it leads.
+    pub leads: bool,
 }
 
 /// What a connection is for.
@@ -83,6 +96,8 @@ pub enum Answer {
         state: CoordinatorState,
         /// What it waits for.
         problem: Option<String>,
+        /// The servers that have lately refused its map.
+        refusers: Vec<ServerId>,
     },
     /// The whole map.
     Map(ClusterMap),
@@ -94,16 +109,6 @@ pub enum Answer {
     Executed(Result<Outcome, Refusal>),
     /// The new set of coordinators is at work, or why nothing was changed.
     Reseated(Result<(), String>),
-}
-
-/// A point in the map's history. Of two points in one history, the later is the greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
-    /// An index into the coordinators' log.
-    pub position: u64,
-    /// The process that wrote that entry. Coordinators whose disks were all set back use the same
-    /// indexes again, and this tells their history from the true one.
-    pub author: u64,
 }
 
 /// Names a coordinator's time as leader. A later one is greater.
@@ -118,6 +123,8 @@ pub enum FromLink {
         interest: Interest,
         /// How far its process has ever seen the map. The leader's history must pass through this.
         seen: Option<Mark>,
+        /// How far a partner of its server has. It must pass through this too.
+        told: Option<Mark>,
         /// Whether it has the map up to there. If not, the first update is the whole map.
         has_map: bool,
     },
@@ -129,6 +136,8 @@ pub enum FromLink {
     Introduce(Run),
     /// Answers [`ToLink::Challenge`].
     Alive(Run),
+    /// Opens the link of a process that has seen a map, so that no second history is founded.
+    Resume,
 }
 
 /// To a [`crate::MapLink`].
@@ -144,6 +153,10 @@ pub enum ToLink {
     StillHere,
     /// Refuses a watch: this history lacks what the process has seen.
     SetBack,
+    /// Refuses a watch: the process belongs to another history.
+    OtherHistory,
+    /// The epoch of the coordinator's map. It comes before any reign in that epoch.
+    Epoch(Epoch),
     /// Another process wants to be this server.
     Challenge,
     /// That one, which has this address, was refused.

@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::{Connection, Failure};
@@ -43,6 +44,8 @@ pub struct CoordinatorStatus {
     pub state: CoordinatorState,
     /// What it waits for, or why it did not answer.
     pub problem: Option<String>,
+    /// The servers that have lately refused its map, as not descending from one that they have seen.
+    pub refused_by: Vec<ServerId>,
     /// It answered, but will not talk to this caller.
     #[serde(skip)]
     pub refuses: bool,
@@ -63,14 +66,16 @@ impl Control {
     /// Asks one coordinator how it is, whether or not it is a member.
     pub fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
         let deadline = Instant::now() + STATUS_TIMEOUT;
-        let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem));
+        let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem), vec![]);
         let credential = self.racers.credential().map_err(|it| Failure::Rejected(it.to_string()));
         let answer = credential.and_then(|it| {
             Connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
-        let (pid, state, problem) = match answer {
-            Ok(Answer::Status { pid, state, problem }) => (Some(pid), state, problem),
+        let (pid, state, problem, refused_by) = match answer {
+            Ok(Answer::Status { pid, state, problem, refusers }) => {
+                (Some(pid), state, problem, refusers)
+            }
             Ok(_) => unreachable(wrong_answer().to_string()),
             Err(failure) => unreachable(failure.to_string()),
         };
@@ -82,6 +87,7 @@ impl Control {
             leader,
             state,
             problem,
+            refused_by,
             refuses,
         }
     }

@@ -1,10 +1,16 @@
 //! Who the coordinators are: those of the cluster file, until one of them tells of a newer set.
+//!
+//! An address may have come to lead to a copy of the cluster. So a leader counts only in an epoch
+//! that a majority of the addresses has shown.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
-use parking_lot::Mutex;
+use onecopy_wire::history::Epoch;
+use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
+use crate::connection::Failure;
 use crate::{ClusterFile, CoordinatorEntry};
 
 /// A set of coordinators.
@@ -44,12 +50,49 @@ impl Panel {
 pub(crate) struct Roster {
     listed: Vec<CoordinatorEntry>,
     newest: Mutex<Panel>,
+    epochs: Mutex<Epochs>,
+    epoch_shown: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct Epochs {
+    shown: BTreeMap<u32, Epoch>,
+    confirmed: Option<Epoch>,
 }
 
 impl Roster {
     pub fn new(file: &ClusterFile) -> Self {
         let listed = file.coordinators.clone();
-        Self { newest: Mutex::new(Panel { generation: 0, members: listed.clone() }), listed }
+        let newest = Mutex::new(Panel { generation: 0, members: listed.clone() });
+        Self { newest, listed, epochs: Mutex::default(), epoch_shown: Condvar::new() }
+    }
+
+    /// For a process that had `epoch` confirmed before it restarted.
+    pub fn resume(&self, epoch: Epoch) {
+        self.epochs.lock().confirmed = Some(epoch);
+    }
+
+    pub fn note_epoch(&self, coordinator: u32, epoch: Epoch) {
+        self.epochs.lock().shown.insert(coordinator, epoch);
+        self.epoch_shown.notify_all();
+    }
+
+    /// Waits until a majority has shown the epoch that `leader` has.
+    pub fn confirm(&self, leader: u32, deadline: Instant) -> Result<(), Failure> {
+        let ids = self.panel().ids();
+        let mut epochs = self.epochs.lock();
+        loop {
+            let epoch = epochs.shown.get(&leader).copied();
+            let agreeing = ids.iter().filter(|id| epochs.shown.get(id).copied() == epoch);
+            if epoch == epochs.confirmed || agreeing.count() > ids.len() / 2 {
+                epochs.confirmed = epoch;
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(Failure::Unconfirmed);
+            }
+            self.epoch_shown.wait_until(&mut epochs, deadline);
+        }
     }
 
     pub fn panel(&self) -> Panel {

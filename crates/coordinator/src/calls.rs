@@ -23,7 +23,12 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
     match call {
         Call::Status => {
             let (state, problem) = node.state();
-            Ok(Answer::Status { pid: std::process::id(), state, problem })
+            Ok(Answer::Status {
+                pid: std::process::id(),
+                state,
+                problem,
+                refusers: node.refusers.list(),
+            })
         }
         Call::Map => read(node, |ledger| Answer::Map(ledger.state.map().clone())).await,
         Call::Volumes => {

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use onecopy_auth::CredentialError;
-use onecopy_cluster::{Address, DataDirError, FileError};
+use onecopy_cluster::{Address, DataDirError, FileError, Gone};
 
 /// Why a coordinator cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +21,9 @@ pub enum Error {
         "cannot listen on {address}: {cause}; stop what uses that port, or change the cluster file"
     )]
     Listen { address: Address, cause: io::Error },
-    #[error("cannot use {path}: {cause}; repair the disk, or start with an empty directory")]
+    #[error(
+        "cannot use {path}: {cause}; repair the disk, or see \"Replace a coordinator\" in the manual"
+    )]
     Disk { path: PathBuf, cause: io::Error },
     #[error("{path} has format {found}, which this release cannot read; run the one that wrote it")]
     Format { path: PathBuf, found: u32 },
@@ -30,6 +32,8 @@ pub enum Error {
          no change leads from or to a single one, so restore the ids"
     )]
     OtherVoters { formed: BTreeSet<u32>, listed: BTreeSet<u32> },
+    #[error("{gone}, so this coordinator stops; {fate}; mount its disk, and start it again")]
+    Gone { gone: Gone, fate: String },
     #[error("the coordinator cannot go on: {0}; correct that, and start it again")]
     Raft(String),
     #[error("the system refused the coordinator a thread, a socket or a signal")]

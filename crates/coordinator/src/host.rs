@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use onecopy_auth::Credential;
 pub use onecopy_auth::random::number as random;
-use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION};
-use onecopy_cluster::{CoordinatorEntry, Panel};
+use onecopy_cluster::CoordinatorEntry;
+use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION, Welcome};
 pub use openraft::TokioRuntime as Runtime;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 
 use crate::framed::{Ended, Framed};
-use crate::peers::{Request, rejected};
+use crate::peers::{Request, Sender, rejected};
 
 pub fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
@@ -31,16 +31,16 @@ impl Line {
         let mut line = Self(Framed::dialled(stream, credential, coordinator)?);
         line.0.shake_hands().await?;
         let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
-        line.exchange::<Panel>(hello).await?;
+        line.exchange::<Welcome>(hello).await?;
         Ok(line)
     }
 
     pub async fn ask<T: DeserializeOwned>(
         &mut self,
-        generation: u64,
+        sender: Sender,
         request: Request,
     ) -> Result<T, Ended> {
-        self.exchange((generation, request)).await
+        self.exchange((sender, request)).await
     }
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: impl Serialize) -> Result<T, Ended> {

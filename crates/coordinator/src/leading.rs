@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use onecopy_cluster::messages::MAX_PROPOSALS;
+use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::Proposal;
 use openraft::rt::WatchReceiver;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -32,8 +33,10 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
             let caught_up = metrics.last_applied.is_some_and(|id| id.leader_id == *leader);
             (metrics.state.is_leader() && caught_up).then_some((leader.term, leader.node_id))
         };
-        if reign.is_some() && !node.machine.ledger.borrow().is_formed() {
-            if node.commit(Command::Form(node.file.initial_map()?)).await.is_err() {
+        if reign.is_some()
+            && let Some(command) = opening(node)?
+        {
+            if node.commit(command).await.is_err() {
                 sleep(PAUSE).await;
             }
             continue;
@@ -44,6 +47,16 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
         }
         metrics.changed().await.map_err(fatal)?;
     }
+}
+
+/// What a leader must commit before it reigns.
+fn opening(node: &Node) -> Result<Option<Command>, Error> {
+    let ledger = node.machine.ledger.borrow();
+    if !ledger.is_formed() {
+        return Ok(Some(Command::Form(HistoryId(node.run), node.file.initial_map()?)));
+    }
+    let is_due = ledger.epoch_began <= node.cold_start.get().copied().unwrap_or_default();
+    Ok(is_due.then_some(Command::BeginEpoch))
 }
 
 /// Passes the lead, if it has it, to the follower that answered last. The servers on its host may be

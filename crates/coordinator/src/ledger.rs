@@ -6,9 +6,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
-use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{Interest, Panel};
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
+use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Member, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -34,13 +34,15 @@ pub struct Stamped {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Gives a new cluster its map. Only the first counts.
-    Form(ClusterMap),
+    Form(HistoryId, ClusterMap),
     Propose(Vec<Proposal>),
     Execute(Order),
     /// Changes nothing, but takes a majority.
     Barrier,
     /// Ends this generation of coordinators, and names the next.
     Reseat(Panel),
+    /// Begins an epoch, named after its author.
+    BeginEpoch,
     /// The result of an earlier release's command: the parts that changed, and all lost members.
     Overwrite(MapUpdate, BTreeSet<Member>),
 }
@@ -48,7 +50,7 @@ pub enum Command {
 impl fmt::Display for Stamped {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.command {
-            Command::Form(map) => write!(f, "Form({} shards)", map.shards.len()),
+            Command::Form(_, map) => write!(f, "Form({} shards)", map.shards.len()),
             Command::Propose(proposals) => write!(f, "Propose({})", proposals.len()),
             Command::Overwrite(update, _) => write!(f, "Overwrite({})", update.shards.len()),
             short => write!(f, "{short:?}"),
@@ -69,6 +71,10 @@ pub struct Ledger {
     /// Of any coordinator there has been.
     pub highest_id: u32,
     pub state: MapState,
+    /// None until it is formed.
+    pub history: Option<HistoryId>,
+    pub epoch: Epoch,
+    pub epoch_began: Position,
     /// Indexed by shard id.
     shard_changed: Vec<Position>,
     /// The same, oldest change first.
@@ -78,8 +84,8 @@ pub struct Ledger {
     volumes_changed: Position,
     servers_changed: Position,
     revoked_changed: Position,
-    /// The last entry of each recent stretch by one author, oldest first.
-    authors: VecDeque<Mark>,
+    /// The last entry of each recent stretch by one author, and that author, oldest first.
+    authors: VecDeque<(Position, u64)>,
 }
 
 impl Ledger {
@@ -91,6 +97,9 @@ impl Ledger {
             voters,
             panel: Panel::default(),
             state: MapState::default(),
+            history: None,
+            epoch: Epoch::default(),
+            epoch_began: 0,
             shard_changed: Vec::new(),
             by_change: BTreeSet::new(),
             shard_moved: Vec::new(),
@@ -102,7 +111,7 @@ impl Ledger {
     }
 
     /// One that takes every part of `state` to have changed at `applied`. It has no voters yet.
-    pub fn at(applied: LogId, state: MapState, authors: VecDeque<Mark>) -> Self {
+    pub fn at(applied: LogId, state: MapState, authors: VecDeque<(Position, u64)>) -> Self {
         let mut ledger = Self { applied, authors, ..Self::blank(BTreeSet::new()) };
         ledger.form(state);
         ledger.shard_moved.iter_mut().for_each(|(position, _)| *position = applied.index);
@@ -116,7 +125,7 @@ impl Ledger {
     }
 
     pub fn is_formed(&self) -> bool {
-        !self.state.map().shards.is_empty()
+        self.history.is_some()
     }
 
     pub fn position(&self) -> Position {
@@ -131,14 +140,16 @@ impl Ledger {
 
     /// Where a watcher stands that has heard everything.
     pub fn mark(&self) -> Mark {
-        self.authors.back().copied().unwrap_or_default()
+        let (position, author) = self.authors.back().copied().unwrap_or_default();
+        Mark { position, author, history: self.history.unwrap_or_default(), epoch: self.epoch }
     }
 
     /// Whether `mark` is part of this history. One too old to check gets the benefit of the doubt.
     pub fn has_passed(&self, mark: Mark) -> bool {
-        match self.authors.iter().position(|last| last.position >= mark.position) {
-            Some(0) if self.authors.len() == AUTHORS => true,
-            found => found.is_some_and(|index| self.authors[index].author == mark.author),
+        match self.authors.iter().position(|(last, _)| *last >= mark.position) {
+            _ if self.history != Some(mark.history) => false,
+            Some(0) if self.authors.len() == AUTHORS || mark.position == 0 => true,
+            found => found.is_some_and(|index| self.authors[index].1 == mark.author),
         }
     }
 
@@ -153,8 +164,15 @@ impl Ledger {
                 self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
                 self.panel = panel;
             }
-            Command::Form(_) if self.is_formed() => {}
-            Command::Form(map) => self.form(MapState::new(map)),
+            Command::Form(..) if self.is_formed() => {}
+            Command::Form(history, map) => {
+                self.history = Some(history);
+                self.form(MapState::new(map));
+            }
+            Command::BeginEpoch => {
+                self.epoch = Epoch { id: author, last_volume: self.state.map().volumes.last_id };
+                self.epoch_began = id.index;
+            }
             Command::Overwrite(update, lost) => {
                 self.note_changes(&update);
                 self.overwrite(update, lost);
@@ -214,11 +232,11 @@ impl Ledger {
     }
 
     fn note_author(&mut self, author: u64) {
-        self.authors.pop_back_if(|last| last.author == author);
+        self.authors.pop_back_if(|(_, last)| *last == author);
         if self.authors.len() == AUTHORS {
             self.authors.pop_front();
         }
-        self.authors.push_back(Mark { position: self.position(), author });
+        self.authors.push_back((self.position(), author));
     }
 
     fn note_changes(&mut self, update: &MapUpdate) {
@@ -254,6 +272,7 @@ mod tests {
 
     fn written_by(authors: impl IntoIterator<Item = u64>) -> Ledger {
         let mut ledger = Ledger::blank(BTreeSet::from([0]));
+        ledger.history = Some(HistoryId(1));
         for (author, index) in authors.into_iter().zip(1..) {
             let entry = Stamped { command: Command::Barrier, author, unix_seconds: 0 };
             ledger.apply(LogId { index, ..Ledger::origin() }, Some(entry));
@@ -276,5 +295,6 @@ mod tests {
         let ledger = written_by(1..1000);
         assert_eq!(ledger.authors.len(), AUTHORS);
         assert!(ledger.has_passed(written_by([1]).mark()));
+        assert!(!ledger.has_passed(Mark { history: HistoryId(2), ..written_by([1]).mark() }));
     }
 }

@@ -7,11 +7,13 @@
 
 mod calls;
 mod consensus;
+mod directory;
 mod error;
 mod format1;
 mod framed;
 #[cfg(not(test))]
 mod host;
+mod image;
 mod leading;
 mod ledger;
 mod links;
@@ -28,12 +30,14 @@ mod sim;
 mod store;
 mod succession;
 mod threads;
+mod vetting;
 
 use std::path::Path;
 
-use onecopy_cluster::{ClusterFile, DataDir, Role};
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_net::socket::{ClosedPort, raise_open_files_limit};
 
+use self::directory::Directory;
 pub use self::error::Error;
 use self::node::Node;
 #[cfg(test)]
@@ -45,19 +49,21 @@ use self::threads::Threads;
 pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     file.validate()?;
     let address = &file.coordinator(id)?.address;
-    let dir = DataDir::open(data, file.id, Role::Coordinator(id))?;
+    let (directory, found) = Directory::open(file, id, data)?;
     let credential = file.credential_of(Role::Coordinator(id))?;
     credential.follow_file()?;
     let listener = ClosedPort::claim(address.listen_on())
         .and_then(ClosedPort::listen)
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;
-    let store = Store::open(dir, &consensus::voters(file))?;
+    let writer = log_file::start_writer(directory.data.clone())?;
+    let store = Store::new(found, &consensus::voters(file), writer)?;
+    directory.earlier_run().map(|why| store.earlier_run.set(why));
 
     let mut threads = Threads::start(listener, open_files)?;
     let mut serve_generations = || {
         let node = || Node::new(file.clone(), id, credential.clone(), store.clone());
-        while let Some(image) = threads.serve(node())? {
+        while let Some(image) = threads.serve(node(), &directory)? {
             tracing::info!("the coordinators are now {:?}", image.snapshot.voters);
             threads.block_on(store.adopt(image)).map_err(node::fatal)?;
         }
@@ -65,5 +71,6 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     };
     let result = serve_generations();
     threads.shut_down();
+    directory.data.check().map_err(|gone| directory.rescue(gone, &store.image()))?;
     result
 }

@@ -1,14 +1,18 @@
 //! Serves one process's map link: says when we lead, pushes changes, and takes proposals.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use onecopy_auth::Holder;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink};
+use onecopy_protocol::runs::Run;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::{ServerId, ShardId};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
@@ -20,17 +24,48 @@ use crate::runs::Tenure;
 const IN_FLIGHT: usize = 32;
 /// Between a leader's tries to be confirmed for a watch.
 const PAUSE: Duration = Duration::from_millis(100);
+/// How long `status` tells of a server that refused the map. One that is restarted asks again.
+const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+
+/// The servers that have lately refused this coordinator's map, and when.
+#[derive(Default)]
+pub struct Refusers(Mutex<BTreeMap<ServerId, Instant>>);
+
+impl Refusers {
+    pub fn list(&self) -> Vec<ServerId> {
+        let mut all = self.0.lock();
+        all.retain(|_, at| at.elapsed() < REFUSAL_LIFE);
+        all.keys().copied().collect()
+    }
+
+    fn note(&self, holder: &Holder, refuses: bool) {
+        match *holder {
+            Holder::Server(id) if refuses => self.0.lock().insert(id, Instant::now()),
+            Holder::Server(id) => self.0.lock().remove(&id),
+            _ => None,
+        };
+    }
+}
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
-    let mut link =
-        Link { node, framed, watch: None, tenure: Tenure::default(), last_sent: Instant::now() };
+    let mut link = Link {
+        node,
+        framed,
+        watch: None,
+        tenure: Tenure::default(),
+        introduced: None,
+        epoch: None,
+        last_sent: Instant::now(),
+    };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
+    let mut epoch = node.machine.epoch.subscribe();
     let mut in_flight = FuturesUnordered::new();
     link.announce().await?;
     loop {
         tokio::select! {
             _ = reign.changed() => link.announce().await?,
+            _ = epoch.changed() => link.tell_epoch().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
             challenged = link.tenure.challenged() => {
@@ -39,10 +74,14 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             }
             message = link.framed.receive(MAX_REQUEST), if in_flight.len() < IN_FLIGHT => {
                 match message? {
-                    FromLink::Watch { interest, seen, has_map } => {
-                        link.start(interest, seen, has_map).await?;
+                    FromLink::Watch { interest, seen, told, has_map } => {
+                        link.start(interest, seen, told, has_map).await?;
                     }
-                    FromLink::Introduce(run) => link.tenure.seek(node, link.framed, run).await?,
+                    FromLink::Resume => {
+                        let knows = || format!("{} has seen it", link.framed.peer().holder);
+                        node.machine.store.earlier_run.get_or_init(knows);
+                    }
+                    FromLink::Introduce(run) => link.introduced = Some(run),
                     FromLink::Alive(run) => link.tenure.defend(node, link.framed, run).await?,
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
@@ -77,6 +116,10 @@ struct Link<'a> {
     /// What it wants, and how far it has been told.
     watch: Option<(Interest, Option<Mark>)>,
     tenure: Tenure,
+    /// The server's process, until its watch shows that it is of our history.
+    introduced: Option<Run>,
+    /// The last that it was told.
+    epoch: Option<Epoch>,
     last_sent: Instant,
 }
 
@@ -84,10 +127,19 @@ impl Link<'_> {
     async fn announce(&mut self) -> Result<(), Ended> {
         self.watch = None;
         let reign = *self.node.reign.borrow();
+        self.tell_epoch().await?;
         match reign {
             Some(reign) => self.send(ToLink::Leading(reign)).await,
             None => self.send(ToLink::NotLeading(self.node.why_not_leading())).await,
         }
+    }
+
+    async fn tell_epoch(&mut self) -> Result<(), Ended> {
+        let epoch = *self.node.machine.epoch.borrow();
+        if self.epoch.replace(epoch) == Some(epoch) {
+            return Ok(());
+        }
+        self.send(ToLink::Epoch(epoch)).await
     }
 
     async fn keep_alive(&mut self) -> Result<(), Ended> {
@@ -100,19 +152,27 @@ impl Link<'_> {
         &mut self,
         interest: Interest,
         seen: Option<Mark>,
+        told: Option<Mark>,
         has_map: bool,
     ) -> Result<(), Ended> {
-        let covered = || seen.is_some_and(|it| self.node.machine.ledger.borrow().has_passed(it));
+        let ledger = &self.node.machine.ledger;
+        let unknown = || seen.into_iter().chain(told).find(|&it| !ledger.borrow().has_passed(it));
         // A first map must be fresh. And only a true leader can say that a link knows too much.
-        if !has_map || !covered() {
-            if let Err(reason) = self.node.confirm().await {
-                self.send(ToLink::NotLeading(reason)).await?;
-                sleep(PAUSE).await;
-                return self.announce().await;
-            }
-            if seen.is_some() && !covered() {
-                return self.send(ToLink::SetBack).await;
-            }
+        if (!has_map || unknown().is_some())
+            && let Err(reason) = self.node.confirm().await
+        {
+            self.send(ToLink::NotLeading(reason)).await?;
+            sleep(PAUSE).await;
+            return self.announce().await;
+        }
+        let unknown = unknown();
+        self.node.refusers.note(&self.framed.peer().holder, unknown.is_some());
+        if let Some(mark) = unknown {
+            let is_ours = ledger.borrow().history == Some(mark.history);
+            return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
+        }
+        if let Some(run) = self.introduced.take() {
+            self.tenure.seek(self.node, self.framed, run).await?;
         }
         self.watch = Some((interest, seen.filter(|_| has_map)));
         self.push(BTreeSet::new()).await
@@ -131,8 +191,8 @@ impl Link<'_> {
             update.shards.extend(asked.iter().filter_map(|shard| shards.get(shard.0 as usize)));
             (ledger.mark(), update)
         };
-        *since = Some(mark);
-        if update == MapUpdate::default() {
+        let knows_epoch = since.replace(mark).is_some_and(|known| known.epoch == mark.epoch);
+        if update == MapUpdate::default() && knows_epoch {
             return Ok(());
         }
         self.send(ToLink::Update(mark, update)).await

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_cluster::messages::{Hello, Purpose, VERSION};
+use onecopy_cluster::messages::{Hello, Purpose, VERSION, Welcome};
 use onecopy_net::Strangers;
 use onecopy_wire::frame::{self};
 use tokio::net::{TcpListener, TcpStream};
@@ -107,7 +107,10 @@ impl Door {
         };
         let seat = (purpose != Purpose::Peer).then(|| Arc::clone(&self.seats).try_acquire_owned());
         let seat = seat.transpose().map_err(full)?;
-        framed.reply(&self.node.panel).await?;
+        // In this order, since a reign begins after its epoch.
+        let leads = self.node.reign.borrow().is_some();
+        let epoch = *self.node.machine.epoch.borrow();
+        framed.reply(Welcome { panel: self.node.panel.clone(), epoch, leads }).await?;
         Ok((purpose, seat))
     }
 

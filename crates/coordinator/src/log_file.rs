@@ -9,21 +9,20 @@
 //! file, which bounds it. Any run of whole records from the start is a state that the coordinator
 //! once had, so a torn or corrupt record only makes the disk old, which recovery allows for.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
-use onecopy_cluster::{DataDir, replace_file};
+use onecopy_cluster::DataDir;
 use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, PREFIX};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::consensus::{Entry, LogId, Vote};
-use crate::ledger::Ledger;
+use crate::image::{Edit, Image};
 use crate::{Error, format1};
 
 pub const NAME: &str = "map.log";
@@ -34,54 +33,6 @@ const HEADER: usize = 16;
 const OLD_HEADER: usize = 12;
 /// When this many writes wait for a hung disk, Raft stalls, and another coordinator leads.
 pub const QUEUE: usize = 256;
-
-/// All that a coordinator stores.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Image {
-    pub vote: Vote,
-    pub snapshot: Ledger,
-    /// By index. The first few may be in the snapshot too.
-    pub entries: BTreeMap<u64, Entry>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Edit {
-    Vote(Vote),
-    Append(Vec<Entry>),
-    /// Removes the entries from this index on.
-    Truncate(u64),
-}
-
-impl Image {
-    pub fn blank(voters: BTreeSet<u32>) -> Self {
-        Self::of(Vote::new(0, 0), Ledger::blank(voters))
-    }
-
-    pub fn of(vote: Vote, snapshot: Ledger) -> Self {
-        Self { vote, snapshot, entries: BTreeMap::new() }
-    }
-
-    /// How far it has got.
-    pub fn last(&self) -> LogId {
-        let last = self.entries.values().next_back().map(|entry| entry.log_id);
-        last.filter(|id| id.index > self.snapshot.position()).unwrap_or(self.snapshot.applied)
-    }
-
-    pub fn edit(&mut self, edit: Edit) {
-        match edit {
-            Edit::Vote(vote) => self.vote = vote,
-            Edit::Append(entries) => {
-                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
-            }
-            Edit::Truncate(from) => drop(self.entries.split_off(&from)),
-        }
-    }
-
-    /// Drops the entries up to and with `index`.
-    pub fn purge(&mut self, index: u64) {
-        self.entries = self.entries.split_off(&(index + 1));
-    }
-}
 
 /// What a directory holds.
 pub enum Found {
@@ -148,22 +99,33 @@ fn record(content: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// A whole file.
+pub fn encode(image: &Image) -> Vec<u8> {
+    let mut trimmed = Image::of(image.vote, image.snapshot.clone());
+    let after_snapshot = image.entries.range(image.snapshot.position() + 1..);
+    trimmed.entries.extend(after_snapshot.map(|(index, entry)| (*index, entry.clone())));
+    trimmed.committed = image.committed;
+    [header(FORMAT), record(&trimmed)].concat()
+}
+
 /// A change to the file.
 pub enum Change {
     Add(Vec<u8>),
+    /// Adds a record that nobody waits for, and that the next sync takes along.
+    Note(Vec<u8>),
     Replace(Vec<u8>),
 }
 
 impl Change {
     pub fn add(edit: &Edit) -> Self {
-        Self::Add(record(edit))
+        match edit {
+            Edit::Committed(_) => Self::Note(record(edit)),
+            _ => Self::Add(record(edit)),
+        }
     }
 
     pub fn replace(image: &Image) -> Self {
-        let mut trimmed = Image::of(image.vote, image.snapshot.clone());
-        let after_snapshot = image.entries.range(image.snapshot.position() + 1..);
-        trimmed.entries.extend(after_snapshot.map(|(index, entry)| (*index, entry.clone())));
-        Self::Replace([header(FORMAT), record(&trimmed)].concat())
+        Self::Replace(encode(image))
     }
 }
 
@@ -172,50 +134,55 @@ pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 /// Starts the thread that makes changes in order, with one sync for all that are waiting. The first
 /// must be a [`Change::Replace`]. After a failure it stops: a sync cannot be tried again.
-pub fn start_writer(dir: DataDir) -> io::Result<mpsc::Sender<(Change, Done)>> {
+pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)>> {
     let (sender, mut queue) = mpsc::channel::<(Change, Done)>(QUEUE);
     thread::Builder::new().name("map-log".into()).spawn(move || {
-        let mut writer = Writer { path: dir.path().join(NAME), file: None };
+        let (path, mut writer) = (dir.path().join(NAME), Writer { dir, file: None });
         let mut batch = Vec::new();
         while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
             let result = writer.write(batch.iter().map(|(change, _)| change));
-            let report = |cause| io::Error::other(format!("{}: {cause}", writer.path.display()));
+            let report = |cause| io::Error::other(format!("{}: {cause}", path.display()));
             for (_, done) in batch.drain(..) {
                 done(result.as_ref().copied().map_err(report));
             }
-            if result.is_err() {
+            if let Err(cause) = &result {
+                tracing::warn!("{}", report(cause));
                 break;
             }
         }
-        drop(dir);
     })?;
     Ok(sender)
 }
 
 struct Writer {
-    path: PathBuf,
+    dir: Arc<DataDir>,
     file: Option<File>,
 }
 
 impl Writer {
     fn write<'a>(&mut self, changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
-        let mut added = Vec::new();
+        let (mut added, mut is_awaited) = (Vec::new(), false);
         for change in changes {
             match change {
-                Change::Add(bytes) => added.extend_from_slice(bytes),
+                Change::Add(bytes) | Change::Note(bytes) => added.extend_from_slice(bytes),
                 Change::Replace(bytes) => {
                     // The new image holds whatever came before it.
                     added.clear();
-                    replace_file(&self.path, bytes)?;
-                    self.file = Some(File::options().append(true).open(&self.path)?);
+                    self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
+                    let file = File::options().append(true).open(self.dir.path().join(NAME))?;
+                    self.dir.check().map_err(io::Error::other)?;
+                    self.file = Some(file);
                 }
             }
-        }
-        if added.is_empty() {
-            return Ok(());
+            is_awaited |= matches!(change, Change::Add(_));
         }
         let file = self.file.as_mut().expect("recovery replaced the file first");
         file.write_all(&added)?;
-        file.sync_data()
+        if is_awaited {
+            file.sync_data()?;
+            // A write to a file that no start would find is not durable.
+            self.dir.check().map_err(io::Error::other)?;
+        }
+        Ok(())
     }
 }

@@ -6,6 +6,7 @@ use futures_util::{Stream, TryStreamExt};
 use onecopy_auth::Credential;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::map_rules::Outcome;
+use onecopy_wire::history::Epoch;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{
@@ -14,13 +15,15 @@ use openraft::{
 use tokio::sync::watch;
 
 use crate::consensus::{LogId, Types, Vote};
+use crate::image::Image;
 use crate::ledger::{Command, Ledger, Stamped};
-use crate::log_file::Image;
 use crate::store::Store;
 
 #[derive(Clone)]
 pub struct Machine {
     pub ledger: watch::Sender<Ledger>,
+    /// The ledger's.
+    pub epoch: watch::Sender<Epoch>,
     pub store: Store,
     /// It is told of every revocation in the ledger.
     pub credential: Credential,
@@ -33,6 +36,12 @@ impl Machine {
     pub fn adopt(&self, ledger: Ledger) {
         self.credential.note_revoked(&ledger.state.map().revoked);
         self.ledger.send_replace(ledger);
+        self.announce_epoch();
+    }
+
+    fn announce_epoch(&self) {
+        let epoch = self.ledger.borrow().epoch;
+        self.epoch.send_if_modified(|old| std::mem::replace(old, epoch) != epoch);
     }
 }
 
@@ -84,6 +93,7 @@ impl RaftStateMachine<Types> for Machine {
                 }
                 ledger.last_change() == ledger.position()
             });
+            self.announce_epoch();
             if let Some(responder) = responder {
                 responder.send(applied);
             }

@@ -15,13 +15,15 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
+use crate::image::Image;
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
-use crate::log_file::Image;
+use crate::links::Refusers;
 use crate::machine::Machine;
-use crate::peers::{Dialler, Peer};
+use crate::peers::{Dialler, Peer, Sender};
 use crate::runs::Runs;
 use crate::store::Store;
+use crate::vetting::Vetted;
 use crate::{Error, host, recovery, succession};
 
 const NO_MAJORITY: &str = "it has no majority behind it";
@@ -42,6 +44,10 @@ pub struct Node {
     pub reign: watch::Sender<Option<Reign>>,
     pub proposals: Proposals,
     pub runs: Runs,
+    pub vetted: Vetted,
+    pub refusers: Refusers,
+    /// Where the log ended when the coordinators last started with none voting, if it took part.
+    pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
     pub is_outdated: AtomicBool,
     raft: OnceLock<Raft>,
@@ -52,19 +58,23 @@ impl Node {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&ledger.borrow().state.map().revoked);
         let (panel, alone) = (ledger.borrow().panel.clone(), ledger.borrow().voters.len() == 1);
-        let successor = watch::Sender::new(None);
+        let (successor, epoch) = (watch::Sender::new(None), ledger.borrow().epoch);
+        let epoch = watch::Sender::new(epoch);
         Self {
             file: Arc::new(file),
             panel,
             alone,
             id,
             run: host::random(),
-            machine: Machine { ledger, store, credential: credential.clone(), successor },
+            machine: Machine { ledger, epoch, store, credential: credential.clone(), successor },
             credential,
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
             proposals: Proposals::default(),
             runs: Runs::default(),
+            vetted: Vetted::default(),
+            refusers: Refusers::default(),
+            cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),
         }
@@ -119,7 +129,11 @@ impl Node {
     }
 
     pub fn peer(&self, entry: &CoordinatorEntry) -> Peer {
-        Peer::new(&self.credential, entry, self.panel.generation)
+        Peer::new(&self.credential, entry, self.sender())
+    }
+
+    pub fn sender(&self) -> Sender {
+        Sender { id: self.id, run: self.run, generation: self.panel.generation }
     }
 
     /// Raft, once recovery has ended.

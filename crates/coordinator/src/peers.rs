@@ -6,6 +6,7 @@ use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_cluster::messages::MAX_REPLY;
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::history::Mark;
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -21,11 +22,21 @@ use tokio::time::timeout;
 use crate::consensus::{LogId, PATIENCE, Types, Vote};
 use crate::framed::{Ended, Framed};
 use crate::host::Line;
+use crate::image::Image;
 use crate::ledger::Ledger;
-use crate::log_file::Image;
 use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::recovery::{self, Standing};
+use crate::vetting;
+
+/// Comes with every request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sender {
+    pub id: u32,
+    pub run: u64,
+    /// The set that it means.
+    pub generation: u64,
+}
 
 /// The comments name the answers.
 #[derive(Serialize, Deserialize)]
@@ -38,8 +49,10 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     /// The receiver's [`Vote`].
     Snapshot(Vote, Box<Ledger>),
-    /// [`Standing`].
-    Standing,
+    /// [`Standing`]. The asker says how far it has committed.
+    Standing(Option<Mark>),
+    /// Nothing, if the receiver would take the asker's other requests.
+    Vet,
     /// The receiver's image as it is.
     Image,
     /// An image from a leader, after a majority has confirmed it.
@@ -64,23 +77,30 @@ pub enum Response {
     Voted(VoteResponse<Types>),
     Installed(Vote),
     Standing(Standing),
+    Vetted(()),
     Image(Box<Image>),
     TakesOver(TransferLeaderResponse<Types>),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     loop {
-        let (generation, request) = framed.receive(MAX_REPLY).await?;
-        framed.reply(answer(node, generation, request).await?).await?;
+        let (sender, request) = framed.receive(MAX_REPLY).await?;
+        framed.reply(answer(node, sender, request).await?).await?;
     }
 }
 
 /// Until recovery has ended, Raft's requests are all rejected.
-pub async fn answer(node: &Node, generation: u64, request: Request) -> Result<Response, Ended> {
+pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Response, Ended> {
+    let generation = sender.generation;
     node.is_outdated.fetch_or(generation > node.panel.generation, Relaxed);
     let is_foreign = generation != node.panel.generation && Guard::RequestsNameSet.holds();
-    if is_foreign && !matches!(request, Request::Standing) {
+    if is_foreign && !matches!(request, Request::Standing(_)) {
         return Err(rejected("it belongs to another set of coordinators"));
+    }
+    if generation == node.panel.generation
+        && !matches!(request, Request::Standing(_) | Request::Image)
+    {
+        vetting::check(node, sender).await.map_err(rejected)?;
     }
     let raft = || node.raft().map_err(Ended::Rejected);
     Ok(match request {
@@ -104,7 +124,8 @@ pub async fn answer(node: &Node, generation: u64, request: Request) -> Result<Re
         Request::TakeOver(request) => {
             Response::TakesOver(raft()?.handle_transfer_leader(request).await.map_err(rejected)?)
         }
-        Request::Standing => Response::Standing(Standing::of(node)),
+        Request::Standing(asker) => Response::Standing(Standing::towards(node, asker)),
+        Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {
             Response::Image(recovery::confirmed_image(node).await.map_err(rejected)?.into())
@@ -120,13 +141,13 @@ pub fn rejected(reason: impl ToString) -> Ended {
 pub struct Peer {
     credential: Credential,
     pub entry: CoordinatorEntry,
-    generation: u64,
+    sender: Sender,
     line: Option<Line>,
 }
 
 impl Peer {
-    pub fn new(credential: &Credential, entry: &CoordinatorEntry, generation: u64) -> Self {
-        Self { credential: credential.clone(), entry: entry.clone(), generation, line: None }
+    pub fn new(credential: &Credential, entry: &CoordinatorEntry, sender: Sender) -> Self {
+        Self { credential: credential.clone(), entry: entry.clone(), sender, line: None }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
@@ -136,7 +157,7 @@ impl Peer {
                 Some(line) => line,
                 None => Line::dial(&self.credential, &self.entry).await?,
             };
-            let answer = line.ask(self.generation, request).await?;
+            let answer = line.ask(self.sender, request).await?;
             self.line = Some(line);
             Ok(answer)
         };
@@ -159,7 +180,7 @@ impl RaftNetworkFactory<Types> for Dialler {
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
         let peer = self.0.iter().find(|peer| peer.entry.id == target);
         let peer = peer.expect("recovery ends only with an address for every voter");
-        Peer::new(&peer.credential, &peer.entry, peer.generation)
+        Peer::new(&peer.credential, &peer.entry, peer.sender)
     }
 }
 

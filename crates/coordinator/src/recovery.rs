@@ -8,18 +8,25 @@
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
 //! - **The most advanced log of all**, with the highest vote of all, when too few others are
 //!   voting to have a leader. That takes an answer from every coordinator.
+//!
+//! Either must descend from all that its disk shows to be committed. Otherwise the disk is of another
+//! history, or the others' were all set back. Only an operator knows which to keep, so it waits.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use onecopy_cluster::CoordinatorEntry;
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::history::Mark;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::consensus::{LogId, Vote};
 use crate::framed::Ended;
+use crate::image::Image;
 use crate::ledger::{Command, Ledger};
-use crate::log_file::Image;
 use crate::node::Node;
 use crate::peers::{Peer, Request};
 use crate::succession;
@@ -28,6 +35,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// A shorter wait is part of any start, and not worth a warning.
 const NORMAL_WAIT: Duration = Duration::from_secs(5);
+/// Time for running servers and nodes to dial, which shows that the cluster exists already.
+const FOUNDING_WAIT: Duration = Duration::from_millis(500);
+
+const PARTED: &str = "neither is erased; start each coordinator on its own latest directory, \
+    or move the directory of the wrong history aside, and keep it";
 
 /// What one coordinator tells a recovering one about itself.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,7 +49,11 @@ pub struct Standing {
     voters: BTreeSet<u32>,
     voting: bool,
     leading: bool,
-    damaged: bool,
+    earlier_run: Option<String>,
+    cold_start: Option<u64>,
+    committed: Option<Mark>,
+    /// What it has committed rules out what the asker has.
+    contradicts: bool,
     vote: Vote,
     last: LogId,
 }
@@ -48,6 +64,10 @@ impl Standing {
     }
 
     pub fn of(node: &Node) -> Self {
+        Self::towards(node, None)
+    }
+
+    pub fn towards(node: &Node, asker: Option<Mark>) -> Self {
         let raft = node.raft().ok();
         let image = node.machine.store.image();
         Self {
@@ -56,7 +76,10 @@ impl Standing {
             voters: image.snapshot.voters.clone(),
             voting: raft.is_some(),
             leading: raft.is_some_and(|raft| raft.is_leader()),
-            damaged: node.machine.store.was_damaged,
+            earlier_run: node.machine.store.earlier_run.get().cloned(),
+            cold_start: node.cold_start.get().copied(),
+            committed: image.mark(),
+            contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
             last: image.last(),
         }
@@ -66,6 +89,7 @@ impl Standing {
 /// The leader's side. Heartbeats would not do as confirmation: a follower that answered one could
 /// still vote for a candidate that counts the forgotten vote.
 pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
+    node.reign.borrow().ok_or("its reign has yet to begin")?;
     node.commit(Command::Barrier).await?;
     let ledger = node.machine.ledger.borrow().clone();
     let leader = ledger.applied.leader_id;
@@ -76,8 +100,8 @@ pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
 pub async fn recover(node: &Node) -> Image {
     let voters = node.machine.ledger.borrow().voters.clone();
     let (peers, outsiders) = node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
-    let mut recovery = Recovery { node, peers, outsiders, runs: Vec::new() };
     let started = Instant::now();
+    let mut recovery = Recovery { node, peers, outsiders, runs: Vec::new(), started };
     let mut pause = FIRST_PAUSE;
     let mut warned = String::new();
     loop {
@@ -102,6 +126,7 @@ struct Recovery<'a> {
     outsiders: Vec<Peer>,
     /// The peers' processes, when they last all answered.
     runs: Vec<u64>,
+    started: Instant,
 }
 
 impl Recovery<'_> {
@@ -117,12 +142,20 @@ impl Recovery<'_> {
             let leaders = heard().filter(|(_, standing)| standing.leading);
             let newest = leaders.max_by_key(|(_, standing)| *standing.vote.leader_id());
             let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
-            return fetch(&mut self.peers[leader], Request::ConfirmedImage).await;
+            // They forget the process before this one, and no later election waits for a dial back.
+            let reached = self.peers.iter_mut().zip(&answers).filter(|(_, answer)| answer.is_ok());
+            join_all(reached.map(|(peer, _)| peer.ask::<()>(Request::Vet))).await;
+            let image = fetch(&mut self.peers[leader], Request::ConfirmedImage).await?;
+            return check_descent(self.node, &image).map(|()| image);
+        }
+        let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
+        if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
+            return Err(parted.clone());
         }
         let others = answers.into_iter().collect::<Result<Vec<_>, _>>().map_err(|missing| {
             format!(
                 "with no majority left to catch up from, it needs every coordinator, and {missing}; \
-                 start that one, with an empty directory if its disk is lost"
+                 start that one, on an empty directory only if its disk is lost"
             )
         })?;
         // An entry could pass unseen from one that restarts during a round to one already asked.
@@ -130,7 +163,36 @@ impl Recovery<'_> {
         if std::mem::replace(&mut self.runs, runs) != self.runs {
             return Err("it is comparing the coordinators' logs".into());
         }
-        self.most_advanced(&own, &others).await
+        let image = self.most_advanced(&own, &others).await?;
+        if image.founding().is_none() && Guard::FoundsOnce.holds() {
+            self.check_first_founding(&own, &others)?;
+        }
+        // Otherwise a copy could start from the original's disks, and pass for them.
+        let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
+        vetted.await.into_iter().collect::<Result<(), _>>()?;
+        // Whoever leads first must know of a start that has had no epoch yet.
+        let cold_start = match others.iter().any(|standing| standing.voting) {
+            true => others.iter().filter_map(|standing| standing.cold_start).max(),
+            false => Some(image.last().index),
+        };
+        cold_start.map(|index| self.node.cold_start.set(index));
+        Ok(image)
+    }
+
+    fn check_first_founding(&self, own: &Standing, others: &[Standing]) -> Result<(), String> {
+        let ids = [self.node.id].into_iter().chain(self.peers.iter().map(|peer| peer.entry.id));
+        let mut all = ids.zip([own].into_iter().chain(others));
+        if let Some((id, why)) = all.find_map(|(id, it)| Some((id, it.earlier_run.as_ref()?))) {
+            return Err(format!(
+                "no coordinator has a readable map, and coordinator {id} knows that there was one: \
+                 {why}; mount or restore their directories, and restart them; \
+                 `onecopy init` makes a new, empty cluster"
+            ));
+        }
+        let has_waited = self.started.elapsed() >= FOUNDING_WAIT;
+        (has_waited || others.iter().any(|it| it.voting)).then_some(()).ok_or_else(|| {
+            "it waits a moment for any process that knows the cluster, before it founds one".into()
+        })
     }
 
     fn check_voters(&self, voters: &BTreeSet<u32>) -> Result<(), String> {
@@ -151,7 +213,7 @@ impl Recovery<'_> {
         others: &[Standing],
     ) -> Result<Image, String> {
         let ahead = others.iter().enumerate().filter(|(_, other)| other.last > own.last);
-        let mut image = match ahead.max_by_key(|(_, other)| other.last) {
+        let mut image: Image = match ahead.max_by_key(|(_, other)| other.last) {
             Some((index, _)) => fetch(&mut self.peers[index], Request::Image).await?,
             None => self.node.machine.store.image().clone(),
         };
@@ -159,8 +221,9 @@ impl Recovery<'_> {
         if all().any(|standing| standing.last > image.last()) {
             return Err("the most advanced log changed while it was fetched".into());
         }
-        if image.last() == Ledger::origin() && all().any(|standing| standing.damaged) {
-            return Err("no coordinator has a readable map; restore one's directory".into());
+        let mut marks = all().filter_map(|standing| standing.committed);
+        if marks.any(|mark| !image.holds(mark)) && Guard::HistoriesStayApart.holds() {
+            return Err(format!("the coordinators' disks hold different histories; {PARTED}"));
         }
         let votes = all().map(|standing| standing.vote).chain([image.vote]);
         let highest = votes.map(|vote| *vote.leader_id()).max().expect("there is our own");
@@ -170,9 +233,27 @@ impl Recovery<'_> {
     }
 }
 
-/// The standing of a peer in the same set. One in a newer set ends this node's generation.
+/// Whether `image` may replace the node's own.
+pub fn check_descent(node: &Node, image: &Image) -> Result<(), String> {
+    let own = node.machine.store.image().mark();
+    if own.is_none_or(|mark| image.holds(mark)) || !Guard::HistoriesStayApart.holds() {
+        return Ok(());
+    }
+    Err(format!("its disk holds another history than the others' map; {PARTED}"))
+}
+
+/// The standing of a peer in the same history and set. One in a newer set ends this node's generation.
 pub async fn standing(node: &Node, peer: &mut Peer, own: &Standing) -> Result<Standing, String> {
-    let standing: Standing = peer.ask(Request::Standing).await.map_err(|it| failed(peer, &it))?;
+    let standing: Standing = fetch(peer, Request::Standing(own.committed)).await?;
+    let contradicts = |mark| node.machine.store.image().contradicts(mark);
+    let has_parted = standing.contradicts || standing.committed.is_some_and(contradicts);
+    if has_parted && Guard::HistoriesStayApart.holds() {
+        let CoordinatorEntry { id, address, .. } = &peer.entry;
+        return Err(format!(
+            "coordinator {id} at {address} holds another history than coordinator {}; {PARTED}",
+            node.id
+        ));
+    }
     if (standing.generation, &standing.voters) != (own.generation, &own.voters) {
         // An empty disk has only its cluster file's word for who votes.
         let knowledge = |it: &Standing| (it.generation, it.last != Ledger::origin());
@@ -182,10 +263,11 @@ pub async fn standing(node: &Node, peer: &mut Peer, own: &Standing) -> Result<St
         let differs = format!("it takes the coordinators to be {:?}", standing.voters);
         return Err(failed(peer, &Ended::Rejected(differs)));
     }
+    node.vetted.note(peer.entry.id, standing.run);
     Ok(standing)
 }
 
-async fn fetch(peer: &mut Peer, request: Request) -> Result<Image, String> {
+async fn fetch<T: DeserializeOwned>(peer: &mut Peer, request: Request) -> Result<T, String> {
     peer.ask(request).await.map_err(|ended| failed(peer, &ended))
 }
 

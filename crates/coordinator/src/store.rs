@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use onecopy_cluster::DataDir;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
@@ -14,35 +13,29 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::Error;
 use crate::consensus::{Entry, LogId, Types, Vote};
+use crate::image::{Edit, Image};
 use crate::ledger::Ledger;
-use crate::log_file::{self, Change, Done, Edit, Found, Image};
+use crate::log_file::{Change, Done, Found};
 
 #[derive(Clone)]
 pub struct Store {
     image: Arc<Mutex<Image>>,
     writer: mpsc::Sender<(Change, Done)>,
-    /// Whether the file was unreadable at the start. Unlike a missing one, it shows that there
-    /// was a cluster.
-    pub was_damaged: bool,
+    /// Why the cluster must have been founded before, though this may be blank.
+    pub earlier_run: Arc<OnceLock<String>>,
 }
 
 impl Store {
-    /// Reads the directory, and changes nothing in it until [`Self::adopt`].
-    pub fn open(dir: DataDir, voters: &BTreeSet<u32>) -> Result<Self, Error> {
-        let path = dir.path().join(log_file::NAME);
-        let found = log_file::read(&path)?;
-        if matches!(found, Found::Damaged) {
-            tracing::warn!("{path:?} is damaged, and will be replaced from another coordinator");
-        }
-        Self::new(found, voters, log_file::start_writer(dir)?)
-    }
-
+    /// Changes nothing on the disk until [`Self::adopt`].
     pub fn new(
         found: Found,
         voters: &BTreeSet<u32>,
         writer: mpsc::Sender<(Change, Done)>,
     ) -> Result<Self, Error> {
-        let was_damaged = matches!(found, Found::Damaged);
+        let earlier_run = Arc::new(OnceLock::new());
+        if matches!(found, Found::Damaged) {
+            earlier_run.get_or_init(|| "its map.log is damaged".into());
+        }
         let image = match found {
             Found::Image(image) => *image,
             Found::Nothing | Found::Damaged => Image::blank(voters.clone()),
@@ -55,7 +48,7 @@ impl Store {
                 listed: voters.clone(),
             });
         }
-        Ok(Self { image: Arc::new(Mutex::new(image)), writer, was_damaged })
+        Ok(Self { image: Arc::new(Mutex::new(image)), writer, earlier_run })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
@@ -138,6 +131,15 @@ impl RaftLogStorage<Types> for Store {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.change_durably(editing(Edit::Vote(*vote))).await
+    }
+
+    /// Only recovery reads it, to tell the entries that must never be overwritten.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let is_here = |id: &LogId| {
+            self.image().entries.get(&id.index).is_some_and(|entry| entry.log_id == *id)
+        };
+        let Some(id) = committed.filter(is_here) else { return Ok(()) };
+        self.change(editing(Edit::Committed(id.index)), Box::new(drop)).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

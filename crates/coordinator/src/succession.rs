@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
-use crate::peers::{Peer, Request};
+use crate::peers::{Peer, Request, Sender};
 use crate::recovery::{self, Standing};
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -60,10 +60,10 @@ async fn standings(node: &Node, next: &Panel) -> Result<Vec<Standing>, String> {
     let asked = others.map(|member| async move {
         let mut peer = node.peer(node.file.coordinator(member.id).unwrap_or(member));
         let started = Instant::now();
-        let mut answer = peer.ask(Request::Standing).await;
+        let mut answer = peer.ask(Request::Standing(None)).await;
         while answer.is_err() && started.elapsed() < GRACE {
             sleep(PAUSE).await;
-            answer = peer.ask(Request::Standing).await;
+            answer = peer.ask(Request::Standing(None)).await;
         }
         answer.map_err(|it| recovery::failed(&peer, &it) + "; start it, and try again")
     });
@@ -89,11 +89,13 @@ pub async fn look_out(node: &Node) -> Infallible {
     std::future::pending().await
 }
 
-/// Takes the image of a peer that knows better who the coordinators are. Whatever that holds, it
-/// is no worse than an old disk.
+/// Takes the image of a peer that knows better who the coordinators are. If that descends from
+/// ours, it is no worse than an old disk.
 pub async fn follow(node: &Node, peer: &Peer, generation: u64) {
-    let mut peer = Peer::new(&node.credential, &peer.entry, generation);
-    if let Ok(image) = peer.ask(Request::Image).await {
+    let mut peer = Peer::new(&node.credential, &peer.entry, Sender { generation, ..node.sender() });
+    if let Ok(image) = peer.ask(Request::Image).await
+        && recovery::check_descent(node, &image).is_ok()
+    {
         node.machine.successor.send_replace(Some(image));
     }
 }

@@ -7,10 +7,13 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
+use onecopy_cluster::DataDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
 
-use crate::log_file::Image;
+use crate::directory::Directory;
+use crate::image::Image;
 use crate::node::Node;
 use crate::{Error, leading, listener};
 
@@ -23,6 +26,8 @@ pub struct Threads {
     handshakes: Runtime,
     interrupt: Signal,
     terminate: Signal,
+    /// Its task may block on the disk.
+    watches: Runtime,
 }
 
 impl Threads {
@@ -31,11 +36,20 @@ impl Threads {
         let listen = |kind| handshakes.block_on(async { signal(kind) });
         let interrupt = listen(SignalKind::interrupt())?;
         let terminate = listen(SignalKind::terminate())?;
-        Ok(Self { socket, open_files, accepts, handshakes, interrupt, terminate })
+        Ok(Self {
+            socket,
+            open_files,
+            accepts,
+            handshakes,
+            interrupt,
+            terminate,
+            watches: thread("directory")?,
+        })
     }
 
-    /// Runs one generation. Returns what the next starts from, or nothing after SIGINT or SIGTERM.
-    pub fn serve(&mut self, node: Node) -> Result<Option<Image>, Error> {
+    /// Runs one generation. Returns what the next starts from, or nothing after SIGINT or SIGTERM,
+    /// or once the directory has gone.
+    pub fn serve(&mut self, node: Node, directory: &Directory) -> Result<Option<Image>, Error> {
         let (node, socket) = (Arc::new(node), self.socket.try_clone()?);
         let raft = Builder::new_current_thread().enable_all().build()?;
         let callers = thread("callers")?;
@@ -44,12 +58,14 @@ impl Threads {
         let accept =
             listener::accept(node.clone(), socket, handshakes, peers, others, self.open_files);
         let mut accepting = self.accepts.spawn(accept);
+        let mut watching = self.watches.spawn(watch(directory.clone(), node.clone()));
 
         let mut is_stopping = false;
         let stop = async {
             tokio::select! {
                 _ = self.interrupt.recv() => {}
                 _ = self.terminate.recv() => {}
+                _ = &mut watching => {}
             }
             is_stopping = true;
             leading::resign(&node).await;
@@ -63,6 +79,7 @@ impl Threads {
         });
 
         accepting.abort();
+        watching.abort();
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
         [callers, raft].into_iter().for_each(Runtime::shutdown_background);
@@ -76,7 +93,22 @@ impl Threads {
 
     /// Waits for none of them.
     pub fn shut_down(self) {
-        [self.accepts, self.handshakes].into_iter().for_each(Runtime::shutdown_background);
+        [self.accepts, self.handshakes, self.watches]
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Returns when the directory has gone. Until then, it notes the history once there is one.
+async fn watch(mut directory: Directory, node: Arc<Node>) {
+    let (mut epochs, mut is_noted) = (node.machine.epoch.subscribe(), false);
+    while directory.data.check().is_ok() {
+        let history = node.machine.ledger.borrow().history;
+        if let Some(history) = history.filter(|_| !is_noted && node.raft().is_ok()) {
+            directory.note_history(history);
+            is_noted = true;
+        }
+        let _ = timeout(DataDir::CHECK_GAP, epochs.changed()).await;
     }
 }
 

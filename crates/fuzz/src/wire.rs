@@ -31,7 +31,12 @@ fn samples() -> Vec<Vec<u8>> {
         body(&ToServer::Lend { addr, token, hits: 1, bytes: Some(Bytes(&ZERO_BLOCK)) }),
         body(&ToNode::Reply { id: 1, addr, time: LogicalTime(1), grant: None, reply }),
         body(&Query::Versions(vec![addr; 8])),
-        body(&FromLink::Watch { interest: Interest::Everything, seen: None, has_map: false }),
+        body(&FromLink::Watch {
+            interest: Interest::Everything,
+            seen: None,
+            told: None,
+            has_map: false,
+        }),
         body(&Reply::Message(ToLink::Update(Default::default(), map.into()))),
     ]
 }

@@ -78,6 +78,14 @@ pub enum Guard {
     LastEntryEndsSet,
     /// 19: a coordinator answers only its own set's requests.
     RequestsNameSet,
+    /// 50: a coordinator takes no image, and no peer, that rules out what it has committed.
+    HistoriesStayApart,
+    /// 51: coordinators found no cluster while any of them can tell that there was one.
+    FoundsOnce,
+    /// 52: a coordinator answers only the process that it finds at the sender's address.
+    PeersAreVetted,
+    /// 55: a server whose files have gone acknowledges no write, and stays for its last copies.
+    FilelessServerEvacuates,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or crawls leaves service.

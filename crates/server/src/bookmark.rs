@@ -1,92 +1,151 @@
 //! How far this server has seen the map's history, so that it never starts on another.
 //!
 //! Coordinators that were all set back give out ids and terms again, and then nothing in their map
-//! shows it. The file is a position, an author and their checksum. It is overwritten in place, in
-//! one sector, so that a full disk can still hear of the deletion that frees it.
+//! shows it. The file has two slots, a page apart, and they are never both unsynced. They are
+//! overwritten in place, so that a full disk can still hear of the deletion that frees it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use onecopy_cluster::messages::Mark;
-use onecopy_cluster::replace_file;
-use onecopy_wire::crc32c;
-use onecopy_wire::map::MapUpdate;
+use onecopy_cluster::{DataDir, DataDirError};
+use onecopy_wire::history::{Epoch, HistoryId, Mark};
+use onecopy_wire::{VolumeId, crc32c};
 
-use crate::ServerError;
+pub const NAME: &str = "map.seen";
+/// Where the slot for every mark begins, and the one for durable marks.
+const SLOTS: [usize; 2] = [0, 4096];
+const SLOT: usize = 44;
+const SIZE: usize = SLOTS[1] + SLOT;
 
-const NAME: &str = "map.seen";
+/// What a directory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// It is new, or release 0.1.0 left it.
+    Nothing,
+    Damaged,
+    Mark(Mark),
+}
+
+pub fn read(dir: &Path) -> io::Result<Found> {
+    match fs::read(dir.join(NAME)) {
+        Ok(bytes) => Ok(parse(&bytes).map_or(Found::Damaged, Found::Mark)),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Found::Nothing),
+        Err(cause) => Err(cause),
+    }
+}
 
 pub struct Bookmark {
-    path: PathBuf,
     file: File,
+    pub mark: Mark,
 }
 
 impl Bookmark {
-    /// Nothing in a new directory, or in one that release 0.1.0 left.
-    pub fn read(dir: &Path) -> Result<Option<Mark>, ServerError> {
-        let path = dir.join(NAME);
-        match fs::read(&path) {
-            Ok(bytes) => decode(&bytes).map(Some).ok_or(ServerError::BookmarkDamaged(path)),
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-            Err(cause) => Err(cause.into()),
-        }
-    }
-
     /// Durably marks the map that the server starts on.
-    pub fn open(dir: &Path, mark: Mark) -> io::Result<Self> {
-        let path = dir.join(NAME);
-        if !path.exists() {
-            replace_file(&path, &encode(mark))?;
+    pub fn open(dir: &DataDir, mark: Mark) -> Result<Self, DataDirError> {
+        let path = dir.path().join(NAME);
+        // With one slot torn, a second tear must not find the other being written.
+        let is_whole = |bytes: Vec<u8>| bytes.len() == SIZE && slots(&bytes).count() == SLOTS.len();
+        if !fs::read(&path).is_ok_and(is_whole) {
+            dir.replace(NAME, &whole(mark))?;
         }
-        let bookmark = Self { file: File::options().write(true).open(&path)?, path };
-        bookmark.write(mark, true)?;
-        Ok(bookmark)
+        dir.hold(NAME)?;
+        let file = File::options().write(true).open(&path);
+        dir.check()?;
+        let opened = file.map(|file| Self { file, mark });
+        let written = opened.and_then(|mut it| it.advance(mark, true).map(|()| it));
+        written.map_err(|cause| DataDirError::File { path, cause })
     }
 
-    /// Call it before the server acts on `update`. A failover waits for no sync: the terms in the
-    /// store vouch for it.
-    pub fn advance(&self, mark: Mark, update: &MapUpdate) {
-        let MapUpdate { volumes, servers, revoked, .. } = update;
-        let is_order = volumes.is_some() || servers.is_some() || !revoked.is_empty();
-        if let Err(cause) = self.write(mark, is_order) {
-            tracing::error!("cannot write {}: {cause}; repair the disk", self.path.display());
+    /// An earlier mark changes nothing, except that the latest is synced.
+    pub fn advance(&mut self, mark: Mark, durably: bool) -> io::Result<()> {
+        self.mark = self.mark.max(mark);
+        let [any, durable] = SLOTS.map(|offset| offset as u64);
+        self.file.write_all_at(&encode(self.mark), any)?;
+        if durably {
+            self.file.sync_data()?;
+            self.file.write_all_at(&encode(self.mark), durable)?;
+            self.file.sync_data()?;
         }
-    }
-
-    fn write(&self, mark: Mark, durably: bool) -> io::Result<()> {
-        self.file.write_all_at(&encode(mark), 0)?;
-        if durably { self.file.sync_data() } else { Ok(()) }
+        Ok(())
     }
 }
 
-fn encode(Mark { position, author }: Mark) -> Vec<u8> {
-    let mut bytes = [position, author].map(u64::to_le_bytes).concat();
+fn whole(mark: Mark) -> Vec<u8> {
+    let mut bytes = encode(mark);
+    bytes.resize(SLOTS[1], 0);
+    [bytes, encode(mark)].concat()
+}
+
+fn parse(bytes: &[u8]) -> Option<Mark> {
+    slots(bytes).max().or_else(|| {
+        // The whole file of release 0.2.0.
+        let [position, author] = numbers(bytes)?;
+        Some(Mark { position, author, ..Mark::start_of(HistoryId::UNNAMED) })
+    })
+}
+
+fn slots(bytes: &[u8]) -> impl Iterator<Item = Mark> {
+    SLOTS.into_iter().filter_map(|at| {
+        let [position, author, history, id, last_volume] = numbers(bytes.get(at..at + SLOT)?)?;
+        let epoch = Epoch { id, last_volume: VolumeId(last_volume.try_into().ok()?) };
+        Some(Mark { position, author, history: HistoryId(history), epoch })
+    })
+}
+
+fn encode(Mark { position, author, history, epoch }: Mark) -> Vec<u8> {
+    let numbers = [position, author, history.0, epoch.id, epoch.last_volume.0.into()];
+    let mut bytes = numbers.map(u64::to_le_bytes).concat();
     bytes.extend(crc32c(&bytes).to_le_bytes());
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Option<Mark> {
-    let ([position, author], _) = bytes.as_chunks() else { return None };
-    let mark =
-        Mark { position: u64::from_le_bytes(*position), author: u64::from_le_bytes(*author) };
-    (encode(mark) == bytes).then_some(mark)
+/// `bytes` must be exactly that many, and their checksum.
+fn numbers<const N: usize>(bytes: &[u8]) -> Option<[u64; N]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    let (numbers, []) = body.as_chunks() else { return None };
+    let numbers = <[_; N]>::try_from(numbers).ok()?;
+    (crc32c(body) == u32::from_le_bytes(*sum)).then(|| numbers.map(u64::from_le_bytes))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const OLD: Mark = Mark {
+        position: 7,
+        author: u64::MAX - 1,
+        history: HistoryId(3),
+        epoch: Epoch { id: 4, last_volume: VolumeId(5) },
+    };
+    const NEW: Mark = Mark { position: 8, author: 9, ..OLD };
+
     #[test]
-    fn any_damage_is_noticed() {
-        let mark = Mark { position: 7, author: u64::MAX - 1 };
-        let bytes = encode(mark);
-        assert_eq!(decode(&bytes), Some(mark));
+    fn a_tear_in_either_slot_leaves_the_other() {
+        let mut bytes = whole(OLD);
+        bytes[..SLOT].copy_from_slice(&encode(NEW));
+        assert_eq!(parse(&bytes), Some(NEW));
+        for at in 0..SLOT {
+            let flipped = |offsets: &[usize]| {
+                let mut bytes = bytes.clone();
+                offsets.iter().for_each(|offset| bytes[offset + at] ^= 1);
+                parse(&bytes)
+            };
+            assert_eq!([flipped(&SLOTS[..1]), flipped(&SLOTS[1..])], [Some(OLD), Some(NEW)]);
+            assert_eq!([flipped(&SLOTS), parse(&bytes[..at])], [None, None]);
+        }
+    }
+
+    #[test]
+    fn the_earlier_format_is_read_and_any_damage_to_it_is_noticed() {
+        let mut bytes = [7, 8].map(u64::to_le_bytes).concat();
+        bytes.extend(crc32c(&bytes).to_le_bytes());
+        assert_eq!(parse(&bytes), Some(Mark { position: 7, author: 8, ..Mark::default() }));
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();
             flipped[at] ^= 1;
-            assert_eq!([decode(&flipped), decode(&bytes[..at])], [None, None]);
+            assert_eq!([parse(&flipped), parse(&bytes[..at])], [None, None]);
         }
     }
 }

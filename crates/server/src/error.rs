@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use onecopy_auth::CredentialError;
-use onecopy_cluster::{DataDirError, FileError, format_size};
+use onecopy_cluster::{DataDirError, FileError, Gone, format_size};
 use onecopy_store::StoreError;
 use onecopy_wire::ServerId;
 
@@ -30,17 +30,37 @@ pub enum ServerError {
     )]
     Ram { bytes: u64, cause: io::Error },
     #[error(
-        "the coordinators' map is older than this server's data, which is left as it is; \
-         stop every coordinator, put back their latest data directories, and start them again"
+        "the coordinators' map lacks changes that this server has seen, and its data is left as it \
+         is; stop every coordinator, put back their latest data directories, and start them again; \
+         or if this directory is from a copy of the cluster, use the original's"
     )]
     MapLost,
+    #[error(
+        "this server's data is of another history than the coordinators' map, and is left as it is; \
+         one of the two was founded on empty directories, so mount the right disks on every host, \
+         and restart the processes there"
+    )]
+    OtherHistory,
+    #[error(
+        "the files in {0} are of two histories of the cluster, and are left as they are; \
+         mount the right disks there, and start the server again"
+    )]
+    TiersOfTwoHistories(PathBuf),
+    #[error("{0}, so this server stops; mount its disk, and start it again")]
+    Gone(Gone),
+    #[error("{0}, and start the server again")]
+    BookmarkFailed(String),
+    #[error(
+        "{0} is damaged and the coordinators have restarted, so this server cannot tell whether \
+         their map is the latest; if their directories were never restored from a backup, delete \
+         that one file"
+    )]
+    BookmarkDamaged(PathBuf),
     #[error(
         "server {id} already runs as another process, with the address {address}, so this one \
          is a copy and stops; remove it, or stop the other first if this one is to replace it"
     )]
     AlreadyRuns { id: ServerId, address: String },
-    #[error("{0} is damaged; if the coordinators were not restored from a backup, delete it")]
-    BookmarkDamaged(PathBuf),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

@@ -7,9 +7,11 @@
 
 mod arena;
 mod bookmark;
+mod directories;
 mod error;
 mod event_loop;
 mod gate;
+mod lineage;
 mod network;
 mod original;
 mod partners;
@@ -25,9 +27,11 @@ use std::sync::Arc;
 
 pub use error::ServerError;
 pub use gate::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
-use onecopy_cluster::{ClusterFile, DataDir, Role};
+use onecopy_cluster::ClusterFile;
 use onecopy_wire::ServerId;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+
+use self::directories::Directories;
 
 /// Runs server `id` on the directory `data`, until SIGINT or SIGTERM.
 pub fn run(file: &ClusterFile, id: ServerId, data: &Path) -> Result<(), ServerError> {
@@ -47,11 +51,8 @@ pub fn run_until(
     stop: impl AsFd,
 ) -> Result<(), ServerError> {
     let address = file.server(id)?.address.listen_on();
-    let dir = DataDir::open(data, file.id, Role::Server(id))?;
-    let disk = data.join(onecopy_store::DISK_DIR);
-    let has_disk = file.flash_cache > 0 || disk.exists();
-    let _disk = has_disk.then(|| DataDir::open(disk, file.id, Role::Server(id))).transpose()?;
-    match start::start(file, id, address, dir.path(), stop.as_fd())? {
+    let directories = Directories::open(file, id, data)?;
+    match start::start(file, id, address, directories, stop.as_fd())? {
         Some(event_loop) => event_loop.run(),
         None => Ok(()),
     }

@@ -3,14 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, random};
-use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_net::{LeaseClock, Links, Poller, Waker, clock, socket};
@@ -19,12 +17,12 @@ use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
-use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::bookmark::Bookmark;
+use crate::directories::Directories;
 use crate::event_loop::{EventLoop, Machine};
 use crate::gate::Gate;
+use crate::lineage::Lineage;
 use crate::network::Network;
 use crate::original::{self, Search};
 use crate::partners::Partners;
@@ -45,7 +43,7 @@ pub fn start(
     file: &ClusterFile,
     id: ServerId,
     address: SocketAddr,
-    dir: &Path,
+    directories: Arc<Directories>,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<EventLoop>, ServerError> {
     let credential = file.credential_of(Role::Server(id))?;
@@ -60,14 +58,15 @@ pub fn start(
     let arena =
         arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
     search.finish()?;
-    let mut store = Tiers::open(dir, tier_options(file))?;
+    let mut store = Tiers::open(directories.data.path(), tier_options(file))?;
+    directories.hold_store()?;
 
     let poller = Poller::new(file.poll)?;
-    let (seen, bookmark) = (Bookmark::read(dir)?, Arc::default());
+    let lineage = Lineage::read(directories)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, seen, Arc::clone(&bookmark), poller.waker());
-    let map = match wait_for_map(&map_link, &own_run, &store, stop) {
+        follow_map(file, credential.clone(), &own_run, Arc::clone(&lineage), poller.waker())?;
+    let map = match wait_for_map(&map_link, &own_run, &lineage, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
             drop(map_updates);
@@ -78,10 +77,7 @@ pub fn start(
     if let Some(seat) = map.servers.by_id.get(&id).filter(|seat| seat.address != own_address) {
         Search::start(&seat.address, me, &credential)?.finish()?;
     }
-    // Not sooner, or a refused map would lock the true one out. Later updates wait for the lock.
-    let mut slot = bookmark.lock();
-    *slot = Some(Bookmark::open(dir, map_link.mark())?);
-    drop(slot);
+    lineage.begin(|| map_link.mark(), poller.waker())?;
 
     let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
     let mut net = Network { links, partners, map_updates, map_link, copy_log };
@@ -94,7 +90,7 @@ pub fn start(
     let gate = Gate::new(port.listen().map_err(cannot_listen)?, open_files);
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
-    Ok(Some(EventLoop::new(own_run, machine, gate, poller, stop)?))
+    Ok(Some(EventLoop::new(own_run, lineage, machine, gate, poller, stop)?))
 }
 
 fn tier_options(file: &ClusterFile) -> TierOptions {
@@ -117,39 +113,38 @@ fn follow_map(
     file: &ClusterFile,
     credential: Credential,
     own_run: &OwnRun,
-    seen: Option<Mark>,
-    bookmark: Arc<Mutex<Option<Bookmark>>>,
+    lineage: Arc<Lineage>,
     waker: Waker,
-) -> (MapLink, Receiver<MapUpdate>) {
+) -> Result<(MapLink, Receiver<MapUpdate>), ServerError> {
+    let (seen, lineage) = (lineage.seen()?, Arc::downgrade(&lineage));
     let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
     let (interest, own_run) = (Interest::Server(own_run.member().server), Some(own_run.clone()));
     let link = MapLink::resume(file, credential, interest, seen, own_run, move |mark, update| {
-        if let Some(bookmark) = &*bookmark.lock() {
-            bookmark.advance(mark, &update);
-        }
-        if sender.send(update).is_ok() {
+        let is_marked = lineage.upgrade().is_some_and(|it| it.advance(mark, &update));
+        if is_marked && sender.send(update).is_ok() {
             waker.wake();
         }
     });
-    (link, updates)
+    Ok((link, updates))
 }
 
-/// Refuses a map that was set back. It gives out volumes' ids again, so a new volume would show a
-/// lost one's blocks, and deleting it would erase them.
 fn wait_for_map(
     link: &MapLink,
     own_run: &OwnRun,
+    lineage: &Lineage,
     store: &Tiers,
     stop: BorrowedFd<'_>,
 ) -> Result<Option<ClusterMap>, ServerError> {
     let mut checks = 0u64;
     while !is_readable(stop)? {
         original::check_not_displaced(own_run)?;
+        lineage.directories.gone().cloned().map_or(Ok(()), |gone| Err(ServerError::Gone(gone)))?;
         checks += 1;
         let began = Instant::now();
         match link.first_map(STOP_CHECK) {
-            Ok(map) if !store.is_ahead_of(&map) => return Ok(Some(map)),
-            Ok(_) | Err(ControlError::SetBack) => return Err(ServerError::MapLost),
+            Ok(map) => return lineage.check(&map, link.mark().epoch, store).map(|()| Some(map)),
+            Err(ControlError::SetBack) => return Err(ServerError::MapLost),
+            Err(ControlError::OtherHistory) => return Err(ServerError::OtherHistory),
             Err(error) if checks % CHECKS_PER_WARNING == FIRST_WARNING => {
                 tracing::warn!("still waiting for the map: {error}");
             }

@@ -10,6 +10,7 @@ pub mod block;
 mod checksum;
 mod failure;
 pub mod frame;
+pub mod history;
 pub mod ids;
 pub mod inspect;
 pub mod map;

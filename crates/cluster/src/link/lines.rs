@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::random;
+use onecopy_auth::{Stream, random};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::{Shared, send_or_hang_up};
 use crate::connection::{Connection, Failure, after};
-use crate::messages::{FromLink, KEEPALIVE, Mark, Purpose, ToLink};
+use crate::messages::{FromLink, KEEPALIVE, Mark, Purpose, Reign, ToLink};
 use crate::{ControlError, CoordinatorEntry};
 
 /// A coordinator that has been silent for this long is dialled again.
@@ -73,20 +73,15 @@ impl Shared {
         let mut connection =
             Connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
         self.dial_members();
+        if self.state.lock().mark.is_some() {
+            connection.send(&FromLink::Resume)?;
+        }
         let (stream, own_run) = (connection.stream(), self.own_run.as_ref());
         self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
         while !self.state.lock().dropped {
             match connection.receive(after(SILENCE))? {
-                ToLink::Leading(reign) => {
-                    let mut state = self.state.lock();
-                    state.lines.insert(to.id, (Arc::clone(&stream), Some(reign)));
-                    let (seen, has_map) = (state.mark, state.first_map.is_some());
-                    if let Some(own) = &self.own_run {
-                        send_or_hang_up(&stream, &FromLink::Introduce(own.run()));
-                    }
-                    let watch = FromLink::Watch { interest: self.interest, seen, has_map };
-                    send_or_hang_up(&stream, &watch);
-                }
+                ToLink::Epoch(epoch) => self.roster.note_epoch(to.id, epoch),
+                ToLink::Leading(reign) => self.watch(to.id, &stream, reign)?,
                 ToLink::NotLeading(reason) => {
                     let mut state = self.state.lock();
                     state.lines.insert(to.id, (Arc::clone(&stream), None));
@@ -105,20 +100,35 @@ impl Shared {
                     own_run.inspect(|own| own.note_displaced(address));
                     self.state.lock().dropped = true;
                 }
-                ToLink::SetBack => {
-                    self.state.lock().is_set_back = true;
-                    return Err(Failure::Rejected(ControlError::SetBack.to_string()));
-                }
+                ToLink::SetBack => return Err(self.refuse(|| ControlError::SetBack)),
+                ToLink::OtherHistory => return Err(self.refuse(|| ControlError::OtherHistory)),
             }
             self.state.lock().release_proposals(&stream);
         }
         Ok(())
     }
 
+    fn watch(&self, leader: u32, stream: &Arc<Stream>, reign: Reign) -> Result<(), Failure> {
+        self.roster.confirm(leader, after(KEEPALIVE))?;
+        let mut state = self.state.lock();
+        state.lines.insert(leader, (Arc::clone(stream), Some(reign)));
+        if let Some(own) = &self.own_run {
+            send_or_hang_up(stream, &FromLink::Introduce(own.run()));
+        }
+        let (seen, told, has_map) = (state.mark, state.told, state.first_map.is_some());
+        send_or_hang_up(stream, &FromLink::Watch { interest: self.interest, seen, told, has_map });
+        Ok(())
+    }
+
+    fn refuse(&self, refusal: fn() -> ControlError) -> Failure {
+        self.state.lock().refusal = Some(refusal);
+        Failure::Rejected(refusal().to_string())
+    }
+
     fn deliver(&self, mark: Mark, update: MapUpdate) {
         self.credential.note_revoked(&update.revoked);
         let mut state = self.state.lock();
-        state.mark = state.mark.max(Some(mark));
+        (state.mark, state.refusal) = (state.mark.max(Some(mark)), None);
         if state.first_map.is_none() {
             self.own_run.as_ref().inspect(|own| own.note_first_map(mark.position));
             let MapUpdate { shards, volumes, servers, revoked } = update;

@@ -65,7 +65,10 @@ struct Shared {
 struct State {
     first_map: Option<ClusterMap>,
     mark: Option<Mark>,
-    is_set_back: bool,
+    /// How far a partner has seen the map.
+    told: Option<Mark>,
+    /// Why it took no map from the last leader that it asked.
+    refusal: Option<fn() -> ControlError>,
     /// By id, each coordinator's connection, and its reign if it says that it leads.
     lines: BTreeMap<u32, (Arc<Stream>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
@@ -85,7 +88,13 @@ impl MapLink {
         interest: Interest,
         mut on_update: impl FnMut(MapUpdate) + Send + 'static,
     ) -> Self {
-        Self::resume(file, credential, interest, None, None, move |_, update| on_update(update))
+        // One that only begins an epoch has nothing for the owner.
+        let on_change = move |_, update| {
+            if update != MapUpdate::default() {
+                on_update(update);
+            }
+        };
+        Self::resume(file, credential, interest, None, None, on_change)
     }
 
     /// The same, for a process that stores how far it has `seen` the map, and takes no map that
@@ -108,7 +117,8 @@ impl MapLink {
             state: Mutex::new(State {
                 first_map: None,
                 mark: seen,
-                is_set_back: false,
+                told: None,
+                refusal: None,
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
@@ -116,6 +126,7 @@ impl MapLink {
             }),
             changed: Condvar::new(),
         });
+        seen.inspect(|mark| shared.roster.resume(mark.epoch));
         shared.dial_members();
         Self(shared)
     }
@@ -130,6 +141,17 @@ impl MapLink {
         self.0.state.lock().mark.unwrap_or_default()
     }
 
+    /// From now on it also takes no map that does not descend from `mark`, which a partner has seen.
+    pub fn require(&self, mark: Mark) {
+        let mut state = self.0.state.lock();
+        state.told = state.told.max(Some(mark));
+    }
+
+    /// Why it does not follow the coordinators' leader, if it has refused that one's map.
+    pub fn refusal(&self) -> Option<ControlError> {
+        self.0.state.lock().refusal.map(|refusal| refusal())
+    }
+
     /// Waits for the first map, which is whole whatever the interest. May be called again.
     pub fn first_map(&self, timeout: Duration) -> Result<ClusterMap, ControlError> {
         let deadline = after(timeout);
@@ -138,8 +160,8 @@ impl MapLink {
             if let Some(map) = &state.first_map {
                 return Ok(map.clone());
             }
-            if state.is_set_back {
-                return Err(ControlError::SetBack);
+            if let Some(refusal) = state.refusal {
+                return Err(refusal());
             }
             let error =
                 ControlError::from_failures(state.failures.values().map(|(to, it)| (to, it)));

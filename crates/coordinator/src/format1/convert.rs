@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_cluster::messages::Mark;
 use onecopy_cluster::{CoordinatorEntry, Panel};
 use onecopy_protocol::map_rules::MapState;
 use onecopy_wire::attachment::Attachment;
+use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{ClusterMap, Seat, Servers, ShardEntry, Share, Volume, Volumes};
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
@@ -20,8 +20,8 @@ use crate::ledger::Ledger;
 /// The receipts are left behind, since no command of an earlier release can ask again.
 pub fn ledger(old: &old::Ledger) -> Ledger {
     let state = MapState::with_lost(map(&old.state.map), lost(&old.state));
-    let authors = old.authors.iter().map(|&(position, author)| Mark { position, author });
-    let mut ledger = Ledger::at(old.applied, state, authors.collect());
+    let mut ledger = Ledger::at(old.applied, state, old.authors.clone().into());
+    ledger.history = (!old.state.map.shards.is_empty()).then_some(HistoryId::UNNAMED);
     ledger.voters.clone_from(&old.voters);
     (ledger.panel, ledger.highest_id) = (panel(&old.panel), old.highest_id);
     ledger

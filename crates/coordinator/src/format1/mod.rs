@@ -9,13 +9,15 @@ mod moves;
 mod rules;
 mod types;
 
+use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use openraft::EntryPayload;
 
 use self::types as old;
 use crate::consensus::Entry;
+use crate::image::Image;
 use crate::ledger::{Command, Stamped};
-use crate::log_file::{Image, take_record};
+use crate::log_file::take_record;
 
 /// Takes the whole records from the start of `bytes`, unless not even the first is whole.
 pub fn take_image(bytes: &mut &[u8]) -> Option<Image> {
@@ -35,6 +37,10 @@ pub fn take_image(bytes: &mut &[u8]) -> Option<Image> {
         let payload = entry.payload.map_or(EntryPayload::Blank, |stamped| {
             let old::Stamped { command, author, unix_seconds } = stamped;
             let command = replay(&mut state, command, unix_seconds);
+            if let (Command::Overwrite(..), Some((_, founded))) = (&command, image.founding()) {
+                // A leader took no change before it had committed its first map.
+                image.committed = founded;
+            }
             EntryPayload::Normal(Stamped { command, author, unix_seconds })
         });
         image.entries.insert(index, Entry { log_id: entry.log_id, payload });
@@ -48,7 +54,7 @@ fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -
     match command {
         old::Command::Form(map) if state.map.shards.is_empty() => {
             state.map = map;
-            return Command::Form(convert::map(&state.map));
+            return Command::Form(HistoryId::UNNAMED, convert::map(&state.map));
         }
         old::Command::Form(_) | old::Command::Barrier => return Command::Barrier,
         old::Command::Reseat(panel) => return Command::Reseat(convert::panel(&panel)),
@@ -103,6 +109,7 @@ mod tests {
             let Change::Replace(rewritten) = Change::replace(&image(sample)) else { panic!() };
             for got in [applied(image(sample)), applied(image(&rewritten))] {
                 assert_eq!(got.state, wanted.state);
+                assert!(got.has_passed(image(sample).mark().unwrap()));
                 assert_eq!((got.applied, got.mark()), (wanted.applied, wanted.mark()));
                 assert_eq!((&got.panel, &got.voters), (&wanted.panel, &wanted.voters));
             }

@@ -17,7 +17,7 @@ use super::scheduler::{self, Owner};
 use super::world::with;
 use crate::framed::Ended;
 use crate::node::Node;
-use crate::peers::{self, Request};
+use crate::peers::{self, Request, Sender};
 
 /// How often TCP tries again across a cut.
 const RETRANSMIT: Duration = Duration::from_millis(200);
@@ -44,17 +44,17 @@ impl Line {
 
     pub async fn ask<T: DeserializeOwned>(
         &mut self,
-        generation: u64,
+        sender: Sender,
         request: Request,
     ) -> Result<T, Ended> {
-        let run = self.run;
+        let (run, generation) = (self.run, sender.generation);
         let answer = visit(self.to, move |node| async move {
             if node.run != run {
                 return Err(hung_up());
             }
             let is_foreign =
-                generation != node.panel.generation && !matches!(request, Request::Standing);
-            let answer = peers::answer(&node, generation, request).await?;
+                generation != node.panel.generation && !matches!(request, Request::Standing(_));
+            let answer = peers::answer(&node, sender, request).await?;
             if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));
             }

@@ -108,7 +108,7 @@ async fn write(id: u32, mut changes: mpsc::Receiver<(Change, Done)>) {
     let append = |bytes: &[u8]| with(|it| it.machine(id).disk.as_mut().unwrap().extend(bytes));
     while let Some((change, done)) = changes.recv().await {
         match change {
-            Change::Add(bytes) => {
+            Change::Add(bytes) | Change::Note(bytes) => {
                 let (head, tail) = bytes.split_at(host::random() as usize % bytes.len());
                 append(head);
                 pause().await;

@@ -37,7 +37,12 @@ fn nobody_speaks_in_anothers_name() {
     for credential in [cluster.file.client_credential().unwrap(), mirror] {
         let said = hear_out(&cluster, &credential, Purpose::Peer, &[]);
         assert!(said.contains("does not allow being a coordinator"), "{said}");
-        let watch = FromLink::Watch { interest: Interest::Everything, seen: None, has_map: false };
+        let watch = FromLink::Watch {
+            interest: Interest::Everything,
+            seen: None,
+            told: None,
+            has_map: false,
+        };
         let propose = FromLink::Propose(vec![takeover(&entry, 1)]);
         let said = hear_out(&cluster, &credential, Purpose::Link, &[watch, propose]);
         assert!(said.contains("does not allow proposing"), "{said}");

@@ -6,6 +6,7 @@ mod messages;
 use std::fmt::Display;
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_cluster::OwnRun;
@@ -17,6 +18,7 @@ use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::{BlockAddr, Member, Time};
 
 use crate::gate::Gate;
+use crate::lineage::Lineage;
 use crate::network::Network;
 use crate::relays::Relays;
 use crate::{ServerError, original};
@@ -57,6 +59,7 @@ impl Machine {
 pub struct EventLoop {
     me: Member,
     own_run: OwnRun,
+    lineage: Arc<Lineage>,
     gate: Gate,
     machine: Machine,
     poller: Poller,
@@ -74,6 +77,7 @@ pub struct EventLoop {
 impl EventLoop {
     pub fn new(
         own_run: OwnRun,
+        lineage: Arc<Lineage>,
         machine: Machine,
         gate: Gate,
         poller: Poller,
@@ -85,6 +89,7 @@ impl EventLoop {
         Ok(Self {
             me: own_run.member(),
             own_run,
+            lineage,
             gate,
             machine,
             poller,
@@ -162,6 +167,7 @@ impl EventLoop {
         }
         if clock::now() >= self.next_tick {
             original::check_not_displaced(&self.own_run)?;
+            self.lineage.check_written()?;
             self.tick();
         }
         Ok(())

@@ -1,0 +1,54 @@
+//! Notices when the files that a process has open are no longer the ones that their paths lead to.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// A file of a running process that its next start would not find.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{} {how}", path.display())]
+pub struct Gone {
+    path: PathBuf,
+    how: &'static str,
+}
+
+impl Gone {
+    pub(crate) fn overwritten(path: PathBuf) -> Self {
+        Self { path, how: "was overwritten" }
+    }
+
+    /// Any other error says nothing about what is at the path.
+    fn if_missing(path: &Path, error: &io::Error) -> Result<(), Self> {
+        let how = "was deleted, moved, unmounted or mounted over";
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Err(Self { path: path.into(), how }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Each file stays open, so that no other can be given its inode's number.
+#[derive(Debug, Default)]
+pub(crate) struct HeldFiles(BTreeMap<PathBuf, (File, (u64, u64))>);
+
+impl HeldFiles {
+    /// Takes the file that is at `path` now for the right one.
+    pub fn hold(&mut self, path: PathBuf) -> io::Result<()> {
+        let file = File::open(&path)?;
+        let found = file.metadata()?;
+        self.0.insert(path, (file, (found.dev(), found.ino())));
+        Ok(())
+    }
+
+    pub fn check(&self) -> Result<(), Gone> {
+        self.0.iter().try_for_each(|(path, (_, inode))| match fs::metadata(path) {
+            Ok(found) if (found.dev(), found.ino()) == *inode => Ok(()),
+            Ok(_) => {
+                Err(Gone { path: path.clone(), how: "was replaced, unmounted or mounted over" })
+            }
+            Err(error) => Gone::if_missing(path, &error),
+        })
+    }
+}

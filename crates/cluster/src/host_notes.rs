@@ -1,0 +1,86 @@
+//! What a host remembers of a cluster outside its data directories, whose disks may be unmounted.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use onecopy_auth::durable;
+use onecopy_wire::ClusterId;
+use onecopy_wire::history::HistoryId;
+
+use crate::{ClusterFile, Role};
+
+/// Names the one directory for the notes.
+const STATE_VAR: &str = "ONECOPY_STATE";
+const HAS_RUN: &str = "ran";
+
+/// One process's small files. Each goes to the first of some directories that can be written.
+#[derive(Clone, Debug)]
+pub struct HostNotes {
+    places: Vec<PathBuf>,
+    cluster: ClusterId,
+    role: Role,
+}
+
+impl HostNotes {
+    /// In `ONECOPY_STATE`, or else among the credentials, or else in the user's state directory.
+    pub fn new(file: &ClusterFile, role: Role) -> Self {
+        let var = |name| env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+        let users = var("XDG_STATE_HOME").or_else(|| Some(var("HOME")?.join(".local/state")));
+        let usual = [file.credentials.join("state")].into_iter();
+        let usual = usual.chain(users.map(|dir| dir.join("onecopy")));
+        let places = var(STATE_VAR).map_or_else(|| usual.collect(), |named| vec![named]);
+        Self { places, cluster: file.id, role }
+    }
+
+    /// A note that shows that some process of the cluster has run on this host.
+    pub fn find_earlier_run(&self) -> Option<PathBuf> {
+        let prefix = format!("{}-", self.cluster);
+        let notes = self.places.iter().flat_map(fs::read_dir).flatten().flatten();
+        let notes = notes.filter(|note| note.file_name().to_string_lossy().starts_with(&prefix));
+        notes.map(|note| note.path()).find(|path| path.extension() == Some(HAS_RUN.as_ref()))
+    }
+
+    /// Notes that this process has run in `history`. The other witnesses remain if that fails.
+    pub fn note_run(&self, history: HistoryId) {
+        let text = format!("{} has run on this host, in history {history}\n", self.role);
+        if self.read(HAS_RUN).is_none_or(|(_, noted)| noted != text.as_bytes())
+            && let Err(cause) = self.write(HAS_RUN, text.as_bytes())
+        {
+            tracing::warn!(
+                "cannot note in {:?} that this host has run: {cause}; \
+                 set {STATE_VAR} to a directory on the root file system",
+                self.places
+            );
+        }
+    }
+
+    /// This process's note of that kind, and where it is.
+    pub fn read(&self, kind: &str) -> Option<(PathBuf, Vec<u8>)> {
+        let mut paths = self.places.iter().map(|place| self.path(place, kind));
+        paths.find_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes)))
+    }
+
+    /// Replaces it durably, and says where it is.
+    pub fn write(&self, kind: &str, contents: &[u8]) -> io::Result<PathBuf> {
+        let mut result = Err(io::ErrorKind::NotFound.into());
+        // Credentials that were deleted must not come back as an empty directory.
+        let may_make = |place: &&PathBuf| !place.ends_with("state") || has_parent(place);
+        for place in self.places.iter().filter(may_make) {
+            let path = self.path(place, kind);
+            let made = durable::create_dirs(place, 0o700);
+            result = made.and_then(|()| durable::replace(&path, contents, 0o600)).map(|()| path);
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    fn path(&self, place: &Path, kind: &str) -> PathBuf {
+        place.join(format!("{}-{}.{kind}", self.cluster, self.role).replace(' ', "-"))
+    }
+}
+
+fn has_parent(place: &Path) -> bool {
+    place.parent().is_some_and(Path::exists)
+}

@@ -1,0 +1,89 @@
+//! A coordinator's directory, and what it does when that is empty or goes away.
+//!
+//! One whose files go away may hold the last copy of the map. So it leaves that among the host's
+//! notes before it exits, and its next start takes the note as it would an old disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role};
+use onecopy_wire::history::HistoryId;
+
+use crate::Error;
+use crate::image::Image;
+use crate::log_file::{self, Found};
+
+const RESCUED: &str = "map";
+
+#[derive(Clone)]
+pub struct Directory {
+    pub data: Arc<DataDir>,
+    notes: HostNotes,
+    /// A rescued map that the directory's own is about to make needless.
+    rescued: Option<PathBuf>,
+}
+
+impl Directory {
+    /// Locks it and reads it, and changes nothing in it.
+    pub fn open(file: &ClusterFile, id: u32, path: &Path) -> Result<(Self, Found), Error> {
+        let data = Arc::new(DataDir::open(path, file.id, Role::Coordinator(id))?);
+        let notes = HostNotes::new(file, Role::Coordinator(id));
+        let log = data.path().join(log_file::NAME);
+        let found = log_file::read(&log)?;
+        if matches!(found, Found::Damaged) {
+            tracing::warn!("{log:?} is damaged, and will be replaced from another coordinator");
+        }
+        let (rescued, found) = match rescued(&notes, &found) {
+            Some((path, image)) => (Some(path), Found::Image(image)),
+            None => (None, found),
+        };
+        Ok((Self { data, notes, rescued }, found))
+    }
+
+    /// Why the cluster must have been founded before, if this host can tell.
+    pub fn earlier_run(&self) -> Option<String> {
+        let own = self.data.identity().history.map(|_| self.data.path().to_owned());
+        let witness = own.or_else(|| self.notes.find_earlier_run())?;
+        Some(format!("{} shows that its host has run the cluster before", witness.display()))
+    }
+
+    /// Call it once the directory durably holds a map of `history`.
+    pub fn note_history(&mut self, history: HistoryId) {
+        if let Err(error) = self.data.bind(history, None) {
+            return tracing::warn!("{error}");
+        }
+        self.notes.note_run(history);
+        // One that stays is older than the directory's, and so is passed over.
+        self.rescued.take().map(fs::remove_file);
+    }
+
+    /// Saves `image`, and returns the error to exit with.
+    pub fn rescue(&self, gone: Gone, image: &Image) -> Error {
+        let earlier = rescued(&self.notes, &Found::Nothing).and_then(|(_, it)| it.mark());
+        let fate = if image.mark().is_none() {
+            "it held no map yet".into()
+        } else if earlier.is_some_and(|mark| !image.holds(mark)) {
+            "its map is not saved, as one of another history was saved before".into()
+        } else {
+            match self.notes.write(RESCUED, &log_file::encode(image)) {
+                Ok(path) => format!("its map is saved in {}, for its next start", path.display()),
+                Err(cause) => format!("its map could not be saved ({cause})"),
+            }
+        };
+        Error::Gone { gone, fate }
+    }
+}
+
+/// The map that an earlier process saved, if that is all that `found` is and more.
+fn rescued(notes: &HostNotes, found: &Found) -> Option<(PathBuf, Box<Image>)> {
+    let (path, bytes) = notes.read(RESCUED)?;
+    let Ok(Found::Image(saved)) = log_file::parse(&bytes, &path) else { return None };
+    let is_better = match found {
+        Found::Image(own) => {
+            saved.last() > own.last() && own.mark().is_none_or(|mark| saved.holds(mark))
+        }
+        Found::Nothing | Found::Damaged => true,
+    };
+    is_better.then_some((path, saved))
+}

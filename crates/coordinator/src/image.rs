@@ -1,0 +1,108 @@
+//! All that a coordinator stores, and whether one coordinator's descends from another's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_wire::history::{HistoryId, Mark};
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{Entry, LogId, Vote};
+use crate::ledger::{Command, Ledger, Stamped};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub vote: Vote,
+    pub snapshot: Ledger,
+    /// By index. The first few may be in the snapshot too.
+    pub entries: BTreeMap<u64, Entry>,
+    /// The entries up to this index are committed. Later ones may be.
+    pub committed: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Edit {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+    Committed(u64),
+}
+
+impl Image {
+    pub fn blank(voters: BTreeSet<u32>) -> Self {
+        Self::of(Vote::new(0, 0), Ledger::blank(voters))
+    }
+
+    pub fn of(vote: Vote, snapshot: Ledger) -> Self {
+        Self { vote, snapshot, entries: BTreeMap::new(), committed: 0 }
+    }
+
+    /// How far it has got.
+    pub fn last(&self) -> LogId {
+        let last = self.entries.values().next_back().map(|entry| entry.log_id);
+        last.filter(|id| id.index > self.snapshot.position()).unwrap_or(self.snapshot.applied)
+    }
+
+    pub fn edit(&mut self, edit: Edit) {
+        match edit {
+            Edit::Vote(vote) => self.vote = vote,
+            Edit::Append(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
+            }
+            Edit::Truncate(from) => drop(self.entries.split_off(&from)),
+            Edit::Committed(index) => self.committed = index,
+        }
+    }
+
+    /// Drops the entries up to and with `index`.
+    pub fn purge(&mut self, index: u64) {
+        self.entries = self.entries.split_off(&(index + 1));
+    }
+
+    /// The history that it is in, or will be in if its entries commit, and the index that founds it.
+    pub fn founding(&self) -> Option<(HistoryId, u64)> {
+        self.snapshot.history.map(|history| (history, 0)).or_else(|| {
+            self.commands(u64::MAX).find_map(|(index, stamped)| match stamped.command {
+                Command::Form(history, _) => Some((history, index)),
+                _ => None,
+            })
+        })
+    }
+
+    /// The last point that it knows to be committed, without its epoch. None until it is founded.
+    pub fn mark(&self) -> Option<Mark> {
+        let (history, _) = self.founding().filter(|(_, index)| *index <= self.committed)?;
+        let last = self.commands(self.committed).next_back();
+        let Mark { position, author, .. } = self.snapshot.mark();
+        let (position, author) = last.map_or((position, author), |(at, it)| (at, it.author));
+        Some(Mark { position, author, ..Mark::start_of(history) })
+    }
+
+    /// Whether it descends from `mark`, so that nothing is lost if it replaces the image at `mark`.
+    pub fn holds(&self, mark: Mark) -> bool {
+        if mark.position <= self.snapshot.position() {
+            return self.snapshot.has_passed(mark);
+        }
+        let author = self.entries.get(&mark.position).and_then(stamped).map(|it| it.author);
+        self.founding().is_some_and(|(own, _)| own == mark.history) && author == Some(mark.author)
+    }
+
+    /// Whether it can tell that `mark` will never be in its history. Of two images that have parted,
+    /// the one that is further ahead can.
+    pub fn contradicts(&self, mark: Mark) -> bool {
+        self.mark().is_some_and(|own| {
+            own.history != mark.history || mark.position <= own.position && !self.holds(mark)
+        })
+    }
+
+    /// Those after the snapshot, up to and with `last`.
+    fn commands(&self, last: u64) -> impl DoubleEndedIterator<Item = (u64, &Stamped)> {
+        let first = self.snapshot.position() + 1;
+        let entries = (first <= last).then(|| self.entries.range(first..=last));
+        entries.into_iter().flatten().filter_map(|(&index, entry)| Some((index, stamped(entry)?)))
+    }
+}
+
+fn stamped(entry: &Entry) -> Option<&Stamped> {
+    if let EntryPayload::Normal(stamped) = &entry.payload { Some(stamped) } else { None }
+}

@@ -1,0 +1,79 @@
+//! A server's directories, and a thread that notices when they stop being the ones that it opened.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role};
+use onecopy_wire::ServerId;
+use onecopy_wire::history::{HistoryId, Mark};
+
+use crate::ServerError;
+
+/// The block store's file, in each tier's directory.
+const BLOCKS: &str = "blocks";
+
+pub struct Directories {
+    pub data: DataDir,
+    /// The second tier's.
+    disk: Option<DataDir>,
+    pub notes: HostNotes,
+    gone: OnceLock<Gone>,
+}
+
+impl Directories {
+    pub fn open(file: &ClusterFile, id: ServerId, path: &Path) -> Result<Arc<Self>, ServerError> {
+        let role = Role::Server(id);
+        let data = DataDir::open(path, file.id, role)?;
+        let disk = data.path().join(onecopy_store::DISK_DIR);
+        let has_disk = file.flash_cache > 0 || disk.exists();
+        let disk = has_disk.then(|| DataDir::open(disk, file.id, role)).transpose()?;
+        let notes = HostNotes::new(file, role);
+        let all = Arc::new(Self { data, disk, notes, gone: OnceLock::new() });
+        let watched = Arc::downgrade(&all);
+        thread::Builder::new().name("directories".into()).spawn(move || {
+            while watched.upgrade().is_some_and(|all| all.check().is_ok()) {
+                thread::sleep(DataDir::CHECK_GAP);
+            }
+        })?;
+        Ok(all)
+    }
+
+    /// Call it once the store is open.
+    pub fn hold_store(&self) -> Result<(), DataDirError> {
+        let mut used = self.each().filter(|dir| dir.path().join(BLOCKS).exists());
+        used.try_for_each(|dir| dir.hold(BLOCKS))?;
+        Ok(self.check()?)
+    }
+
+    /// The history that their data belongs to, if they have had any.
+    pub fn history(&self) -> Result<Option<HistoryId>, ServerError> {
+        let mut bound = self.each().filter_map(|dir| dir.identity().history);
+        let first = bound.next();
+        match bound.next() {
+            Some(second) if Some(second) != first => {
+                Err(ServerError::TiersOfTwoHistories(self.data.path().into()))
+            }
+            _ => Ok(first.map(HistoryId)),
+        }
+    }
+
+    pub fn bind(&self, mark: Mark) -> Result<(), DataDirError> {
+        self.disk.iter().try_for_each(|disk| disk.bind(mark.history, None))?;
+        self.data.bind(mark.history, Some(mark.epoch.id))
+    }
+
+    /// What the last check found missing. It never blocks.
+    pub fn gone(&self) -> Option<&Gone> {
+        self.gone.get()
+    }
+
+    pub fn check(&self) -> Result<(), Gone> {
+        let checked = self.each().try_for_each(DataDir::check);
+        checked.map_err(|gone| self.gone.get_or_init(|| gone).clone())
+    }
+
+    fn each(&self) -> impl Iterator<Item = &DataDir> {
+        [&self.data].into_iter().chain(&self.disk)
+    }
+}

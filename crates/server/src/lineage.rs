@@ -1,0 +1,139 @@
+//! Which maps a server may follow: only those that descend from all that its data rests on.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
+use std::{io, thread};
+
+use onecopy_cluster::DataDirError;
+use onecopy_net::Waker;
+use onecopy_store::Tiers;
+use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use parking_lot::Mutex;
+
+use crate::ServerError;
+use crate::bookmark::{self, Bookmark, Found};
+use crate::directories::Directories;
+
+/// Shared by the event loop, which never waits for it, and the threads that write the bookmark.
+pub struct Lineage {
+    pub directories: Arc<Directories>,
+    found: Found,
+    bookmark: Mutex<Option<Bookmark>>,
+    /// The latest mark that a partner has told of.
+    told: Mutex<Mark>,
+    /// The position of the bookmark's last durable mark.
+    durable: AtomicU64,
+    /// Wakes the thread that writes it.
+    bell: OnceLock<SyncSender<()>>,
+    failure: OnceLock<String>,
+}
+
+impl Lineage {
+    pub fn read(directories: Arc<Directories>) -> io::Result<Arc<Self>> {
+        let found = bookmark::read(directories.data.path())?;
+        let (bookmark, told, bell, durable, failure) = Default::default();
+        Ok(Arc::new(Self { directories, found, bookmark, told, bell, durable, failure }))
+    }
+
+    /// What the first map must descend from.
+    pub fn seen(&self) -> Result<Option<Mark>, ServerError> {
+        match (self.found, self.directories.history()?) {
+            (Found::Mark(mark), Some(history)) if mark.history != history => {
+                Err(ServerError::TiersOfTwoHistories(self.directories.data.path().into()))
+            }
+            (Found::Mark(mark), _) => Ok(Some(mark)),
+            (_, history) => Ok(history.map(Mark::start_of)),
+        }
+    }
+
+    /// Refuses a first map that was set back. It gives out volumes' ids again, so a new volume
+    /// would show a lost one's blocks, and deleting it would erase them.
+    pub fn check(&self, map: &ClusterMap, epoch: Epoch, store: &Tiers) -> Result<(), ServerError> {
+        let mut map = map.clone();
+        let data = &self.directories.data;
+        match self.found {
+            Found::Mark(mark) if mark.epoch != Epoch::default() => {}
+            // No map is set back within an epoch.
+            _ if data.identity().epoch == Some(epoch.id) => {}
+            Found::Damaged => {
+                return Err(ServerError::BookmarkDamaged(data.path().join(bookmark::NAME)));
+            }
+            // It has not run in this epoch, so it stores no volume that was made in it.
+            _ => map.volumes.last_id = epoch.last_volume,
+        }
+        if store.is_ahead_of(&map) { Err(ServerError::MapLost) } else { Ok(()) }
+    }
+
+    /// Call it once the first map is accepted, or a refused one would lock the true one out.
+    /// Updates wait meanwhile, so `latest` misses none.
+    pub fn begin(
+        self: &Arc<Self>,
+        latest: impl FnOnce() -> Mark,
+        waker: Waker,
+    ) -> Result<(), ServerError> {
+        let mut slot = self.bookmark.lock();
+        let mark = latest();
+        *slot = Some(Bookmark::open(&self.directories.data, mark)?);
+        self.directories.bind(mark)?;
+        self.directories.notes.note_run(mark.history);
+        self.durable.store(mark.position, Ordering::Release);
+
+        let ((bell, rung), lineage) = (mpsc::sync_channel(1), Arc::downgrade(self));
+        thread::Builder::new().name("bookmark".into()).spawn(move || {
+            while let Some(lineage) = rung.recv().ok().and_then(|()| lineage.upgrade()) {
+                let told = *lineage.told.lock();
+                lineage.write(told, true);
+                waker.wake();
+            }
+        })?;
+        self.bell.get_or_init(|| bell);
+        Ok(())
+    }
+
+    /// Says whether the server may act on `update`. A failover waits for no sync: the terms in the
+    /// store vouch for it.
+    pub fn advance(&self, mark: Mark, update: &MapUpdate) -> bool {
+        let MapUpdate { volumes, servers, revoked, .. } = update;
+        self.write(mark, volumes.is_some() || servers.is_some() || !revoked.is_empty());
+        self.failure.get().is_none()
+    }
+
+    /// Has a partner's mark written in the background.
+    #[expect(dead_code)]
+    pub fn tell(&self, mark: Mark) {
+        let mut told = self.told.lock();
+        *told = mark.max(*told);
+        self.bell.get().map(|bell| bell.try_send(()));
+    }
+
+    /// Whether no restart would take a map that ends before `mark`.
+    pub fn is_durable(&self, mark: Mark) -> bool {
+        mark.position <= self.durable.load(Ordering::Acquire)
+    }
+
+    /// Fails once a write has.
+    pub fn check_written(&self) -> Result<(), ServerError> {
+        self.failure.get().map_or(Ok(()), |why| Err(ServerError::BookmarkFailed(why.clone())))
+    }
+
+    fn write(&self, mark: Mark, durably: bool) {
+        let mut slot = self.bookmark.lock();
+        let Some(bookmark) = slot.as_mut().filter(|_| self.failure.get().is_none()) else { return };
+        let is_new_epoch = mark > bookmark.mark && mark.epoch != bookmark.mark.epoch;
+        let durably = is_new_epoch || durably && !self.is_durable(mark);
+        let path = || self.directories.data.path().join(bookmark::NAME);
+        let written = bookmark.advance(mark, durably);
+        let written = written.map_err(|cause| DataDirError::File { path: path(), cause });
+        match written.and_then(|()| if is_new_epoch { self.directories.bind(mark) } else { Ok(()) })
+        {
+            // The server must go on to hand over what its open files hold.
+            Err(error) if self.directories.check().is_ok() => {
+                self.failure.get_or_init(|| error.to_string());
+            }
+            _ if durably => self.durable.store(bookmark.mark.position, Ordering::Release),
+            _ => {}
+        }
+    }
+}
