@@ -55,7 +55,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
     let others = [
         ToServer::Notice(Notice { addr, token, reason: Reason::Evicted, hits: 1, bytes }),
         ToServer::Lend { addr, token, hits: 1, bytes },
-        ToServer::Renew { asked: Time(1) },
+        ToServer::Renew { asked: Time(1), volumes_revision: 0 },
         ToServer::Answer { id: 1, addr, is_wanted: true },
         ToServer::Left(shard, SessionId(1)),
         ToServer::Witness { shard, term, seen: version },

@@ -52,7 +52,7 @@ impl RawNode {
 
     /// Returns once the server has handled all that was sent.
     pub fn sync(&mut self) {
-        self.wire.send(&ToServer::Renew { asked: Time(1) });
+        self.wire.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
         while !matches!(frame::decode(&self.wire.next_body().unwrap()), Ok(ToNode::Renewed { .. }))
         {
         }

@@ -143,7 +143,7 @@ fn a_node_cannot_take_the_id_of_another() {
     let mut victim = Wire::open(cluster.file(), ServerId(0), node(7, 1));
     let mut other = Wire::open(&reader, ServerId(0), node(7, u64::MAX));
     for wire in [&mut other, &mut victim] {
-        wire.send(&ToServer::Renew { asked: Time(1) });
+        wire.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
         wire.next_body().expect("both stay connected");
     }
 }

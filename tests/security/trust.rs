@@ -96,7 +96,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
         let seen = Version(Version::start_of(entry.term).0 + 1_000_000);
         readers[0].send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
     }
-    readers[0].send(&ToServer::Renew { asked: Time(1) });
+    readers[0].send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
     readers[0].next_body().unwrap();
     cluster.kill(server(1));
     let volume = cluster.client(0).volume("db").unwrap();

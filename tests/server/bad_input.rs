@@ -70,7 +70,10 @@ fn a_wrong_frame_ends_its_connection_by_its_cause() {
         ((MAX_FRAME as u32 + 1).to_le_bytes().to_vec(), "is over the limit"),
         (framed(&()), "malformed frame"),
         (framed(&99u8), "malformed frame"),
-        (framed(&(ToServer::Renew { asked: Time(1) }, "left over")), "malformed frame"),
+        (
+            framed(&(ToServer::Renew { asked: Time(1), volumes_revision: 0 }, "left over")),
+            "malformed frame",
+        ),
         (lend(BLOCK_SIZE - 1), "malformed frame"),
         (lend(BLOCK_SIZE + 1), "malformed frame"),
         (framed(&(4u8, u64::MAX)), "malformed frame"),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::attachment::{Attend, Attended};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
-use crate::map::ShardEntry;
+use crate::map::{ShardEntry, Volumes};
 use crate::{
     BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
     Token, Version,
@@ -34,6 +34,8 @@ pub enum ToServer<'a> {
     Renew {
         /// When the node asked, which is when the leases start.
         asked: Time,
+        /// The revision of the volumes that it knows.
+        volumes_revision: u64,
     },
     /// The node has hidden every frame of this session.
     Left(ShardId, SessionId),
@@ -241,6 +243,8 @@ pub enum ToNode<'a> {
     },
     /// Told to a node that has been quiet, so that its next write needs no challenge.
     Time(LogicalTime),
+    /// The server knows of a deletion that the node may not. It comes before any more of a lease.
+    Volumes(Volumes),
 }
 
 /// The time for which a session's frames are readable.

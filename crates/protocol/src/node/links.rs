@@ -1,5 +1,6 @@
 //! The node's connections: dialling, renewing leases, and noticing a server that does not answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_wire::session::{Request, ToNode, ToServer};
@@ -55,6 +56,8 @@ pub(super) struct Link {
     /// When the first lease that has frames ends, as of the last look since a renewal.
     first_lapse: Option<Time>,
     renewed: Time,
+    /// When the last renewal that it answered was asked for.
+    pub answered: Time,
     complained: Time,
 }
 
@@ -100,7 +103,7 @@ impl Link {
         let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
         io.net.send_within(to, &ToServer::Request(request), patience);
         if self.first_lapse.is_some_and(|at| at - io.now < RENEW_ALONG_BELOW) {
-            self.renew(io, to, patience);
+            self.renew(io, (to, request.volumes_revision), patience);
         }
     }
 
@@ -110,10 +113,15 @@ impl Link {
         self.state == State::Up && is_idle && now < self.calm_until
     }
 
-    fn renew<P>(&mut self, io: &mut NodeIo<'_, P>, server: ServerId, patience: Duration) {
+    fn renew<P>(
+        &mut self,
+        io: &mut NodeIo<'_, P>,
+        (server, volumes_revision): (ServerId, u64),
+        patience: Duration,
+    ) {
         (self.renewed, self.is_in_doubt, self.first_lapse) = (io.now, false, None);
         self.asked(io.now);
-        io.net.send_within(server, &ToServer::Renew { asked: io.now }, patience);
+        io.net.send_within(server, &ToServer::Renew { asked: io.now, volumes_revision }, patience);
     }
 }
 
@@ -141,6 +149,24 @@ impl<F: Frames + ?Sized> Node<F> {
             // The next hello tells the server that these sessions are over.
             self.forget_primary(io, &self.led_by(server));
         }
+    }
+
+    /// Whether it knows of every deletion that any primary knew of at `since`. Until then it asks
+    /// them, so call it again.
+    pub fn hear_of_deletions(&mut self, io: &mut Io<'_, F>, since: Time) -> bool {
+        let primaries = BTreeSet::from_iter(self.shards.iter().filter_map(|it| it.primary()));
+        let (mut has_heard, volumes_revision) = (!primaries.is_empty(), self.volumes.revision);
+        for server in primaries {
+            if self.link(server).answered >= since {
+                continue;
+            }
+            has_heard = false;
+            let renewed = self.link(server).renewed;
+            if self.reach(io, server) && (renewed < since || io.now - renewed >= RENEW_GAP) {
+                self.link(server).renew(io, (server, volumes_revision), Duration::ZERO);
+            }
+        }
+        has_heard
     }
 
     /// Whether the server is connected. If it was never needed before, it is dialled.
@@ -224,11 +250,12 @@ impl<F: Frames + ?Sized> Node<F> {
         for shard in lapsed {
             self.leave_session(io, shard);
         }
+        let volumes_revision = self.volumes.revision;
         let (link, left) = (self.link(server), first_lapse - io.now);
         link.first_lapse = Some(first_lapse);
         link.calm_until = first_end.min(io.now + left.saturating_sub(RENEW_BELOW));
         if is_suspect || left < RENEW_BELOW {
-            link.renew(io, server, Duration::ZERO);
+            link.renew(io, (server, volumes_revision), Duration::ZERO);
         }
     }
 

@@ -128,6 +128,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.on_recall(io, server, addr, token, demand);
             }
             ToNode::Renewed { asked, leases, .. } => {
+                self.link(server).answered = asked;
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {
                         self.extend_lease(io, shard, asked, lease);
@@ -144,7 +145,13 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Time(_) => {}
             ToNode::Resume(shard, _) => self.send_waiting(io, |entry| entry.shard == shard),
             ToNode::Attended(answer) => self.on_attended(io, server, answer),
-            ToNode::Probe => io.net.send(server, &ToServer::Renew { asked: io.now }),
+            ToNode::Probe => {
+                let (asked, volumes_revision) = (io.now, self.volumes.revision);
+                io.net.send(server, &ToServer::Renew { asked, volumes_revision });
+            }
+            ToNode::Volumes(volumes) => {
+                self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
+            }
             ToNode::Inspect(id, scope) => {
                 io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
             }

@@ -81,7 +81,10 @@ impl Shards {
                     primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
                 }
             }
-            ToServer::Renew { asked } => self.on_renew(cx, sender, asked),
+            ToServer::Renew { asked, volumes_revision } => {
+                cx.tell_of_deletions(sender.conn, volumes_revision);
+                self.on_renew(cx, sender, asked);
+            }
             ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
             ToServer::Left(shard, session) => {
                 if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
@@ -105,6 +108,7 @@ impl Shards {
 
     fn on_request(&mut self, cx: &mut Cx<'_>, sender: Sender, request: Request<'_>) {
         let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
+        cx.tell_of_deletions(sender.conn, request.volumes_revision);
         cx.host.activity.note_request(request.addr);
         match self.of(request.addr) {
             Some(shard) => shard.on_request(cx, caller, request),

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_wire::inspect::NodeStatus;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{Grant, Reply, ToNode};
 use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ShardId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ConnId;
 use super::host::Cx;
+use crate::guard::Guard;
 
 /// A node that holds frames speaks at least this often.
 const LATELY: Duration = Duration::from_millis(600);
@@ -51,6 +53,27 @@ struct Connection {
     heard: Time,
     /// What it was last told for being quiet.
     told: LogicalTime,
+    /// The revision of the last deletion that it was told of.
+    told_deletion: u64,
+}
+
+/// The latest deletion that this server knows of.
+#[derive(Default)]
+struct LastDeletion {
+    /// How many volumes have ever been deleted.
+    count: usize,
+    /// A revision of the volumes that has all of those deletions.
+    revision: u64,
+}
+
+impl LastDeletion {
+    fn revision(&mut self, volumes: &Volumes) -> u64 {
+        let count = (volumes.last_id.0 as usize).saturating_sub(volumes.by_id.len());
+        if count != self.count {
+            *self = Self { count, revision: volumes.revision };
+        }
+        self.revision
+    }
 }
 
 /// Every node that is connected or may still have a session.
@@ -63,6 +86,7 @@ pub(super) struct Nodes {
     /// When the newest connection arrived, even if it has ended.
     pub last_connected: LogicalTime,
     told_at: Time,
+    last_deletion: LastDeletion,
     /// Rises whenever the roster changes.
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
@@ -96,7 +120,8 @@ impl Nodes {
         self.roster.insert(node, Listing { dial, label: label.into(), conn: Some(conn), listed });
         self.last_connected = self.advance_time();
         let sender = Sender { node, conn, listed, connected: self.time };
-        self.connections.insert(conn, Connection { sender, heard: now, told: self.time });
+        self.connections
+            .insert(conn, Connection { sender, heard: now, told: self.time, told_deletion: 0 });
     }
 
     pub fn disconnect(&mut self, conn: ConnId) {
@@ -186,6 +211,21 @@ impl Cx<'_> {
                 it.told = nodes.time;
                 self.net.to_node(conn, &ToNode::Time(nodes.time));
             }
+        }
+    }
+
+    /// Comes before the answer to a node that knew this revision of the volumes. One that is cut
+    /// from the coordinators would otherwise go on renewing a deleted volume's frames.
+    pub fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
+        let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
+        let needed = nodes.last_deletion.revision(volumes);
+        if known < needed
+            && let Some(it) =
+                nodes.connections.get_mut(&conn).filter(|it| it.told_deletion < needed)
+            && Guard::DeletionPrecedesLease.holds()
+        {
+            it.told_deletion = needed;
+            self.net.to_node(conn, &ToNode::Volumes(volumes.clone()));
         }
     }
 
