@@ -53,6 +53,20 @@ pub enum Kind {
     OldLeaderDisk,
     /// Restart the coordinators' leader on an empty disk
     EmptyLeaderDisk,
+    /// Delete a running server's directory
+    DeleteDirectory,
+    /// Delete the directory of the coordinators' running leader
+    DeleteLeaderDirectory,
+    /// Put an earlier copy in place of a running server's directory
+    ReplaceDirectory,
+    /// Put an earlier copy in place of the running leader's directory
+    ReplaceLeaderDirectory,
+    /// Restart a server and the leader on empty directories, and later on their real ones
+    UnmountedHost,
+    /// Restart every server and coordinator on an empty directory, then each on its real one
+    UnmountedCluster,
+    /// Start a copy of a server beside it
+    CloneServer,
     /// Kill every server and coordinator at once
     Restart,
     /// Restart each server in turn with SIGTERM

@@ -74,9 +74,14 @@ impl Network {
                 *address = self.entrance((party, role.into()), address)?;
             }
         }
-        let path = self.dir.join(party.to_string().replace(' ', "-") + ".toml");
+        let path = self.view_of(party);
         view.save(&path)?;
         Ok(path)
+    }
+
+    /// Where `party`'s cluster file is.
+    pub fn view_of(&self, party: Party) -> PathBuf {
+        self.dir.join(party.to_string().replace(' ', "-") + ".toml")
     }
 
     /// What the route's sender dials to reach `target`.

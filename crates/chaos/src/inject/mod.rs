@@ -1,13 +1,13 @@
 //! How each kind of fault is made and undone.
 
+mod accidents;
 mod changes;
 
 use std::fs;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use onecopy_check::record::Entry;
 use onecopy_check::{Excused, Fault};
 use onecopy_cluster::{Control, Role, replace_file};
@@ -90,6 +90,13 @@ impl<'a> Injection<'a> {
             Kind::OldLeaderDisk => self.old_disk(self.stage.leader, Kind::KillLeader),
             Kind::EmptyDisk => self.empty_disk(self.server),
             Kind::EmptyLeaderDisk => self.empty_disk(self.stage.leader),
+            Kind::DeleteDirectory => self.delete_directory(self.server),
+            Kind::DeleteLeaderDirectory => self.delete_directory(self.stage.leader),
+            Kind::ReplaceDirectory => self.replace_directory(self.server),
+            Kind::ReplaceLeaderDirectory => self.replace_directory(self.stage.leader),
+            Kind::UnmountedHost => self.unmounted_host(),
+            Kind::UnmountedCluster => self.unmounted_cluster(),
+            Kind::CloneServer => self.clone_server(),
             Kind::RollingRestart => self.stage.restart_in_turn(),
             Kind::Drain => self.drain(&[]),
             Kind::KillInMove => {
@@ -195,11 +202,7 @@ impl<'a> Injection<'a> {
     fn old_disk(&mut self, role: Role, first: Kind) -> Result<()> {
         let disk = self.stage.cluster.data_dir(role).to_owned();
         let (copy, victim) = (disk.with_extension("old"), [Party::Cluster(role)]);
-        self.kill(&victim, || {
-            let status = Command::new("cp").arg("-a").args([&disk, &copy]).status()?;
-            ensure!(status.success(), "cannot copy {}", disk.display());
-            Ok(())
-        })?;
+        self.kill(&victim, || accidents::copy_directory(&disk, &copy))?;
         self.record(first)?;
         self.stage.settle()?;
         self.start = clock::now();
@@ -224,13 +227,13 @@ impl<'a> Injection<'a> {
         let names = |parties: &[Party]| Vec::from_iter(parties.iter().map(Party::to_string));
         let hit_node = self.victims.contains(&self.node);
         let excused = match kind {
-            Kind::Restart | Kind::KillSurvivors => Excused::Everybody,
+            Kind::Restart | Kind::KillSurvivors | Kind::UnmountedCluster => Excused::Everybody,
             Kind::DiskFull => Excused::Writes,
             _ if hit_node => Excused::Nodes(names(&[self.node])),
             _ => Excused::Nobody,
         };
         let target = match kind {
-            Kind::Restart | Kind::RollingRestart => "all".into(),
+            Kind::Restart | Kind::RollingRestart | Kind::UnmountedCluster => "all".into(),
             Kind::Rot => self.server.to_string(),
             _ => names(&self.victims).join(", "),
         };

@@ -1,0 +1,173 @@
+//! An operator's accidents: a directory that vanishes or is not mounted, and a cloned server.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use anyhow::{Result, bail, ensure};
+use onecopy_cluster::{ClusterFile, Role};
+use onecopy_launch::{LaunchError, Port, Process, spawn_tied};
+use onecopy_net::clock;
+
+use super::{Injection, PAST_A_LEASE};
+use crate::network::Party;
+
+/// A process must have seen by then that it may not go on.
+const NOTICE_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
+
+impl Injection<'_> {
+    pub(super) fn delete_directory(&mut self, role: Role) -> Result<()> {
+        let disk = self.stage.cluster.data_dir(role).to_owned();
+        // Or it might add a file as the last one goes.
+        self.while_frozen(role, || Ok(fs::remove_dir_all(&disk)?))?;
+        self.outlive(role)
+    }
+
+    /// A backup is restored over a running process.
+    pub(super) fn replace_directory(&mut self, role: Role) -> Result<()> {
+        let disk = self.stage.cluster.data_dir(role).to_owned();
+        let (backup, moved) = (disk.with_extension("old"), disk.with_extension("moved"));
+        self.while_frozen(role, || copy_directory(&disk, &backup))?;
+        self.stage.settle()?;
+        sleep(self.options.calm);
+        fs::rename(&disk, &moved).and_then(|()| fs::rename(&backup, &disk))?;
+        self.outlive(role)?;
+        Ok(fs::remove_dir_all(moved)?)
+    }
+
+    /// The host of a server and of the leader reboots without its disk, and later with it.
+    pub(super) fn unmounted_host(&mut self) -> Result<()> {
+        let roles = [self.server, self.stage.leader];
+        let host = roles.map(Party::from);
+        let real = roles.map(|role| self.real_directory(role));
+        self.kill(&host, || real.iter().try_for_each(RealDirectory::unmount))?;
+        // The empty directories are refilled, so the real ones come back as old disks.
+        self.stage.settle()?;
+        self.record(self.kind)?;
+        self.start = clock::now();
+        self.kill(&host, || real.iter().try_for_each(RealDirectory::mount))
+    }
+
+    /// After a power cut every host starts without its disk. Each is then restarted with it.
+    pub(super) fn unmounted_cluster(&mut self) -> Result<()> {
+        let roles = self.stage.cluster.processes();
+        self.victims = roles.iter().copied().map(Party::from).collect();
+        self.stage.kill(&self.victims)?;
+        roles.iter().try_for_each(|&role| self.real_directory(role).unmount())?;
+        self.stage.revive(&self.victims)?;
+        // Long enough for them to found a cluster, if they would.
+        sleep(self.options.hold.max(2 * PAST_A_LEASE));
+        let (early, late) = roles.split_at((self.chance * roles.len() as f64) as usize);
+        for &role in late.iter().chain(early) {
+            // Those on an empty directory may refuse to run.
+            let ended = self.stage.cluster.reap();
+            expect_only(ended, |role| self.real_directory(role).is_unmounted())?;
+            self.stage.kill(&[role.into()])?;
+            self.real_directory(role).mount()?;
+            self.stage.revive(&[role.into()])?;
+            sleep(self.options.calm);
+        }
+        Ok(())
+    }
+
+    /// A copy of the server's directory runs with its credential, at another port.
+    pub(super) fn clone_server(&mut self) -> Result<()> {
+        let disk = self.stage.cluster.data_dir(self.server).to_owned();
+        let copy = disk.with_extension("clone");
+        self.while_frozen(self.server, || copy_directory(&disk, &copy))?;
+        self.stage.settle()?;
+        let port = Port::claim_any(1)?.remove(0);
+        let mut clone = self.start_clone(&copy, &port)?;
+        self.endure(&[self.server.into()])?;
+        within_limit("the clone runs on", || Ok(clone.0.try_wait()?.is_some()))?;
+        let said = fs::read_to_string(copy.with_added_extension("log"))?;
+        ensure!(said.contains("already runs"), "the clone ended for another cause: {said}");
+        Ok(fs::remove_dir_all(copy)?)
+    }
+
+    fn start_clone(&self, dir: &Path, port: &Port) -> Result<Process> {
+        let mut file = ClusterFile::load(self.stage.network.view_of(self.server.into()))?;
+        for entry in file.servers.iter_mut().filter(|entry| entry.id == self.id()) {
+            (entry.address, entry.metrics) = (port.address().into(), None);
+        }
+        let path = dir.with_added_extension("toml");
+        file.save(&path)?;
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["server", "--id", &self.id().to_string(), "--data"]).arg(dir);
+        command.arg("--cluster").arg(path).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(fs::File::create(dir.with_added_extension("log"))?);
+        Ok(Process(spawn_tied(command)?))
+    }
+
+    /// The process must end by itself, since its next start would not find what it acknowledges.
+    fn outlive(&mut self, role: Role) -> Result<()> {
+        self.victims = vec![role.into()];
+        within_limit(&format!("{role} runs on without its directory"), || {
+            expect_only(self.stage.cluster.reap(), |ended| ended == role)?;
+            Ok(self.stage.cluster.pid(role).is_none())
+        })?;
+        self.endure(&[role.into()]).and(self.stage.revive(&[role.into()]))
+    }
+
+    fn while_frozen(&self, role: Role, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.stage.freeze(&[role.into()])?;
+        work().and(self.stage.thaw(&[role.into()]))
+    }
+
+    fn real_directory(&self, role: Role) -> RealDirectory {
+        let mount_point = self.stage.cluster.data_dir(role).to_owned();
+        RealDirectory { aside: mount_point.with_extension("unmounted"), mount_point }
+    }
+}
+
+/// A stopped process's disk, whose mount point is an empty directory while it is away.
+struct RealDirectory {
+    mount_point: PathBuf,
+    aside: PathBuf,
+}
+
+impl RealDirectory {
+    fn unmount(&self) -> Result<()> {
+        fs::rename(&self.mount_point, &self.aside)?;
+        Ok(fs::create_dir(&self.mount_point)?)
+    }
+
+    fn mount(&self) -> Result<()> {
+        fs::remove_dir_all(&self.mount_point)?;
+        Ok(fs::rename(&self.aside, &self.mount_point)?)
+    }
+
+    fn is_unmounted(&self) -> bool {
+        self.aside.exists()
+    }
+}
+
+pub(super) fn copy_directory(from: &Path, to: &Path) -> Result<()> {
+    let status = Command::new("cp").arg("-a").args([from, to]).status()?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
+}
+
+/// Fails if a process has crashed, or has refused to go on though it should.
+fn expect_only(ended: Vec<LaunchError>, may_refuse: impl Fn(Role) -> bool) -> Result<()> {
+    ended.into_iter().try_for_each(|end| match end {
+        LaunchError::Exited { role, status, .. }
+            if may_refuse(role) && status.code() == Some(1) =>
+        {
+            Ok(())
+        }
+        other => bail!(other),
+    })
+}
+
+fn within_limit(failure: &str, mut done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let started = Instant::now();
+    while !done()? {
+        ensure!(started.elapsed() < NOTICE_LIMIT, "{failure}, after {NOTICE_LIMIT:?}");
+        sleep(POLL);
+    }
+    Ok(())
+}
