@@ -197,7 +197,7 @@ impl Shards {
             }
             let displaced = entry.primary.is_some_and(|primary| primary.server != entry.home[0]);
             shards.displaced += usize::from(displaced);
-            shards.moving += usize::from(entry.newcomer.is_some());
+            shards.moving += usize::from(entry.is_moving());
         }
         shards.unprotected_since =
             census.map.shards.iter().filter_map(|entry| entry.unprotected_since).min();

@@ -51,6 +51,11 @@ impl ShardState {
         self.position.term() > entry.term
     }
 
+    /// The record that changes only the receipts.
+    pub fn mark_with(&self, receipts: Receipts) -> Record<'static> {
+        Record::Mark { position: self.position, complete: self.complete, receipts: Some(receipts) }
+    }
+
     /// The position, if the copy is complete.
     pub fn complete_position(&self) -> Option<Version> {
         self.complete.then_some(self.position)
@@ -125,6 +130,15 @@ pub enum Loaded<'a> {
 }
 
 impl<'a> Loaded<'a> {
+    /// The block as a record holds it, unless the read failed.
+    pub fn content(self) -> Option<Option<Content<'a>>> {
+        match self {
+            Self::Data(content) => Some(Some(content)),
+            Self::Zeros => Some(None),
+            Self::Damaged | Self::Unreadable => None,
+        }
+    }
+
     /// The content for a copy of the block. A damaged one must be unreadable in its new place too,
     /// rather than leave an older version there, so it gets a wrong checksum.
     pub fn to_copy(self) -> Option<Content<'a>> {

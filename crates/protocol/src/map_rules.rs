@@ -10,6 +10,7 @@ mod volumes;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use onecopy_wire::former::Former;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
 use onecopy_wire::{Member, Serial, ServerId, ShardId, Term, Version};
 use serde::{Deserialize, Serialize};
@@ -182,6 +183,12 @@ impl MapState {
             (Change::Returned(server), _) => self.set_absent(server, false, update),
             (_, None) => {}
             (Change::Floor(floor), Some(entry)) => entry.floor = entry.floor.max(floor),
+            (Change::Checked { is_whole }, Some(entry)) => {
+                let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
+                entry.former = if is_whole { Former::default() } else { checked };
+                entry.revision += 1;
+                update.shards.push(*entry);
+            }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {
                     self.set_absent(server, true, update);
@@ -278,7 +285,7 @@ fn set_members(entry: &mut ShardEntry, primary: Member, mirror: Option<Member>, 
         entry.term.0 += 1;
     }
     if let Some(arrived) = entry.newcomer.take_if(|id| mirror.is_some_and(|it| it.server == *id)) {
-        entry.home[1] = arrived;
+        entry.former.push_front(std::mem::replace(&mut entry.home[1], arrived));
     }
     entry.revision += 1;
     entry.primary = Some(primary);

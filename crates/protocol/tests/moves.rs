@@ -56,6 +56,9 @@ impl Cluster {
             let mirror = Some(member(entry.newcomer.unwrap_or(entry.home[1])));
             self.propose(entry, members(entry.home[0], mirror));
         }
+        while let Some(&entry) = self.shards().iter().find(|it| it.is_moving()) {
+            self.propose(entry, Change::Checked { is_whole: true });
+        }
         std::mem::take(&mut self.copies)
     }
 

@@ -92,7 +92,7 @@ impl Config {
     pub(crate) fn with_upkeep(mut self, dice: &mut Dice) -> Self {
         self.servers += dice.pick(&[1, 1, 2]);
         self.server.remirror_after = dice.pick(&[ms(2000), ms(2000), ms(600_000)]);
-        self.server.scrub_period = dice.pick(&[ms(100), ms(2000)]);
+        self.server.scrub_period = dice.pick(&[ms(100), ms(2000), self.server.scrub_period]);
         self
     }
 
@@ -119,6 +119,7 @@ impl Config {
                 population,
                 fence: dice.pick(&[Fence::Timed, Fence::Fast]),
                 resync_blocks_per_s: dice.pick(&[100, 8192, 8192]),
+                scrub_period: dice.pick(&[ms(2000), ms(0), ms(0), ms(0)]),
                 // So void copies linger for over a second, as they do in a large RAM.
                 swept_slots: 1,
                 ..ServerSettings::default()

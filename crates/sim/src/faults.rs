@@ -9,10 +9,11 @@ use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
 use crate::Sim;
 use crate::check::Verdict;
+use crate::damage::{Unreliability, Wear};
 use crate::dice::ms;
 use crate::model::card::Card;
 use crate::model::coordinators::volume_action;
-use crate::model::disk::Image;
+use crate::model::image::{Harm, Image};
 use crate::timeline::{Event, Host, Input};
 
 /// A fault, or the end of one. One that does not apply just now does nothing.
@@ -72,6 +73,8 @@ pub enum Fault {
     SmallReserve(usize),
     /// Spoils a stored block.
     Damage(usize, BlockAddr),
+    /// Spoils a server's disk in one of many other ways.
+    Wear(usize, Wear),
     /// Copies a server's disk, for [`Self::OldDisk`].
     BackUp(usize),
     /// Cuts a server's power, and puts its disk back to the last copy.
@@ -116,6 +119,7 @@ impl Sim {
                 self.apply(Fault::ResumeDisk(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
                 self.servers[server].disk.reserve = None;
+                self.servers[server].disk.unreliability = Unreliability::default();
             }
             let ends = [
                 Fault::Thaw(host),
@@ -182,12 +186,8 @@ impl Sim {
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::SmallReserve(at) => self.servers[at].disk.reserve = Some(1),
-            Fault::Damage(at, addr) => {
-                let shard = world.coordinators.map().locate(addr).shard;
-                let disk = &mut self.servers[at].disk;
-                disk.damage(shard, addr);
-                self.damaged.push((addr, disk.durable.shard(shard).cell(addr).version));
-            }
+            Fault::Damage(at, addr) => self.harm(at, addr, Harm::Rotted),
+            Fault::Wear(at, wear) => self.wear(at, wear),
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
@@ -231,7 +231,7 @@ impl Sim {
         self.after_step(host)
     }
 
-    fn stop(&mut self, host: Host, powered: bool) {
+    pub(crate) fn stop(&mut self, host: Host, powered: bool) {
         self.world.halt(host, powered);
         match host {
             Host::Server(server) => self.servers[server].stop(&mut self.world),
@@ -261,7 +261,7 @@ impl Sim {
         self.stop(Host::Node(node), true);
     }
 
-    fn swap_disk(&mut self, server: usize, image: Image) {
+    pub(crate) fn swap_disk(&mut self, server: usize, image: Image) {
         self.stop(Host::Server(server), false);
         let history = &self.world.history;
         let lost = history.blocks().filter_map(|addr| {
@@ -272,6 +272,7 @@ impl Sim {
         let ruined: Vec<_> = lost.filter(|shard| resting.contains(shard)).collect();
         self.ruined.extend(ruined);
         self.servers[server].replace_disk(image);
+        self.note_disk_lost();
     }
 
     fn change_servers(&mut self, add: Option<usize>, drain: Option<usize>) -> Verdict {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
-use onecopy_wire::{BlockAddr, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use crate::callers::Callers;
 use crate::check::Verdict;
+use crate::check::good_copies::Harmed;
 use crate::clones::Cloned;
 use crate::config::Config;
 use crate::faults::Fault;
@@ -24,8 +25,7 @@ pub struct Sim {
     pub(crate) nodes: Vec<NodeHost>,
     pub(crate) cloned: Option<Cloned>,
     pub(crate) callers: Callers,
-    /// The versions of blocks that were damaged on some disk.
-    pub(crate) damaged: Vec<(BlockAddr, Version)>,
+    pub(crate) harmed: Harmed,
     /// Shards that have lost their last current disk, until an operator accepts that.
     pub(crate) ruined: Vec<ShardId>,
     /// The newest generations that have started, and that have detached.
@@ -44,7 +44,7 @@ impl Sim {
             world: World::new(config),
             cloned: None,
             callers: Callers::default(),
-            damaged: Vec::new(),
+            harmed: Harmed::default(),
             ruined: Vec::new(),
             last_started: None,
             last_detached: None,
@@ -154,7 +154,9 @@ impl Sim {
         match (host, input) {
             (Host::Server(server), input) => {
                 let changed = self.servers[server].on_input(&mut self.world, input);
-                changed.into_iter().try_for_each(|addr| self.check_saved(addr))?;
+                self.check_good_copies(server)?;
+                changed.iter().try_for_each(|&addr| self.check_saved(addr))?;
+                self.spoil_writes(server, &changed);
             }
             (Host::Clone, input) => self.on_clone_input(input),
             (Host::Node(node), Input::Call) => return self.call_at_random(node),

@@ -1,8 +1,9 @@
 //! Block contents that name the write they came from, so that models keep eight bytes for each.
 
-use onecopy_wire::{BLOCK_SIZE, Block};
+use onecopy_wire::{BLOCK_SIZE, Block, crc32c};
 
-/// Fills a block. Each write has its own.
+/// Fills a block. Each write has its own. An odd one's page ends in its own CRC-32C, as a database's
+/// may, so that all those pages have one and the same CRC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Stamp(pub u64);
 
@@ -15,12 +16,15 @@ impl Stamp {
     pub fn block(self) -> Block {
         let mut block = [0; BLOCK_SIZE];
         block.as_chunks_mut().0.fill(self.0.to_le_bytes());
+        if self.0 % 2 == 1 {
+            let (body, end) = block.split_last_chunk_mut().expect("a block is longer");
+            *end = crc32c(body).to_le_bytes();
+        }
         block
     }
 
     /// `None` if no write made these bytes.
     pub fn of(block: &Block) -> Option<Self> {
-        let (first, rest) = block.split_first_chunk()?;
-        block.starts_with(rest).then(|| Self(u64::from_le_bytes(*first)))
+        Some(Self(u64::from_le_bytes(*block.first_chunk()?))).filter(|it| it.block() == *block)
     }
 }

@@ -9,6 +9,7 @@ pub mod attachment;
 pub mod block;
 mod checksum;
 mod failure;
+pub mod former;
 pub mod frame;
 pub mod history;
 pub mod ids;

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::Attachment;
+use crate::former::Former;
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
 /// One shard's line in the map. Only committed entries ever leave a coordinator, so anyone may pass
@@ -22,6 +23,8 @@ pub struct ShardEntry {
     pub home: [ServerId; 2],
     /// The server that is to take the place of `home[1]`, once `home[0]` has brought it in sync.
     pub newcomer: Option<ServerId>,
+    /// The servers that have left it, and keep its blocks for now.
+    pub former: Former,
     /// `None` only in term zero.
     pub primary: Option<Member>,
     /// The in-sync mirror, if there is one.
@@ -47,6 +50,7 @@ impl ShardEntry {
             term: Term(0),
             home,
             newcomer: None,
+            former: Former::default(),
             generation: 0,
             primary: None,
             mirror: None,
@@ -65,6 +69,24 @@ impl ShardEntry {
     pub fn peers_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
         let newcomer = self.newcomer.filter(|_| self.home[0] == server);
         std::iter::once(self.partner_of(server)).chain(newcomer)
+    }
+
+    /// The servers that an involved `server` asks for a block that it cannot read.
+    pub fn sources_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
+        let is_home = self.home.contains(&server);
+        self.peers_of(server).chain(self.former.iter().filter(move |_| is_home))
+    }
+
+    /// The servers that any `server` keeps a link with for it.
+    pub fn links_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
+        let sources = self.involves(server).then(|| self.sources_of(server));
+        let holders = self.former.contains(server).then_some(self.home);
+        sources.into_iter().flatten().chain(holders.into_iter().flatten())
+    }
+
+    /// Whether it is being copied to a server, or checked after that.
+    pub fn is_moving(&self) -> bool {
+        self.newcomer.is_some() || self.former.awaits_check()
     }
 
     /// Whether some run of `server` is in the in-sync set.
@@ -207,8 +229,11 @@ pub struct ClusterMap {
 impl ClusterMap {
     /// Whether `server` has been drained, so that the cluster no longer needs it.
     pub fn has_retired(&self, server: ServerId) -> bool {
+        let needs_it = |it: &ShardEntry| {
+            it.involves(server) || it.former.contains(server) && it.former.awaits_check()
+        };
         self.servers.by_id.get(&server).is_some_and(|seat| seat.is_draining)
-            && !self.shards.iter().any(|entry| entry.involves(server))
+            && !self.shards.iter().any(needs_it)
     }
 
     /// The entry of the shard that holds `addr`.
@@ -263,6 +288,11 @@ pub enum Change {
     },
     /// Raises the floor. The revision stays, and watchers are not told.
     Floor(Version),
+    /// The holders have read all their blocks since the last former holder left.
+    Checked {
+        /// They owe none, so the former holders may free theirs.
+        is_whole: bool,
+    },
     /// The primary has gone too long without this server, which should be taking its writes.
     Absent(ServerId),
     /// The proposer is absent no more. The shard and the revision play no part.

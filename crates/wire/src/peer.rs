@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
 use crate::{BlockAddr, Checksum, Content, NodeId, ShardId, Term, Time, Version};
@@ -27,7 +28,22 @@ pub enum PeerMessage<'a> {
     /// From a shard's primary in this term.
     ToMirror(ShardId, Term, #[serde(borrow)] ToMirror<'a>),
     /// To a shard's primary in this term.
-    ToPrimary(ShardId, Term, #[serde(borrow)] ToPrimary<'a>),
+    ToPrimary(ShardId, Term, ToPrimary),
+    /// Asks for this version of a block, which the sender cannot read.
+    Want(BlockAddr, Version),
+    /// Answers that.
+    Supply(BlockAddr, Version, #[serde(borrow)] Supply<'a>),
+}
+
+/// What a server has of a block that another wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supply<'a> {
+    /// Its bytes, or none if it was discarded.
+    Confirmed(#[serde(borrow)] Option<Content<'a>>),
+    /// Bytes that only a CRC vouches for.
+    Unconfirmed(#[serde(borrow)] Content<'a>),
+    /// It has another version, or cannot read this one.
+    Nothing,
 }
 
 /// A server's state, as far as it concerns one partner.
@@ -45,6 +61,8 @@ pub struct Beat {
     pub roster: Option<Vec<NodeId>>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
+    /// Its disk fails most reads.
+    pub fails_reads: bool,
     /// Whether its disk keeps up.
     pub disk_speed: DiskSpeed,
     /// It has caught up on all that it can, and is willing to lead.
@@ -74,6 +92,8 @@ pub struct ShardBeat {
     pub entry: ShardEntry,
     /// What the sender is to the shard.
     pub stance: Stance,
+    /// What is wrong with the sender's copy.
+    pub damage: Damage,
 }
 
 /// What a server is to a shard.
@@ -143,8 +163,6 @@ pub enum ToMirror<'a> {
         #[serde(borrow)]
         record: Record<'a>,
     },
-    /// Asks for a block that the primary's disk has damaged.
-    Fetch(BlockAddr, Version),
     /// Blocks in the primary's RAM, which the mirror should load once it leads. With each
     /// goes how often it was read.
     Warm(Vec<(BlockAddr, u8)>),
@@ -170,27 +188,47 @@ pub enum ToMirror<'a> {
     },
     /// A [`Record::Copy`] of a block that differs.
     SyncCopy(Record<'a>),
+    /// A block that differs, and that no holder in reach could read.
+    SyncHole(BlockAddr, Version),
     /// Nothing differs any more, except in the volumes that these show as deleted.
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.
-    Scrub(BlockAddr, Version, Checksum),
-    /// Replaces a block that a scrub found damaged.
-    Mend(BlockAddr, Version, #[serde(borrow)] Content<'a>),
+    Scrub(BlockAddr, Version, Sample),
+}
+
+/// What a scrub read on the primary's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Of the block's bytes.
+    pub checksum: Checksum,
+    /// If not, only a CRC vouches for them.
+    pub is_confirmed: bool,
+    /// The batch that waits for the answer, if any does.
+    pub batch: Option<u32>,
+}
+
+/// How the mirror's copy of a block compares with the primary's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Comparison {
+    /// The checksums are equal.
+    Same,
+    /// They differ, though each copy passes its own check.
+    Differs,
+    /// It could not be read.
+    Unknown,
 }
 
 /// From a mirror to its primary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ToPrimary<'a> {
+pub enum ToPrimary {
     /// The shard is durable up to here.
     Durable(Version),
     /// A record was out of turn, failed its checksum or found no space. The mirror needs a resync.
     Diverged,
-    /// Answers a fetch, without content if the mirror lacks that version intact.
-    Fetched(BlockAddr, Version, #[serde(borrow)] Option<Content<'a>>),
     /// A step of this attempt at a resync.
     Sync(u64, SyncReply),
-    /// A scrub found other bytes than the primary's.
-    Damaged(BlockAddr),
+    /// Answers a scrub.
+    Compared(BlockAddr, Version, Sample, Comparison),
     /// The mirror passed over records for want of room, and has room again.
     Resend,
 }

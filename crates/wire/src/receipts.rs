@@ -72,6 +72,19 @@ impl Receipts {
         }
     }
 
+    /// Drops the receipt of a write that has been undone, so that a retry applies it anew.
+    pub fn withdraw(&mut self, version: Version) {
+        for writer in self.writers.values_mut() {
+            writer.unconfirmed.retain(|receipt| receipt.1 != version);
+        }
+    }
+
+    /// Drops the receipt of a write that may be undone, so that a retry gets "outcome unknown".
+    pub fn forget(&mut self, version: Version) {
+        self.withdraw(version);
+        self.forgotten = self.forgotten.max(version);
+    }
+
     fn total(&self) -> usize {
         self.writers.values().map(|writer| writer.unconfirmed.len()).sum()
     }

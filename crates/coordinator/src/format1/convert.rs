@@ -58,6 +58,7 @@ fn shard(old: &old::ShardEntry) -> ShardEntry {
         term: Term(old.term),
         home: old.home.map(ServerId),
         newcomer: old.newcomer.map(ServerId),
+        former: Default::default(),
         primary: old.primary.map(member),
         mirror: old.mirror.map(member),
         floor: Version(old.floor),

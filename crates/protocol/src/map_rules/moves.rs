@@ -24,8 +24,13 @@ pub(super) fn plan(map: &mut ClusterMap, update: &mut MapUpdate) {
     if plan.shards.iter().all(|entry| entry.newcomer.is_none()) {
         while plan.even_out_leaders() {}
     }
-    for (entry, planned) in map.shards.iter_mut().zip(plan.shards) {
+    for (entry, mut planned) in map.shards.iter_mut().zip(plan.shards) {
         if *entry != planned {
+            planned.newcomer.into_iter().for_each(|id| planned.former.remove(id));
+            // What it was sent may have become a block's last good copy.
+            if let Some(dropped) = entry.newcomer.filter(|&id| !planned.involves(id)) {
+                planned.former.push_back(dropped);
+            }
             *entry = ShardEntry { revision: entry.revision + 1, ..planned };
             update.shards.retain(|earlier| earlier.shard != entry.shard);
             update.shards.push(*entry);
@@ -56,7 +61,10 @@ impl<'a> Plan<'a> {
             let [stayer, leaver] = entry.home;
             let is_needless = entry.mirror.is_some()
                 && self.load(leaver).is_some_and(|load| Some(load) < self.load(newcomer));
-            if self.load(newcomer).is_none() || self.is_lost_to(&entry, stayer) || is_needless {
+            // Only the stayer makes the copy, and one that is being replaced may never return.
+            let is_stuck = self.is_lost_to(&entry, stayer)
+                || self.is_draining(stayer) && !entry.has_in_sync(stayer);
+            if self.load(newcomer).is_none() || is_stuck || is_needless {
                 self.redirect(shard, leaver, None);
             }
         }
@@ -70,9 +78,8 @@ impl<'a> Plan<'a> {
             };
             let pair = [entry.partner_of(primary.server), primary.server];
             let must_leave = |&id: &ServerId| {
-                let is_draining = self.servers.by_id.get(&id).is_some_and(|seat| seat.is_draining);
                 self.is_lost_to(&entry, id)
-                    || is_draining && !self.is_lost_to(&entry, entry.partner_of(id))
+                    || self.is_draining(id) && !self.is_lost_to(&entry, entry.partner_of(id))
             };
             let way_out = pair.into_iter().filter(must_leave).find_map(|leaver| {
                 let fitting = self.partners.keys().filter(|&&id| self.fits(&entry, leaver, id));
@@ -141,6 +148,10 @@ impl<'a> Plan<'a> {
     /// A server that has no domain is its own.
     fn domain(&self, id: ServerId) -> Result<&str, ServerId> {
         self.servers.by_id.get(&id).and_then(|seat| seat.domain.as_deref()).ok_or(id)
+    }
+
+    fn is_draining(&self, id: ServerId) -> bool {
+        self.servers.by_id.get(&id).is_some_and(|seat| seat.is_draining)
     }
 
     /// Whether the shard has given up waiting for this server.

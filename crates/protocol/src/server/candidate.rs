@@ -10,8 +10,10 @@ use onecopy_wire::{Member, Term};
 use super::Server;
 use super::fence::Witnesses;
 use super::host::Cx;
+use super::torn;
 use crate::disk::Ticket;
 use crate::guard::Guard;
+use crate::timing::SUSPECT;
 
 /// How long a new shard waits for the server that should lead it.
 const FORMING_PATIENCE: Duration = Duration::from_secs(3);
@@ -20,7 +22,7 @@ const FORMING_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Candidate {
     /// It is this server's turn to lead, but its disk has lost acknowledged writes.
     pub is_behind: bool,
-    /// The mark that declared whatever the disk holds complete.
+    /// The last change that it made to the disk in order to lead.
     mark: Ticket,
 }
 
@@ -53,6 +55,17 @@ impl Candidate {
             && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
         if self.is_behind {
             return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
+        }
+        if let Some(Stance::Outside { position: Some(mirrored) }) = partner_stance
+            && entry.mirror.is_some()
+            && let torn = torn::unacknowledged(cx, entry, mirrored, witnesses)
+            && !torn.is_empty()
+        {
+            // Nodes get the time to say that they have seen one of them.
+            if cx.now - cx.host.started <= SUSPECT {
+                return None;
+            }
+            self.mark = torn::undo(cx, entry, &torn);
         }
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
         cx.is_durable(self.mark).then_some(change)

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use onecopy_wire::peer::{DiskSpeed, Record};
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Time, Version, ZERO_BLOCK};
+use onecopy_wire::peer::{DiskSpeed, Record, Sample};
+use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
 
+use super::failed_reads::FailedReads;
 use super::host::Cx;
-use crate::disk::{Loaded, Ticket};
+use crate::disk::Ticket;
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
 use crate::timing::{DISK_PATIENCE, Stalls};
@@ -33,16 +34,21 @@ pub(super) enum Purpose {
     Read,
     /// To put it in RAM.
     Reload,
-    /// For the primary, whose own copy is damaged.
-    Fetch,
     /// For this attempt at a resync.
     Resync(u64),
-    /// To see that it is intact, and have the mirror compare its own.
-    Scrub,
-    /// To compare it with the primary's, which has this checksum.
-    Compare(Checksum),
-    /// For the mirror, whose own copy is damaged.
-    Mend,
+    /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
+    Scrub(Option<u32>),
+    /// To compare it with the primary's.
+    Compare(Sample),
+    /// For another server, which owes it.
+    Supply {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// It is owed, and no other server has supplied it.
+    Retry,
+    /// To see whether the disk fails every read.
+    Trial,
 }
 
 /// A read of the disk.
@@ -53,15 +59,6 @@ pub(super) struct Load {
     pub version: Version,
     pub term: Term,
     pub purpose: Purpose,
-}
-
-/// A loaded block as a record holds it, or an error if it is damaged.
-pub(super) fn stored_content(loaded: Loaded<'_>) -> Result<Option<Content<'_>>, ()> {
-    match loaded {
-        Loaded::Data(content) => Ok(Some(content)),
-        Loaded::Zeros => Ok(None),
-        Loaded::Damaged | Loaded::Unreadable => Err(()),
-    }
 }
 
 #[derive(Default)]
@@ -76,8 +73,7 @@ pub(super) struct Device {
     writes_moved: Time,
     loads_moved: Time,
     pub is_hung: bool,
-    /// Most of its latest reads have failed.
-    pub fails_reads: bool,
+    pub failed_reads: FailedReads,
     /// As of the last commit.
     pub was_full: bool,
     /// The last ticket at each tick that saw a new one, until it is durable.
@@ -175,12 +171,24 @@ impl Device {
 impl Cx<'_> {
     /// Starts to make a record durable, without showing it to readers.
     pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.disk.stage(shard, record);
+        self.note_staged(ticket)
+    }
+
+    /// Stages a hole and publishes it at once.
+    pub fn apply_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let ticket = self.disk.stage_hole(shard, addr, version);
+        self.publish(ticket, addr);
+        self.note_staged(ticket)
+    }
+
+    fn note_staged(&mut self, ticket: Ticket) -> Ticket {
         let device = &mut self.host.device;
         if device.staged <= device.durable {
             device.writes_moved = self.now;
         }
-        device.staged = self.disk.stage(shard, record);
-        device.staged
+        device.staged = ticket;
+        ticket
     }
 
     pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {

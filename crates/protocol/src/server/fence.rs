@@ -83,6 +83,11 @@ impl Witnesses {
         self.highest_seen = self.highest_seen.max(seen);
     }
 
+    /// The newest version that a node has said it has seen.
+    pub fn highest_seen(&self) -> Version {
+        self.highest_seen
+    }
+
     /// Forgets what nodes said of a disk that has since been made equal to another.
     pub fn forget_versions(&mut self) {
         self.highest_seen = Version::ZERO;

@@ -47,7 +47,8 @@ impl Server {
 impl Shards {
     /// Closes the links that are of no use, and has heartbeats sent on the rest.
     pub(super) fn tend_links(&mut self, cx: &mut Cx<'_>) {
-        let is_unneeded = |&id: &_, _: &mut _| self.shared_with(id).next().is_none();
+        let me = cx.host.me.server;
+        let is_unneeded = |&id: &_, _: &mut _| !self.needs_link(me, id);
         for (id, _) in cx.host.partners.extract_if(.., is_unneeded) {
             cx.net.remove_partner(id);
         }
@@ -96,8 +97,11 @@ impl Shards {
             && disk_speed == DiskSpeed::Normal
             && cx.now - cx.host.started > SUSPECT
             && !self.all().any(|shard| shard.is_catching_up(cx));
-        let shards =
-            self.shared_with(id).map(|it| ShardBeat { entry: it.entry, stance: it.stance(cx) });
+        let shards = self.shared_with(id).map(|it| ShardBeat {
+            entry: it.entry,
+            stance: it.stance(cx),
+            damage: cx.disk.damage(it.entry.shard),
+        });
         Beat {
             shards: shards.collect(),
             sent: cx.now,
@@ -106,6 +110,7 @@ impl Shards {
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
+            fails_reads: cx.host.device.failed_reads.is_failing,
             disk_speed,
             fit_to_lead,
             is_leaving,
@@ -120,6 +125,9 @@ impl Shards {
         cx.host.beat_now(id);
         for shard in self.shared_with(id) {
             shard.on_link_changed(cx, id);
+        }
+        if link.is_some() {
+            self.all().for_each(|shard| shard.repairs.hurry());
         }
         if link.is_some() {
             self.send_due_beats(cx);
@@ -151,6 +159,14 @@ impl Shards {
                 }
                 if let Some(shard) = self.by_id.get_mut(&shard) {
                     shard.on_primary_message(cx, sender, term, message);
+                }
+            }
+            PeerMessage::Want(addr, version) => {
+                cx.on_want(&self.elsewhere(addr), sender.server, addr, version);
+            }
+            PeerMessage::Supply(addr, version, supply) => {
+                if let Some(shard) = self.of(addr) {
+                    shard.on_supply(cx, sender.server, (addr, version), supply);
                 }
             }
             PeerMessage::ToPrimary(shard, term, message) => {

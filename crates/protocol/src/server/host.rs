@@ -146,10 +146,10 @@ impl Cx<'_> {
 
     /// Keeps a link with each server that a shard needs one with.
     pub fn meet_peers(&mut self, entry: &ShardEntry) {
-        for id in entry.peers_of(self.host.me.server) {
+        for id in entry.links_of(self.host.me.server) {
             self.host.partners.entry(id).or_insert_with(|| {
                 self.net.add_partner(id);
-                Partner::default()
+                Partner::met_at(self.now)
             });
             self.host.beat_now(id);
         }

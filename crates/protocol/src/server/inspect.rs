@@ -94,7 +94,7 @@ impl Server {
             device: String::new(),
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
-            fails_reads: host.device.fails_reads,
+            fails_reads: host.device.failed_reads.is_failing,
             ram_capacity: host.ram.capacity() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,

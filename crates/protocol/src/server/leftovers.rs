@@ -1,4 +1,5 @@
-//! Frees the space of the shards that have moved away, a little at each tick.
+//! Frees the space of the shards that have moved away, a little at each tick, once their holders
+//! have no more use for these copies.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,7 @@ pub(super) struct Leftovers {
 impl Leftovers {
     /// The entry does not involve this server.
     pub fn note(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        cx.meet_peers(entry);
         let state = cx.disk.state(entry.shard);
         // Coordinators that have forgotten this disk's term may have forgotten that it is needed.
         if *state == ShardState::default() || state.is_ahead_of(entry) {
@@ -35,7 +37,9 @@ impl Leftovers {
             let mark = Record::Mark { position: state.position, complete: false, receipts: None };
             cx.stage(entry.shard, &mark);
         }
-        self.regions.entry(entry.shard).or_default();
+        if entry.former.is_empty() {
+            self.regions.entry(entry.shard).or_default();
+        }
     }
 
     /// The shard is coming back, and its resync can use what is left.

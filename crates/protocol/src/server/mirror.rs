@@ -8,14 +8,12 @@ use std::collections::VecDeque;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
-use onecopy_wire::{BlockAddr, Checksum, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
-use super::device::{Load, Purpose, stored_content};
 use super::fence::Legacy;
 use super::host::Cx;
-use crate::disk::{Loaded, Ticket};
+use crate::disk::Ticket;
 use crate::guard::Guard;
-use crate::known_map::is_deleted;
 
 /// What the primary is told once a record is durable.
 enum Ack {
@@ -32,11 +30,11 @@ enum Gap {
 }
 
 pub(super) struct Mirror {
-    shard: ShardId,
-    term: Term,
+    pub shard: ShardId,
+    pub term: Term,
     primary: ServerId,
     legacy: Legacy,
-    owed: VecDeque<(Ticket, Ack)>,
+    acks: VecDeque<(Ticket, Ack)>,
     durable: Option<Version>,
     gap: Option<Gap>,
     /// The resync that it takes part in, or last did.
@@ -52,7 +50,7 @@ impl Mirror {
             term: entry.term,
             primary,
             legacy,
-            owed: VecDeque::new(),
+            acks: VecDeque::new(),
             durable: None,
             gap: None,
             attempt: 0,
@@ -105,7 +103,6 @@ impl Mirror {
                 self.legacy.note_committed(committed);
                 self.append(cx, after, &record);
             }
-            ToMirror::Fetch(addr, version) => self.fetch(cx, addr, version),
             ToMirror::Warm(addrs) => {
                 let room = cx.host.ram.capacity() - self.warm.len();
                 self.warm.extend(addrs.into_iter().take(room));
@@ -125,35 +122,31 @@ impl Mirror {
                 self.tell_of_sync(cx, SyncReply::Listed(page));
             }
             ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
-                if !content.is_intact() && Some(content) != Loaded::Damaged.to_copy()
-                    || !cx.disk.has_room() =>
+                if !content.is_intact() || !cx.disk.has_room() =>
             {
                 self.tell(cx, ToPrimary::Diverged);
             }
             ToMirror::SyncCopy(record) => {
-                self.owed.push_back((cx.apply(self.shard, &record), Ack::Copy));
+                self.acks.push_back((cx.apply(self.shard, &record), Ack::Copy));
             }
-            ToMirror::Scrub(addr, version, checksum) => self.scrub(cx, addr, version, checksum),
-            ToMirror::Mend(addr, version, content) if content.is_intact() && cx.disk.has_room() => {
-                tracing::warn!(block = ?addr, "repaired a damaged block from the primary");
-                cx.apply(self.shard, &Record::Copy { addr, version, content: Some(content) });
-                cx.host.counters.repairs += 1;
+            ToMirror::SyncHole(addr, version) => {
+                self.acks.push_back((cx.apply_hole(self.shard, addr, version), Ack::Copy));
             }
-            ToMirror::Mend(..) => {}
+            ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             // The primary copied no block that a write on the stream would replace.
             ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
                 self.tell(cx, ToPrimary::Diverged);
             }
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
-                self.owed.push_back((cx.mark_complete(self.shard), Ack::Complete));
+                self.acks.push_back((cx.mark_complete(self.shard), Ack::Complete));
             }
         }
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
         let (before, mut copies, mut complete) = (self.durable, 0, false);
-        while let Some((_, ack)) = self.owed.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
+        while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
             match ack {
                 Ack::Position(position) => self.durable = Some(position),
                 Ack::Copy => copies += 1,
@@ -187,31 +180,6 @@ impl Mirror {
         }
     }
 
-    pub fn on_fetched(&self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
-        let content = stored_content(loaded).ok().flatten();
-        self.tell(cx, ToPrimary::Fetched(load.addr, load.version, content));
-    }
-
-    pub fn on_compared(&self, cx: &mut Cx<'_>, load: Load, checksum: Checksum, loaded: Loaded<'_>) {
-        cx.host.counters.scrubbed += 1;
-        if !matches!(loaded, Loaded::Data(content) if content.checksum == checksum) {
-            self.tell(cx, ToPrimary::Damaged(load.addr));
-        }
-    }
-
-    fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, checksum: Checksum) {
-        if is_deleted(&cx.host.volumes, addr) || cx.host.device.is_swamped() {
-            return;
-        }
-        // The primary has no write of the block under way, so the versions must be equal.
-        if cx.disk.version(self.shard, addr) != version {
-            tracing::warn!(block = ?addr, "the scrub found another version than the primary's");
-            return self.tell(cx, ToPrimary::Diverged);
-        }
-        let purpose = Purpose::Compare(checksum);
-        cx.load(self.shard, Load { addr, version, term: self.term, purpose });
-    }
-
     fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {
         let (version, is_intact) = match record {
             Record::Write { version, content, .. } => {
@@ -236,18 +204,10 @@ impl Mirror {
             return;
         }
         self.gap = None;
-        self.owed.push_back((cx.apply(self.shard, record), Ack::Position(version)));
+        self.acks.push_back((cx.apply(self.shard, record), Ack::Position(version)));
     }
 
-    fn fetch(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version) {
-        if cx.disk.version(self.shard, addr) == version {
-            cx.load(self.shard, Load { addr, version, term: self.term, purpose: Purpose::Fetch });
-        } else {
-            self.tell(cx, ToPrimary::Fetched(addr, version, None));
-        }
-    }
-
-    fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary<'_>) {
+    pub fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary) {
         cx.tell_partner(self.primary, &PeerMessage::ToPrimary(self.shard, self.term, message));
     }
 

@@ -7,7 +7,9 @@
 
 mod attendance;
 mod candidate;
+mod compare;
 mod device;
+mod failed_reads;
 mod fence;
 mod from_nodes;
 mod from_peers;
@@ -18,6 +20,7 @@ mod io;
 mod leaving;
 mod leftovers;
 mod listing;
+mod loads;
 mod lookahead;
 mod mirror;
 mod nodes;
@@ -26,10 +29,13 @@ mod partner;
 mod presence;
 mod primary;
 mod ram;
+mod repair;
 mod settings;
 mod shard;
 mod shards;
+mod supply;
 mod sweep;
+mod torn;
 mod witness;
 
 use std::ops::DerefMut;
@@ -117,9 +123,7 @@ impl Server {
     pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
         self.handle(io, |shards, cx| {
             let load = cx.host.device.finish_load(cx.now, tag);
-            if let Some(shard) = shards.of(load.addr) {
-                shard.on_loaded(cx, load, loaded);
-            }
+            shards.on_loaded(cx, load, loaded);
         });
     }
 
@@ -144,6 +148,7 @@ impl Server {
             cx.tell_time();
             shards.leftovers.tick(cx);
             shards.tend_links(cx);
+            shards.tend_repairs(cx);
             let favoured = cx.disk.take_favoured();
             for primary in shards.primaries() {
                 primary.tick(cx);

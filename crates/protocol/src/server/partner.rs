@@ -24,6 +24,8 @@ const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
 pub(super) struct Partner {
     /// Who is at the other end, while the link is up.
     pub link: Option<Member>,
+    /// When this process first had need of it.
+    met: Time,
     /// When the link last came up or went down.
     pub link_changed: Time,
     /// When its last message arrived.
@@ -38,6 +40,7 @@ pub(super) struct Partner {
     /// Since when it has said that it does not hear this server.
     pub missed_since: Option<Time>,
     pub disk_full: bool,
+    pub fails_reads: bool,
     disk_speed: DiskSpeed,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
@@ -50,10 +53,15 @@ pub(super) struct Partner {
 }
 
 impl Partner {
+    pub fn met_at(met: Time) -> Self {
+        Self { met, ..Self::default() }
+    }
+
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
+        self.fails_reads = beat.fails_reads;
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();
@@ -107,6 +115,12 @@ impl Host {
     pub fn live_partner(&self, id: ServerId) -> Option<Member> {
         let partner = &self.partners[&id];
         partner.link.filter(|_| self.stalls.waited(partner.heard) <= SUSPECT)
+    }
+
+    /// Whether it has been silent for so long that nothing waits for it any more.
+    pub fn has_stayed_away(&self, id: ServerId, now: Time) -> bool {
+        let Partner { met, heard, .. } = self.partners[&id];
+        self.live_partner(id).is_none() && now - met.max(heard) > self.settings.remirror_after
     }
 
     fn misses_several_partners(&self) -> bool {

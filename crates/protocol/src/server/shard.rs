@@ -9,13 +9,12 @@ use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
 use super::candidate::Candidate;
-use super::device::{Load, Purpose};
 use super::fence::{Legacy, Witnesses};
 use super::host::Cx;
 use super::mirror::Mirror;
 use super::nodes::Caller;
 use super::primary::Primary;
-use crate::disk::Loaded;
+use super::repair::Repairs;
 use crate::known_map::merge_entry;
 
 /// How soon a proposal that had no effect is made again.
@@ -34,6 +33,7 @@ pub(super) type Stances = BTreeMap<ServerId, Stance>;
 pub(super) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
+    pub repairs: Repairs,
     me: ServerId,
     stances: Stances,
     witnesses: Witnesses,
@@ -48,6 +48,7 @@ impl Shard {
         Self {
             entry,
             role: Role::Outside(Candidate::default()),
+            repairs: Repairs::default(),
             me,
             stances: Stances::new(),
             witnesses: Witnesses::default(),
@@ -105,6 +106,7 @@ impl Shard {
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.stances) = (None, Stances::new());
+        self.repairs.hurry();
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
         }
@@ -209,6 +211,10 @@ impl Shard {
             {
                 mirror.on_stance(cx, beat.stance)
             }
+            Role::Primary(primary) if self.entry.mirror == Some(sender) => {
+                primary.on_mirror_damage(beat.damage);
+                false
+            }
             _ => false,
         }
     }
@@ -244,6 +250,9 @@ impl Shard {
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)
         {
+            if let ToMirror::SyncHole(..) = message {
+                self.repairs.hurry();
+            }
             mirror.on_message(cx, message);
         }
     }
@@ -253,26 +262,6 @@ impl Shard {
             Role::Primary(primary) => primary.commit_durable(cx),
             Role::Mirror(mirror) => mirror.on_durable(cx),
             Role::Outside(candidate) => cx.host.review_due |= candidate.is_marking(),
-        }
-    }
-
-    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
-        match (&mut self.role, load.purpose) {
-            _ if load.term != self.entry.term => {}
-            (Role::Mirror(mirror), Purpose::Fetch) => mirror.on_fetched(cx, load, loaded),
-            (Role::Primary(primary), Purpose::Read | Purpose::Reload) => {
-                primary.on_loaded(cx, load, loaded);
-            }
-            (Role::Mirror(mirror), Purpose::Compare(checksum)) => {
-                mirror.on_compared(cx, load, checksum, loaded);
-            }
-            (Role::Primary(primary), Purpose::Scrub | Purpose::Mend) => {
-                primary.on_scrubbed(cx, load, loaded);
-            }
-            (Role::Primary(primary), Purpose::Resync(attempt)) => {
-                primary.on_copy_loaded(cx, attempt, load, loaded);
-            }
-            _ => {}
         }
     }
 }

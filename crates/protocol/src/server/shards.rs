@@ -40,6 +40,12 @@ impl Shards {
         self.all().filter(move |shard| shard.is_shared_with(partner))
     }
 
+    /// Whether some shard needs a link between `me` and `other`.
+    pub fn needs_link(&self, me: ServerId, other: ServerId) -> bool {
+        let mut entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
+        entries.any(|entry| entry.links_of(me).any(|id| id == other))
+    }
+
     pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
         self.all().filter_map(Shard::primary_mut)
     }
@@ -70,8 +76,12 @@ impl Shards {
                 self.by_id.remove(&heard.shard);
                 self.leftovers.note(cx, known);
             }
-        } else if merge_entry(known, heard).is_some() && heard.involves(cx.host.me.server) {
-            self.take_up(cx, &heard);
+        } else if let Some(old) = merge_entry(known, heard) {
+            if heard.involves(cx.host.me.server) {
+                self.take_up(cx, &heard);
+            } else if !(old.former.is_empty() && heard.former.is_empty()) {
+                self.leftovers.note(cx, &heard);
+            }
         }
     }
 

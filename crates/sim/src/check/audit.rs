@@ -51,7 +51,7 @@ impl Sim {
     pub fn is_healthy(&mut self) -> bool {
         let member = |server: ServerId| self.servers[server.0 as usize].member();
         let at_home = |entry: &ShardEntry| {
-            entry.newcomer.is_none()
+            !entry.is_moving()
                 && entry.in_sync().count() == 2
                 && [entry.primary, entry.mirror] == entry.home.map(member)
         };
@@ -142,18 +142,19 @@ impl Sim {
     }
 
     fn check_mirrors(&self, entry: &ShardEntry) -> Verdict {
-        let shard = entry.shard;
+        let (shard, mut lost) = (entry.shard, self.lost_blocks());
+        lost.retain(|&addr| self.map().locate(addr).shard == shard);
         for (id, server) in (0..).map(ServerId).zip(&self.servers) {
             let is_free = || {
                 server
                     .disk
                     .durable
                     .shard(shard)
-                    .blocks
+                    .blocks()
                     .keys()
                     .all(|it| self.map().volumes.is_deleted(it.volume()))
             };
-            ensure(entry.involves(id) || is_free(), Promise::Progress, || {
+            ensure(entry.involves(id) || !lost.is_empty() || is_free(), Promise::Progress, || {
                 format!("s{id} has not freed the space of shard {shard}")
             })?;
         }
@@ -162,14 +163,18 @@ impl Sim {
         ensure(unsettled == [0, 0], Promise::Progress, || {
             format!("the disks of shard {shard} have {unsettled:?} records unsynced or unpublished")
         })?;
+        for (&addr, &cell) in disks.iter().flat_map(|disk| disk.durable.shard(shard).blocks()) {
+            let is_fine = self.may_remain(cell)
+                || lost.contains(&addr)
+                || self.map().volumes.is_deleted(addr.volume());
+            ensure(is_fine, Promise::Saved, || format!("{addr:?} stays {cell:?} on one disk"))?;
+        }
         let [first, second] = disks.map(|disk| {
             let image = disk.durable.shard(shard);
-            let blocks = image.blocks.iter();
+            let blocks = image.blocks().iter();
             let live = blocks.filter(|(addr, _)| !self.map().volumes.is_deleted(addr.volume()));
-            // A primary cannot copy bytes that it has lost.
-            let live = live.map(|(&addr, &cell)| {
-                let is_excused = self.damaged.contains(&(addr, cell.version));
-                (addr, cell.version, (!is_excused).then_some(cell))
+            let live = live.map(|(&addr, cell)| {
+                (addr, cell.version, cell.stamp.filter(|_| !lost.contains(&addr)))
             });
             (&image.state, live.collect::<Vec<_>>())
         });

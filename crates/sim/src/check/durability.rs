@@ -20,9 +20,9 @@ impl Sim {
         for member in entry.in_sync().filter(|&member| self.has_its_disk(member)) {
             let disk = &self.servers[member.server.0 as usize].disk;
             let cell = disk.durable.shard(entry.shard).cell(addr);
-            let same = match cell.damaged {
-                true => self.damaged.contains(&(addr, cell.version)),
-                false => seen.is_none_or(|seen| seen == cell.stamp.unwrap_or(Stamp::ZEROS)),
+            let same = match cell.is_good() {
+                false => self.is_harmed(addr, cell.version),
+                true => seen.is_none_or(|seen| seen == cell.stamp.unwrap_or(Stamp::ZEROS)),
             };
             let held = cell.version > latest || cell.version == latest && same;
             ensure(held, Promise::Saved, || {

@@ -5,6 +5,7 @@ mod attachments;
 pub mod audit;
 pub mod copies;
 pub mod durability;
+pub mod good_copies;
 pub mod history;
 
 /// What a check defends.

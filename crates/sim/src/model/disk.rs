@@ -3,75 +3,25 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
+use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Content, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
+use super::image::{Cell, Harm, Image};
 use crate::check::{Promise, Verdict, ensure};
+use crate::damage::Unreliability;
 use crate::stamp::Stamp;
-
-/// One stored block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cell {
-    pub version: Version,
-    /// `None` for an unwritten or discarded block.
-    pub stamp: Option<Stamp>,
-    pub damaged: bool,
-}
-
-impl Cell {
-    fn of(version: Version, content: Option<Content<'_>>) -> Self {
-        let stamp = content.and_then(|content| Stamp::of(content.bytes.0));
-        let damaged = content.is_some_and(|content| stamp.is_none() || !content.is_intact());
-        Self { version, stamp, damaged }
-    }
-}
-
-/// One shard on the medium.
-#[derive(Clone, Debug, Default)]
-pub struct ShardImage {
-    pub state: ShardState,
-    pub blocks: BTreeMap<BlockAddr, Cell>,
-}
-
-impl ShardImage {
-    pub fn cell(&self, addr: BlockAddr) -> Cell {
-        self.blocks.get(&addr).copied().unwrap_or_default()
-    }
-
-    fn set(&mut self, addr: BlockAddr, cell: Cell) {
-        if cell.version == Version::ZERO {
-            self.blocks.remove(&addr);
-        } else {
-            self.blocks.insert(addr, cell);
-        }
-    }
-}
-
-/// What a disk holds. The default is an empty one.
-#[derive(Clone, Debug, Default)]
-pub struct Image {
-    shards: FxHashMap<ShardId, ShardImage>,
-    empty: ShardImage,
-}
-
-impl Image {
-    pub fn shard(&self, shard: ShardId) -> &ShardImage {
-        self.shards.get(&shard).unwrap_or(&self.empty)
-    }
-
-    fn shard_mut(&mut self, shard: ShardId) -> &mut ShardImage {
-        self.shards.entry(shard).or_default()
-    }
-}
 
 struct Staged {
     shard: ShardId,
     /// The record without its bytes.
     record: Record<'static>,
     block: Option<(BlockAddr, Cell)>,
+    /// Conditions that were noted after it, and become durable with it.
+    notes: Vec<(ShardId, BlockAddr, Condition)>,
 }
 
 #[derive(Default)]
@@ -79,6 +29,14 @@ pub struct SimDisk {
     /// What a power cut would leave at the least.
     pub durable: Image,
     pub full: bool,
+    pub unreliability: Unreliability,
+    /// The last write of the latest sync.
+    pub last_write: Option<(ShardId, Torn)>,
+    /// What the store reports as torn, until the next crash.
+    pub torn: Option<(ShardId, Torn)>,
+    /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
+    pub given_up: Vec<(BlockAddr, Version)>,
+    pub failed_reads: Vec<(BlockAddr, Version)>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
     /// The staged states and the published blocks.
@@ -86,7 +44,7 @@ pub struct SimDisk {
     unsynced: VecDeque<Staged>,
     unpublished: BTreeMap<Ticket, (ShardId, BlockAddr, Cell)>,
     last_ticket: Ticket,
-    reads: FxHashMap<u64, Cell>,
+    reads: FxHashMap<u64, (BlockAddr, Cell)>,
     /// The tags of reads that the host has yet to schedule.
     pub new_reads: Vec<u64>,
     /// The writes staged since their shard's history was last replaced.
@@ -123,12 +81,22 @@ impl SimDisk {
     pub fn sync(&mut self, ticket: Ticket) -> Vec<BlockAddr> {
         let count = (ticket.0 - self.ticket_after(0).0) as usize;
         let mut changed = Vec::new();
-        for Staged { shard, record, block } in self.unsynced.drain(..count) {
+        self.last_write = self.last_write.filter(|_| count == 0);
+        for Staged { shard, record, block, notes } in self.unsynced.drain(..count) {
             let image = self.durable.shard_mut(shard);
             image.state.note(&record);
             if let Some((addr, cell)) = block {
-                image.set(addr, cell);
+                let old = image.set(addr, cell);
+                if old.is_good() && old.stamp.is_some() && cell.version <= old.version {
+                    self.given_up.push((addr, old.version));
+                }
+                let torn = Torn { addr, version: cell.version, replaced: old.version };
+                let has_bytes = matches!(record, Record::Write { .. }) && cell.stamp.is_some();
+                self.last_write = has_bytes.then_some((shard, torn));
                 changed.push(addr);
+            }
+            for (shard, addr, condition) in notes {
+                self.durable.shard_mut(shard).update(addr, |cell| cell.condition = condition);
             }
         }
         changed
@@ -142,22 +110,75 @@ impl SimDisk {
         applied.retain(|&(shard, _), version| {
             durable.shard(shard).state.complete_position().is_some_and(|held| *version <= held)
         });
-        *self = Self { full: self.full, applied, ..Self::holding(durable) };
+        let (full, unreliability) = (self.full, self.unreliability);
+        let failed_reads = std::mem::take(&mut self.failed_reads);
+        let given_up = std::mem::take(&mut self.given_up);
+        *self =
+            Self { full, unreliability, applied, given_up, failed_reads, ..Self::holding(durable) };
     }
 
-    /// Spoils the durable bytes of a block, if it has any.
-    pub fn damage(&mut self, shard: ShardId, addr: BlockAddr) {
-        let good = self.durable.shard(shard).cell(addr);
-        let rewritten = self.unsynced.iter().any(|staged| staged.block == Some((addr, good)));
-        for image in [&mut self.durable, &mut self.visible] {
-            if good.stamp.is_some() && !rewritten && image.shard(shard).cell(addr) == good {
-                image.shard_mut(shard).set(addr, Cell { damaged: true, ..good });
+    /// Spoils the durable bytes of a block, if it has any. Tells their version.
+    pub fn harm(&mut self, shard: ShardId, addr: BlockAddr, harm: Harm) -> Option<Version> {
+        let Cell { version, stamp, .. } = self.durable.shard(shard).cell(addr);
+        let spoil = |cell: &mut Cell| {
+            if (cell.version, cell.stamp) == (version, stamp) {
+                cell.harm = Some(harm);
             }
+        };
+        stamp?;
+        self.durable.shard_mut(shard).update(addr, spoil);
+        let mut unsynced = self.unsynced.iter().filter_map(|staged| staged.block);
+        if !unsynced.any(|(of, cell)| (of, cell.version) == (addr, version)) {
+            self.visible.shard_mut(shard).update(addr, spoil);
+            let unpublished = self.unpublished.values_mut().filter(|it| it.1 == addr);
+            unpublished.for_each(|(_, _, cell)| spoil(cell));
+        }
+        Some(version)
+    }
+
+    /// Leaves the durable blocks as the store's format 1 has them. A crash must follow.
+    pub fn keep_only_crcs(&mut self) {
+        for (shard, addr, cell) in self.durable.cells() {
+            let is_unconfirmed = cell.stamp.is_some() && !cell.is_barred();
+            let condition = Condition { is_unconfirmed, ..cell.condition };
+            self.durable.shard_mut(shard).set(addr, Cell { condition, ..cell });
         }
     }
 
-    pub fn finish_read(&mut self, tag: u64) -> Cell {
+    pub fn finish_read(&mut self, tag: u64) -> (BlockAddr, Cell) {
         self.reads.remove(&tag).unwrap_or_default()
+    }
+
+    fn stage_cell(
+        &mut self,
+        shard: ShardId,
+        record: Record<'static>,
+        block: Option<(BlockAddr, Cell)>,
+    ) -> Ticket {
+        self.last_ticket.0 += 1;
+        if let Some((addr, cell)) = block {
+            // A write that is undone may be applied again.
+            let old = self.visible.shard(shard).cell(addr);
+            if let Some(stamp) = old.stamp.filter(|_| cell.version < old.version) {
+                self.applied.remove(&(shard, stamp));
+            }
+            self.unpublished.insert(self.last_ticket, (shard, addr, cell));
+        }
+        self.unsynced.push_back(Staged { shard, record, block, notes: Vec::new() });
+        self.last_ticket
+    }
+
+    fn note_condition(&mut self, shard: ShardId, addr: BlockAddr, condition: Condition) {
+        let is_settled = !self.visible.shard(shard).cell(addr).is_discarded()
+            && self.unpublished.values().all(|it| it.1 != addr);
+        self.judge(ensure(is_settled, Promise::Contract, || {
+            format!("{addr:?} gets {condition:?} while it is discarded or being written")
+        }));
+        self.visible.shard_mut(shard).update(addr, |cell| cell.condition = condition);
+        match self.unsynced.back_mut() {
+            Some(last) => last.notes.push((shard, addr, condition)),
+            None => self.durable.shard_mut(shard).update(addr, |cell| cell.condition = condition),
+        }
     }
 
     fn judge(&mut self, verdict: Verdict) {
@@ -179,13 +200,12 @@ impl Disk for SimDisk {
         let takes_room = matches!(record, Record::Write { content: Some(_), .. });
         let crowded = || "a write is staged without room".to_owned();
         self.judge(ensure(!takes_room || self.has_room(), Promise::Contract, crowded));
-        self.last_ticket.0 += 1;
         self.visible.shard_mut(shard).state.note(record);
         let (record, block) = match record.clone() {
             Record::Write { addr, version, id, content } => {
                 let cell = Cell::of(version, content);
                 let damaged = || format!("{version:?} is stored damaged");
-                self.judge(ensure(!cell.damaged, Promise::Saved, damaged));
+                self.judge(ensure(cell.is_good(), Promise::Saved, damaged));
                 self.note_applied(shard, cell);
                 (Record::Write { addr, version, id, content: None }, Some((addr, cell)))
             }
@@ -198,11 +218,12 @@ impl Disk for SimDisk {
                 (Record::Mark { position, complete, receipts }, None)
             }
         };
-        if let Some((addr, cell)) = block {
-            self.unpublished.insert(self.last_ticket, (shard, addr, cell));
-        }
-        self.unsynced.push_back(Staged { shard, record, block });
-        self.last_ticket
+        self.stage_cell(shard, record, block)
+    }
+
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let cell = self.visible.shard(shard).cell(addr).hole_over(version);
+        self.stage_cell(shard, Record::Copy { addr, version, content: None }, Some((addr, cell)))
     }
 
     fn publish(&mut self, ticket: Ticket) {
@@ -219,7 +240,7 @@ impl Disk for SimDisk {
     }
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        let fresh = self.reads.insert(tag, self.visible.shard(shard).cell(addr)).is_none();
+        let fresh = self.reads.insert(tag, (addr, self.visible.shard(shard).cell(addr))).is_none();
         self.judge(ensure(fresh, Promise::Contract, || format!("two reads have the tag {tag}")));
         self.new_reads.push(tag);
     }
@@ -234,28 +255,60 @@ impl Disk for SimDisk {
 
     fn digests(&self, shard: ShardId) -> Vec<u64> {
         let mut digests = vec![0; REGIONS];
-        for (addr, cell) in &self.visible.shard(shard).blocks {
+        for (addr, cell) in self.visible.shard(shard).blocks() {
             digests[addr.region()] ^= addr.digest(cell.version);
         }
         digests
     }
 
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
-        let blocks = self.visible.shard(shard).blocks.range(from..);
+        let blocks = self.visible.shard(shard).blocks().range(from..);
         blocks
             .filter(|(addr, _)| addr.region() == region)
             .map(|(&addr, cell)| Stored {
                 addr,
                 version: cell.version,
-                discarded: cell.stamp.is_none(),
+                discarded: cell.is_discarded(),
             })
             .take(limit)
             .collect()
     }
 
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
+        self.visible.shard(shard).cell(addr).condition
+    }
+
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
+        self.note_condition(shard, addr, Condition { flaw, ..self.condition(shard, addr) });
+    }
+
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, _: Checksum) {
+        let cell = self.visible.shard(shard).cell(addr);
+        let is_wrong = matches!(cell.harm, Some(Harm::Replaced(_)));
+        self.judge(ensure(!is_wrong, Promise::Fresh, || {
+            format!("{addr:?} is confirmed: {cell:?}")
+        }));
+        self.note_condition(shard, addr, Condition { is_unconfirmed: false, ..cell.condition });
+    }
+
+    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        let owed = self.visible.shard(shard).owed().iter().copied();
+        owed.filter(|&addr| Some(addr) > after).take(limit).collect()
+    }
+
+    fn damage(&self, shard: ShardId) -> Damage {
+        self.visible.shard(shard).damage()
+    }
+
+    fn torn(&self, shard: ShardId) -> Vec<Torn> {
+        Vec::from_iter(self.torn.filter(|it| it.0 == shard).map(|it| it.1))
+    }
+
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
-        for shard in self.visible.shards.values_mut() {
-            shard.blocks.retain(|addr, _| !is_deleted(addr.volume()));
+        for (shard, addr, _) in self.visible.cells() {
+            if is_deleted(addr.volume()) {
+                self.visible.shard_mut(shard).set(addr, Cell::default());
+            }
         }
     }
 

@@ -5,6 +5,7 @@ pub mod clock;
 pub mod coordinators;
 pub mod disk;
 pub mod engine;
+pub mod image;
 pub mod links;
 pub mod network;
 pub mod node;

@@ -9,7 +9,8 @@ use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, Incarnation, Member, ServerId};
 
-use super::disk::{Image, SimDisk};
+use super::disk::SimDisk;
+use super::image::{Harm, Image};
 use super::links::{Links, Role, ServerWires};
 use super::network::{End, Packet, decode};
 use crate::check::Verdict;
@@ -256,14 +257,18 @@ impl ServerHost {
     }
 
     fn finish_read(&mut self, world: &mut World, tag: u64) {
-        let cell = self.disk.finish_read(tag);
-        world.trace(self.host, format_args!("loaded {tag}: {cell:?}"));
-        let bytes = cell.stamp.map(|stamp| stamp.block());
+        let (addr, cell) = self.disk.finish_read(tag);
+        let has_slot = cell.stamp.is_some() && !cell.is_barred();
+        let fails = has_slot && world.dice.chance(self.disk.unreliability.fails_reads);
+        self.disk.failed_reads.extend(fails.then_some((addr, cell.version)));
+        let bytes = cell.checked_bytes();
         let loaded = match &bytes {
-            _ if cell.damaged => Loaded::Damaged,
+            _ if fails || has_slot && cell.harm == Some(Harm::BadSector) => Loaded::Unreadable,
             Some(bytes) => Loaded::Data(Content::of(bytes)),
-            None => Loaded::Zeros,
+            None if cell.is_discarded() => Loaded::Zeros,
+            None => Loaded::Damaged,
         };
+        world.trace(self.id.into(), format_args!("loaded {addr:?} {cell:?}: {loaded:?}"));
         self.drive(world, |server, io| server.on_loaded(io, tag, loaded));
     }
 

@@ -7,6 +7,7 @@ pub mod scale;
 mod single;
 mod storm;
 mod upkeep;
+mod wear;
 
 use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
@@ -120,7 +121,10 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,
             Plan::Cloned => clones::run(&mut sim, dice, config, &load)?,
-            Plan::Single => single::run(&mut sim, dice, &load)?,
+            Plan::Single => {
+                single::run(&mut sim, dice, &load)?;
+                wear::run(&mut sim, dice)?;
+            }
             Plan::Attachments => {
                 let moves: &[_] = if seed >= Plan::FIRST_WITH_BOTH { &storm::MOVES } else { &[] };
                 storm::run(&mut sim, dice, &load, moves)?;
@@ -128,7 +132,10 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
             }
             Plan::Storm => storm::run(&mut sim, dice, &load, &[])?,
             Plan::MovingStorm => storm::run(&mut sim, dice, &load, &storm::MOVES)?,
-            Plan::Upkeep => upkeep::run(&mut sim, dice, &load)?,
+            Plan::Upkeep => {
+                upkeep::run(&mut sim, dice, &load)?;
+                wear::run(&mut sim, dice)?;
+            }
             Plan::LostDisks => lost_disks::run(&mut sim, dice, &load)?,
         }
         sim.finish().map(|()| sim.totals())
@@ -167,13 +174,13 @@ impl Sim {
         ensure(self.ruined.is_empty(), Promise::Saved, || {
             format!("shards {:?} went on from a lost disk without an operator", self.ruined)
         })?;
+        for addr in self.lost_blocks() {
+            self.perform(0, addr, Op::Write(Placement::Keep))?;
+        }
         let live = |addr: &BlockAddr| !self.map().volumes.is_deleted(addr.volume());
         let blocks: Vec<_> = self.world.history.blocks().filter(live).collect();
         for (index, addr) in blocks.into_iter().enumerate() {
-            let latest = self.world.history.latest(addr);
-            let may_be_damaged = self.damaged.iter().any(|&(of, at)| of == addr && at >= latest);
-            let op = if may_be_damaged { Op::Write(Placement::Keep) } else { Op::Read };
-            self.call(index % self.nodes.len(), addr, op)?;
+            self.call(index % self.nodes.len(), addr, Op::Read)?;
         }
         self.await_clean_audit()
     }

@@ -2,6 +2,7 @@
 
 use onecopy_wire::session::Failure;
 
+use super::wear;
 use crate::check::Verdict;
 use crate::dice::{Dice, ms};
 use crate::{Fault, Host, Load, Sim};
@@ -19,6 +20,8 @@ pub enum Kind {
     HungDisk,
     FullDisk,
     Damage,
+    WornDisk,
+    TornWrite,
     DiskSwap,
     DeclaredLost,
     MapTrouble,
@@ -31,7 +34,7 @@ pub enum Kind {
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
-const KINDS: [(Kind, u32, Option<Failure>); 18] = [
+const KINDS: [(Kind, u32, Option<Failure>); 20] = [
     (Kind::Restart, 10, None),
     (Kind::Blackout, 2, None),
     (Kind::Pause, 8, None),
@@ -43,6 +46,8 @@ const KINDS: [(Kind, u32, Option<Failure>); 18] = [
     (Kind::HungDisk, 4, None),
     (Kind::FullDisk, 2, Some(Failure::DiskFull)),
     (Kind::Damage, 4, Some(Failure::Corrupt)),
+    (Kind::WornDisk, 12, Some(Failure::Corrupt)),
+    (Kind::TornWrite, 4, Some(Failure::Corrupt)),
     (Kind::DiskSwap, 6, Some(Failure::DiskBehind)),
     (Kind::Cloning, 4, Some(Failure::DiskBehind)),
     (Kind::DeclaredLost, 2, None),
@@ -130,8 +135,11 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             let addr = load.addr(dice.below(load.blocks.min(8)), sim.world.config.volumes.len());
             (vec![Damage(at, addr)], vec![])
         }
+        Kind::WornDisk => wear::draw(sim, dice, at),
+        Kind::TornWrite => wear::tear(sim, dice),
         Kind::DiskSwap if sim.can_spare_disk(at) && dice.chance(0.7) => {
-            one(dice.pick(&[OldDisk(at), OldDisk(at), EmptyDisk(at)]), Start(server))
+            let lost_index = Wear(at, crate::Wear::LoseIndex(30));
+            one(dice.pick(&[OldDisk(at), OldDisk(at), EmptyDisk(at), lost_index]), Start(server))
         }
         Kind::DeclaredLost if sim.can_spare_disk(at) => one(DeclareLost(at), Start(server)),
         Kind::Cloning if sim.can_spare_disk(at) => {

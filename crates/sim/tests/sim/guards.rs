@@ -163,7 +163,9 @@ fn a_shard_that_comes_back_is_no_longer_freed() {
         // So many that freeing them takes several ticks.
         (0..3000).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
         sim.inject(&[Drain(1)])?;
-        sim.run_to(|sim| sim.in_sync() == [S0, S2])?;
+        sim.run_to(|sim| sim.in_sync() == [S0, S2] && sim.map().shards[0].former.is_empty())?;
+        // It must hear that it may free them before it hears that they come back.
+        sim.run_for(ms(10))?;
         sim.inject(&[Add(1), Drain(2)])?;
         sim.run_for(ms(2000))?;
         sim.finish()

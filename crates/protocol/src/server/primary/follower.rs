@@ -89,6 +89,7 @@ impl Primary {
         (self.floor_reported, self.may_relieve) = (None, true);
         self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
+        self.check.on_entry(entry);
         self.followers.retain_mut(|follower| {
             follower.standing = Standing::InSync;
             entry.mirror == Some(follower.member)
@@ -98,6 +99,7 @@ impl Primary {
     }
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.check.repeat_batch();
         match self.follower(peer) {
             Some(follower) if follower.may_be_in_map() => follower.needs_resend = true,
             Some(_) => self.give_up(cx, peer),
@@ -105,7 +107,7 @@ impl Primary {
         }
     }
 
-    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary<'_>) {
+    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary) {
         let Some(follower) = self.follower(sender.server) else { return };
         match message {
             ToPrimary::Durable(position) => {
@@ -114,8 +116,9 @@ impl Primary {
             }
             ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
             ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
-            ToPrimary::Fetched(addr, version, content) => self.repair(cx, addr, version, content),
-            ToPrimary::Damaged(addr) => self.on_mirror_damaged(cx, addr),
+            ToPrimary::Compared(addr, version, sample, comparison) => {
+                self.on_compared(cx, (addr, version), sample, comparison);
+            }
             ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
         }
     }
@@ -135,6 +138,7 @@ impl Primary {
                 && cx.host.partners[&peer].can_take_resync()
                 && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
                 && cx.host.leaving_since.is_none()
+                && !self.awaits_comparison(cx)
                 && let Some(member) = cx.host.live_partner(peer)
             {
                 self.begin_resync(cx, entry, member);

@@ -51,6 +51,10 @@ pub(super) struct HandOver {
 }
 
 impl HandOver {
+    pub fn is_idle(&self) -> bool {
+        self.step == Step::Idle
+    }
+
     pub fn allows_grants(&self) -> bool {
         matches!(self.step, Step::Idle | Step::Listing(_))
     }
@@ -73,7 +77,13 @@ impl Primary {
         let partner = &cx.host.partners[&self.partner];
         // A partner that none of this server's nodes has found may be a copy, at another address.
         let is_found = !partner.roster.is_empty() || cx.host.nodes.heard_lately == 0;
-        let is_wanted = (entry.home[0] == self.partner && partner.fit_to_lead && is_found
+        // The server that can read should lead, except in a move, which only the first can make.
+        let fails_reads = cx.host.device.failed_reads.is_failing;
+        let should_lead = match fails_reads != partner.fails_reads && entry.newcomer.is_none() {
+            true => fails_reads,
+            false => entry.home[0] == self.partner,
+        };
+        let is_wanted = (should_lead && partner.fit_to_lead && is_found
             || cx.leaves_to(self.partner))
             && !partner.is_shunned()
             && self.has_mirror(cx)

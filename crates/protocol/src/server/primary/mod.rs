@@ -8,6 +8,7 @@ mod absence;
 mod arrivals;
 mod attached;
 mod challenges;
+mod check;
 mod commit;
 mod floor;
 mod follower;
@@ -16,7 +17,6 @@ mod holdings;
 mod log;
 mod notices;
 mod reads;
-mod repair;
 mod resync;
 mod scrub;
 mod sessions;
@@ -36,13 +36,13 @@ use rustc_hash::FxHashMap;
 use self::absence::Absences;
 use self::arrivals::Arrivals;
 use self::challenges::HeldWrites;
+use self::check::Check;
 use self::follower::{Follower, Standing};
 use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
 use self::holdings::Holding;
 pub(super) use self::holdings::Holdings;
 use self::log::Log;
-use self::repair::Damage;
 use self::scrub::Scrub;
 use self::sessions::Session;
 use self::settles::Settles;
@@ -96,7 +96,7 @@ pub(super) struct Primary {
     log: Log,
     settles: Settles,
     hand_over: HandOver,
-    damage: Damage,
+    check: Check,
     scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
@@ -135,7 +135,7 @@ impl Primary {
             held: HeldWrites::default(),
             settles: Settles::default(),
             hand_over: HandOver::default(),
-            damage: Damage::default(),
+            check: Check::new(entry),
             scrub: Scrub::new(cx, entry.term.0.into()),
             warm,
             floor_reported: None,
@@ -228,6 +228,7 @@ impl Primary {
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
+        self.pump_check(cx);
         self.scrub(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
@@ -268,6 +269,7 @@ impl Primary {
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, stances);
         self.review_followers(cx)
+            .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
             .or_else(|| self.report_floor(cx, entry))
     }

@@ -1,19 +1,19 @@
 //! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
 
 use onecopy_wire::activity::Activity;
-use onecopy_wire::session::{Demand, Reply, Source};
+use onecopy_wire::session::{Demand, Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 
 use super::Primary;
 use super::sharing::Readership;
 use super::transits::Reader;
-use crate::disk::Loaded;
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
-use crate::server::device::{Load, Purpose, ZEROS, stored_content};
+use crate::server::device::{Load, Purpose, ZEROS};
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
 use crate::server::ram::Resident;
+use crate::server::repair::{Bytes, Shortfall};
 
 /// The bytes of a committed version.
 #[derive(Clone, Copy)]
@@ -154,10 +154,13 @@ impl Primary {
         cx.load(self.shard, Load { addr, version, term: self.term, purpose });
     }
 
-    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+    pub fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, purpose, .. } = load;
         self.transits.update(addr, |transit| transit.loading.take_if(|it| *it == version));
-        let Ok(content) = stored_content(loaded) else { return self.on_damaged(cx, addr, version) };
+        let content = match bytes {
+            Ok(content) => content,
+            Err(shortfall) => return self.fail_readers(cx, addr, version, shortfall),
+        };
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
         let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
         let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();
@@ -166,6 +169,16 @@ impl Primary {
         let landing = (is_current && is_absent).then_some(landing);
         let landed = self.deliver(cx, found, Source::Flash, landing);
         cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
+    }
+
+    fn fail_readers(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, why: Shortfall) {
+        let is_final = why == Shortfall::NoCopy && self.is_current(cx, addr, version);
+        for reader in self.transits.take_readers(addr, version) {
+            match is_final {
+                true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),
+                false => cx.turn_away(reader.caller, Reply::Busy),
+            }
+        }
     }
 
     /// Answers the waiting readers. With a landing, the block is current and has no copy, and may
@@ -227,7 +240,7 @@ impl Primary {
     }
 
     /// Whether the block is at `version`, with no write on its way.
-    pub(super) fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
+    pub fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
         // The blocks of a deleted volume look unwritten again.
         self.transits.writes(addr).is_empty()
             && cx.disk.version(self.shard, addr) == version

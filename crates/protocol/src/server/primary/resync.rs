@@ -14,12 +14,13 @@ use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
 use super::Primary;
 use super::follower::{Follower, Standing};
-use crate::disk::{Loaded, Stored};
+use crate::disk::Stored;
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
 use crate::server::device::{Load, Purpose};
 use crate::server::host::Cx;
 use crate::server::pace::Pace;
+use crate::server::repair::Bytes;
 
 /// How many listed blocks cost as much of the budget as one copy.
 const LISTED_PER_COPY: f64 = 64.0;
@@ -155,20 +156,18 @@ impl Primary {
         }
     }
 
-    pub fn on_copy_loaded(
-        &mut self,
-        cx: &mut Cx<'_>,
-        attempt: u64,
-        load: Load,
-        loaded: Loaded<'_>,
-    ) {
+    pub fn on_copy_loaded(&mut self, cx: &mut Cx<'_>, attempt: u64, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
         let Some(resync) = self.resync(attempt) else { return };
         let to = resync.progress.server;
         if is_current {
             resync.progress.blocks_copied += 1;
-            self.send_copy(cx, to, addr, version, loaded.to_copy());
+            match bytes {
+                Ok(content) => self.send_copy(cx, to, addr, version, content),
+                // Every other holder has been asked. The newcomer goes on asking.
+                Err(_) => self.tell(cx, to, ToMirror::SyncHole(addr, version)),
+            }
         } else {
             resync.in_flight -= 1;
         }

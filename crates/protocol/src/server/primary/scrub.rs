@@ -1,23 +1,56 @@
-//! Reads both copies of every block, slowly, so that damage is mended while one is still good.
+//! Reads every copy of every block, slowly, so that damage is mended while one is still good.
 //!
 //! A pass begins at a region drawn at random, so that short terms cover the whole shard too.
 
 use onecopy_wire::block::{REGIONS, mix};
-use onecopy_wire::peer::ToMirror;
-use onecopy_wire::{BlockAddr, Time};
+use onecopy_wire::peer::{Comparison, Sample, ToMirror};
+use onecopy_wire::session::Demand;
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use super::Primary;
-use crate::disk::Loaded;
-use crate::guard::Guard;
+use crate::disk::Stored;
 use crate::server::device::{Load, Purpose};
 use crate::server::host::Cx;
+use crate::server::repair::Bytes;
 
 /// The most blocks of one shard in a tick: 1.25 MiB a second.
 const STEP: usize = 4;
 
-pub(super) struct Scrub {
+/// A place among a shard's blocks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cursor {
     region: usize,
     from: BlockAddr,
+}
+
+impl Cursor {
+    /// The next `count` blocks, and the place after them unless the shard has ended.
+    pub fn take(
+        mut self,
+        cx: &Cx<'_>,
+        shard: ShardId,
+        count: usize,
+    ) -> (Vec<Stored>, Option<Self>) {
+        let mut blocks = Vec::new();
+        while blocks.len() < count && self.region < REGIONS {
+            blocks.extend(self.take_in_region(cx, shard, count - blocks.len()));
+        }
+        blocks.retain(|block| !block.discarded);
+        (blocks, Some(self).filter(|it| it.region < REGIONS))
+    }
+
+    fn take_in_region(&mut self, cx: &Cx<'_>, shard: ShardId, count: usize) -> Vec<Stored> {
+        let page = cx.disk.list(shard, self.region, self.from, count);
+        *self = match page.get(count - 1).and_then(|last| last.addr.0.checked_add(1)) {
+            Some(next) => Self { from: BlockAddr(next), ..*self },
+            None => Self { region: self.region + 1, from: BlockAddr(0) },
+        };
+        page
+    }
+}
+
+pub(super) struct Scrub {
+    cursor: Cursor,
     /// When the region before this one was due.
     paced: Time,
 }
@@ -25,65 +58,79 @@ pub(super) struct Scrub {
 impl Scrub {
     pub fn new(cx: &Cx<'_>, salt: u64) -> Self {
         let region = mix(cx.host.me.incarnation.0 ^ salt) as usize % REGIONS;
-        Self { region, from: BlockAddr(0), paced: cx.now }
+        Self { cursor: Cursor { region, from: BlockAddr(0) }, paced: cx.now }
     }
 }
 
 impl Primary {
     pub(super) fn scrub(&mut self, cx: &mut Cx<'_>) {
         let gap = cx.host.settings.scrub_period / REGIONS as u32;
-        if gap.is_zero() || !self.may_scrub(cx) {
+        if gap.is_zero() || !self.may_cache(cx.now) {
             return;
         }
-        let (scrub, mut room) = (&mut self.scrub, STEP);
+        let mut room = STEP;
         for _ in 0..REGIONS {
-            if room == 0 || cx.now - scrub.paced < gap || !cx.host.device.has_time() {
+            let Scrub { cursor, paced } = &mut self.scrub;
+            if room == 0 || cx.now - *paced < gap || !cx.host.device.has_time() {
                 return;
             }
-            let page = cx.disk.list(self.shard, scrub.region, scrub.from, room);
+            let region = cursor.region;
+            let mut page = cursor.take_in_region(cx, self.shard, room);
+            if cursor.region != region {
+                (cursor.region, *paced) = (cursor.region % REGIONS, *paced + gap);
+            }
             room -= page.len();
-            for block in page.iter().filter(|block| !block.discarded) {
-                let (addr, version) = (block.addr, block.version);
-                cx.load(
-                    self.shard,
-                    Load { addr, version, term: self.term, purpose: Purpose::Scrub },
-                );
-            }
-            match page.last().filter(|_| room == 0).and_then(|last| last.addr.0.checked_add(1)) {
-                Some(next) => scrub.from = BlockAddr(next),
-                None => {
-                    (scrub.region, scrub.from) = ((scrub.region + 1) % REGIONS, BlockAddr(0));
-                    scrub.paced = scrub.paced + gap;
+            page.retain(|block| !block.discarded);
+            self.scrub_blocks(cx, &page, None);
+        }
+    }
+
+    pub(super) fn scrub_blocks(&self, cx: &mut Cx<'_>, blocks: &[Stored], batch: Option<u32>) {
+        for &Stored { addr, version, .. } in blocks {
+            let purpose = Purpose::Scrub(batch);
+            cx.load(self.shard, Load { addr, version, term: self.term, purpose });
+        }
+    }
+
+    pub fn on_scrubbed(&mut self, cx: &mut Cx<'_>, batch: Option<u32>, load: Load, it: Bytes<'_>) {
+        let Load { addr, version, .. } = load;
+        cx.host.counters.scrubbed += 1;
+        let may_compare =
+            self.may_cache(cx.now) && self.has_mirror(cx) && self.is_current(cx, addr, version);
+        let Some(content) = it.ok().flatten().filter(|_| may_compare) else {
+            return self.note_checked(cx, batch);
+        };
+        let is_confirmed = !cx.disk.condition(self.shard, addr).is_unconfirmed;
+        let sample = Sample { checksum: content.checksum, is_confirmed, batch };
+        self.tell(cx, self.partner, ToMirror::Scrub(addr, version, sample));
+    }
+
+    pub(super) fn on_compared(
+        &mut self,
+        cx: &mut Cx<'_>,
+        (addr, version): (BlockAddr, Version),
+        sample: Sample,
+        comparison: Comparison,
+    ) {
+        let condition = cx.disk.condition(self.shard, addr);
+        // With a flaw, the bytes that were compared may have been the mirror's own.
+        if condition.is_unconfirmed
+            && condition.flaw.is_none()
+            && self.is_current(cx, addr, version)
+        {
+            match comparison {
+                Comparison::Same => cx.disk.confirm(self.shard, addr, sample.checksum),
+                Comparison::Differs => {
+                    cx.dispute(self.shard, addr);
+                    // A cached copy came from those bytes.
+                    if let Some((slot, _)) = cx.host.ram.find(addr) {
+                        cx.host.ram.remove(cx.net, slot);
+                    }
+                    self.recall(cx, addr, Demand::Drop);
                 }
+                Comparison::Unknown => {}
             }
         }
-    }
-
-    pub(super) fn on_mirror_damaged(&self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        let version = cx.disk.version(self.shard, addr);
-        cx.load(self.shard, Load { addr, version, term: self.term, purpose: Purpose::Mend });
-    }
-
-    pub fn on_scrubbed(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
-        let Load { addr, version, purpose, .. } = load;
-        cx.host.counters.scrubbed += u64::from(purpose == Purpose::Scrub);
-        let is_excused = purpose == Purpose::Mend && !Guard::MendYieldsToWrite.holds();
-        if !self.may_scrub(cx) || !(self.is_current(cx, addr, version) || is_excused) {
-            return;
-        }
-        match loaded {
-            Loaded::Data(content) if purpose == Purpose::Mend => {
-                self.tell(cx, self.partner, ToMirror::Mend(addr, version, content));
-            }
-            Loaded::Data(content) => {
-                self.tell(cx, self.partner, ToMirror::Scrub(addr, version, content.checksum));
-            }
-            Loaded::Damaged | Loaded::Unreadable => self.on_damaged(cx, addr, version),
-            Loaded::Zeros => {}
-        }
-    }
-
-    fn may_scrub(&self, cx: &Cx<'_>) -> bool {
-        self.may_cache(cx.now) && self.has_mirror(cx)
+        self.note_checked(cx, sample.batch);
     }
 }

@@ -1,0 +1,137 @@
+//! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
+
+use onecopy_wire::ServerId;
+use onecopy_wire::peer::Supply;
+
+use super::device::{Load, Purpose};
+use super::host::Cx;
+use super::repair::{Bytes, Ended, Shortfall, Wanted};
+use super::shard::{Role, Shard};
+use super::shards::Shards;
+use crate::disk::{Cause, Flaw, Loaded};
+
+impl Shards {
+    pub(super) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        if let Purpose::Supply { to, is_confirmed } = load.purpose {
+            cx.supply(to, is_confirmed, load, loaded);
+        }
+        if let Some(shard) = self.of(load.addr) {
+            shard.note_read(cx, load, loaded);
+            shard.on_loaded(cx, load, loaded);
+        }
+    }
+
+    pub(super) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
+        for shard in self.all() {
+            shard.repairs.expire(cx, &shard.entry);
+            shard.walk_owed(cx);
+        }
+        if let Some(choice) = cx.host.device.failed_reads.take_trial(cx.now)
+            && let Some(at) = (choice >> 8).checked_rem(self.by_id.len())
+            && let Some(shard) = self.by_id.values().nth(at)
+        {
+            cx.read_on_trial(&shard.entry, choice);
+        }
+    }
+}
+
+impl Shard {
+    pub fn on_supply(&mut self, cx: &mut Cx<'_>, from: ServerId, wanted: Wanted, it: Supply<'_>) {
+        let is_current = self.is_current(cx, wanted);
+        let ended = self.repairs.on_supply(cx, &self.entry, (from, it), wanted, is_current);
+        self.end_search(cx, ended);
+    }
+
+    /// A block is owed from a read that fails until one that succeeds.
+    fn note_read(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let has_failed = loaded.content().is_none();
+        if matches!(loaded, Loaded::Zeros) {
+            return;
+        }
+        // Nothing is looked up for a good read while the shard is whole.
+        let (shard, addr) = (self.entry.shard, load.addr);
+        let may_be_owed = has_failed || cx.disk.damage(shard).owed > 0;
+        let flaw = may_be_owed.then(|| cx.disk.condition(shard, addr).flaw).flatten();
+        let cause = flaw.map(|flaw| flaw.cause);
+        cx.host.counters.failed_reads +=
+            u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
+        if !(has_failed && cause.is_some()) && cx.host.device.failed_reads.note(has_failed) {
+            let is_failing = cx.host.device.failed_reads.is_failing;
+            tracing::warn!(is_failing, "the share of reads that the disk fails has changed");
+            cx.host.beat_all_now();
+        }
+        let noted = match (has_failed, cause) {
+            (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
+            (false, Some(Cause::Unreadable)) => None,
+            _ => return,
+        };
+        if self.is_current(cx, (addr, load.version)) {
+            cx.disk.set_flaw(shard, addr, noted);
+            if has_failed {
+                self.repairs.hurry();
+            }
+        }
+    }
+
+    fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let wanted = (load.addr, load.version);
+        match (load.purpose, loaded.content()) {
+            (Purpose::Supply { .. } | Purpose::Trial, _) => {}
+            (Purpose::Retry, _) => {
+                let is_current = self.is_current(cx, wanted);
+                let ended = self.repairs.on_read_again(cx, &self.entry, wanted, loaded, is_current);
+                self.end_search(cx, ended);
+            }
+            (Purpose::Compare(sample), content) => {
+                if let Role::Mirror(mirror) = &self.role
+                    && load.term == self.entry.term
+                    && mirror.on_compared(cx, load, sample, content.flatten())
+                {
+                    self.repairs.hurry();
+                }
+                self.walk_owed(cx);
+            }
+            (_, Some(content)) => self.finish_load(cx, load, Ok(content)),
+            (_, None) => {
+                if !self.repairs.take_over(cx, &self.entry, load) {
+                    self.finish_load(cx, load, Err(Shortfall::NoAnswer));
+                }
+            }
+        }
+    }
+
+    fn end_search(&mut self, cx: &mut Cx<'_>, ended: Option<Ended<'_>>) {
+        if let Some((loads, bytes)) = ended {
+            loads.into_iter().for_each(|load| self.finish_load(cx, load, bytes));
+            self.walk_owed(cx);
+        }
+    }
+
+    fn finish_load(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+        let is_of_term = load.term == self.entry.term;
+        let Some(primary) = self.primary_mut().filter(|_| is_of_term) else { return };
+        match load.purpose {
+            Purpose::Read | Purpose::Reload => primary.on_loaded(cx, load, bytes),
+            Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
+            Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
+            Purpose::Compare(_) | Purpose::Supply { .. } | Purpose::Retry | Purpose::Trial => {
+                unreachable!("no primary waits for these")
+            }
+        }
+    }
+
+    /// A disk that is outside the shard will be made equal to another first.
+    fn walk_owed(&mut self, cx: &mut Cx<'_>) {
+        if !matches!(self.role, Role::Outside(_)) {
+            self.repairs.walk(cx, &self.entry);
+        }
+    }
+
+    /// Whether the block is at that version, with no write under way.
+    fn is_current(&self, cx: &Cx<'_>, (addr, version): Wanted) -> bool {
+        match self.primary() {
+            Some(primary) => primary.is_current(cx, addr, version),
+            None => cx.disk.version(self.entry.shard, addr) == version,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! While a block has one good copy on any disk, nothing that a server does takes it away. In the
+//! end it has two, unless nobody has met the damage and no scrub was due.
+
+use std::time::Duration;
+
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, ServerId, Version};
+use rustc_hash::FxHashSet;
+
+use super::{Promise, Verdict, ensure};
+use crate::Sim;
+use crate::model::image::Cell;
+
+/// A scrub with this period has found all damage before an audit gives up.
+const QUICK_SCRUB: Duration = Duration::from_secs(2);
+
+/// What faults have done to versions of blocks.
+#[derive(Default)]
+pub struct Harmed {
+    /// Some copy was spoiled, or some read of it failed.
+    touched: FxHashSet<(BlockAddr, Version)>,
+    /// A fault took the last good copy of the shard's servers. One that has left the shard may
+    /// already have been told that its own is not needed.
+    doomed: FxHashSet<(BlockAddr, Version)>,
+}
+
+impl Sim {
+    pub(crate) fn note_harm(&mut self, addr: BlockAddr, version: Version) {
+        self.harmed.touched.insert((addr, version));
+        let entry = self.map().locate(addr);
+        if !self.good_copies(addr, version).any(|id| entry.involves(id)) {
+            self.harmed.doomed.insert((addr, version));
+        }
+    }
+
+    /// A disk is gone, with whatever good copies it had.
+    pub(crate) fn note_disk_lost(&mut self) {
+        for (addr, version) in Vec::from_iter(self.harmed.touched.iter().copied()) {
+            self.note_harm(addr, version);
+        }
+    }
+
+    /// Whether a fault can explain a bad copy of this version.
+    pub(crate) fn is_harmed(&self, addr: BlockAddr, version: Version) -> bool {
+        self.harmed.touched.contains(&(addr, version))
+    }
+
+    /// Judges the good copies that a server has just overwritten or freed.
+    pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
+        self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
+        for (addr, version) in std::mem::take(&mut self.servers[at].disk.given_up) {
+            let entry = self.map().locate(addr);
+            let is_live = entry.primary.is_some_and(|it| {
+                self.has_its_disk(it) && self.cell_on(it.server, addr).version == version
+            });
+            let is_excused = !is_live
+                || self.map().volumes.is_deleted(addr.volume())
+                || self.harmed.doomed.contains(&(addr, version));
+            let is_kept = is_excused || self.good_copies(addr, version).next().is_some();
+            ensure(is_kept, Promise::Saved, || {
+                format!("s{at} gave up the last good copy of {addr:?} {version:?}")
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The blocks of which no holder, present or former, has a good copy.
+    pub fn lost_blocks(&self) -> Vec<BlockAddr> {
+        let lost_of = |entry: &ShardEntry| {
+            let disk = &self.servers[entry.home[0].0 as usize].disk.durable;
+            let is_asked = |id| entry.involves(id) || entry.former.contains(id);
+            let blocks = disk.shard(entry.shard).blocks().iter().filter(|&(&addr, cell)| {
+                !self.good_copies(addr, cell.version).any(is_asked)
+                    && !self.map().volumes.is_deleted(addr.volume())
+            });
+            Vec::from_iter(blocks.map(|(&addr, _)| addr))
+        };
+        self.map().shards.iter().flat_map(lost_of).collect()
+    }
+
+    /// The servers that can read the block at the version which its primary's disk has.
+    pub fn good_holders(&self, addr: BlockAddr) -> Vec<usize> {
+        let primary = self.map().locate(addr).primary.expect("the shard has formed");
+        let version = self.cell_on(primary.server, addr).version;
+        self.good_copies(addr, version).map(|id| id.0 as usize).collect()
+    }
+
+    /// Whether a healed cluster may still have this copy.
+    pub(crate) fn may_remain(&self, cell: Cell) -> bool {
+        let period = self.world.config.server.scrub_period;
+        let is_unseen = period.is_zero() || period > QUICK_SCRUB;
+        let awaits_scrub = cell.harm.is_some() && is_unseen;
+        cell.condition.flaw.is_none()
+            && (awaits_scrub || cell.is_good() && !cell.condition.is_unconfirmed)
+    }
+
+    fn good_copies(&self, addr: BlockAddr, version: Version) -> impl Iterator<Item = ServerId> {
+        (0..self.servers.len() as u32).map(ServerId).filter(move |&id| {
+            let cell = self.cell_on(id, addr);
+            cell.version == version && cell.is_good()
+        })
+    }
+
+    fn cell_on(&self, server: ServerId, addr: BlockAddr) -> Cell {
+        let shard = self.map().locate(addr).shard;
+        self.servers[server.0 as usize].disk.durable.shard(shard).cell(addr)
+    }
+}

@@ -1,0 +1,136 @@
+//! The ways in which a disk spoils what it holds.
+
+use onecopy_wire::{BlockAddr, ShardId};
+
+use crate::Sim;
+use crate::model::image::{Cell, Harm};
+use crate::stamp::Stamp;
+use crate::timeline::Host;
+
+/// A fault of one server's disk. The numbers are chances in a hundred, and zero ends a lasting one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wear {
+    /// Bits change in the blocks that it holds.
+    Rot(u8),
+    /// The blocks that it holds can never be read again.
+    BadSectors(u8),
+    /// Reads end in an error, and the bytes stay good.
+    FailReads(u8),
+    /// Writes are acknowledged, and leave another page in their slot.
+    LoseWrites(u8),
+    /// Writes are acknowledged, and land on another block.
+    MisdirectWrites(u8),
+    /// The power fails. The records that were not durable all land, but the last write is unreadable.
+    Tear,
+    /// The power fails, and the store loses these blocks of its index, so no shard is complete.
+    LoseIndex(u8),
+    /// Every block is as the store's format 1 left it, with only a CRC. The server restarts.
+    Migrate,
+}
+
+/// The lasting faults of a disk, as chances.
+#[derive(Clone, Copy, Default)]
+pub struct Unreliability {
+    pub fails_reads: f64,
+    loses_writes: f64,
+    misdirects_writes: f64,
+}
+
+impl Sim {
+    pub(crate) fn wear(&mut self, at: usize, wear: Wear) {
+        let chance = |percent| f64::from(percent) / 100.0;
+        let lasting = &mut self.servers[at].disk.unreliability;
+        match wear {
+            Wear::FailReads(percent) => lasting.fails_reads = chance(percent),
+            Wear::LoseWrites(percent) => lasting.loses_writes = chance(percent),
+            Wear::MisdirectWrites(percent) => lasting.misdirects_writes = chance(percent),
+            Wear::Rot(percent) => self.harm_some(at, chance(percent), Harm::Rotted),
+            Wear::BadSectors(percent) => self.harm_some(at, chance(percent), Harm::BadSector),
+            Wear::Tear => self.tear(at),
+            Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
+            Wear::Migrate => self.migrate(at),
+        }
+    }
+
+    /// Spoils the durable bytes of a block, if it has any.
+    pub(crate) fn harm(&mut self, at: usize, addr: BlockAddr, harm: Harm) {
+        let shard = self.map().locate(addr).shard;
+        if let Some(version) = self.servers[at].disk.harm(shard, addr, harm) {
+            self.world.trace(Host::Server(at), format_args!("{addr:?} {version:?} is {harm:?}"));
+            self.note_harm(addr, version);
+        }
+    }
+
+    /// Lets the lasting faults strike the blocks that have just become durable.
+    pub(crate) fn spoil_writes(&mut self, at: usize, written: &[BlockAddr]) {
+        let Unreliability { loses_writes, misdirects_writes, .. } =
+            self.servers[at].disk.unreliability;
+        for &addr in written {
+            let is_misdirected = self.world.dice.chance(misdirects_writes);
+            if !is_misdirected && !self.world.dice.chance(loses_writes) {
+                continue;
+            }
+            // Another page that ends in its own CRC, as half of all do.
+            self.harm(at, addr, Harm::Replaced(Stamp::DIRTY));
+            let stored = self.stored(at);
+            if is_misdirected && !stored.is_empty() {
+                let (_, victim, cell) = self.world.dice.pick(&stored);
+                // Format 1's CRC cannot see a wrong page, so no read could be promised.
+                let is_blind = cell.condition.is_unconfirmed;
+                self.harm(
+                    at,
+                    victim,
+                    if is_blind { Harm::Rotted } else { Harm::Replaced(Stamp::DIRTY) },
+                );
+            }
+        }
+    }
+
+    /// Whether a block of this disk has a wrong page in its slot.
+    pub(crate) fn has_wrong_page(&self, at: usize) -> bool {
+        self.stored(at).iter().any(|(_, _, cell)| matches!(cell.harm, Some(Harm::Replaced(_))))
+    }
+
+    fn stored(&self, at: usize) -> Vec<(ShardId, BlockAddr, Cell)> {
+        let mut cells = self.servers[at].disk.durable.cells();
+        cells.retain(|(_, _, cell)| cell.stamp.is_some());
+        cells
+    }
+
+    fn harm_some(&mut self, at: usize, chance: f64, harm: Harm) {
+        for (_, addr, _) in self.stored(at) {
+            if self.world.dice.chance(chance) {
+                self.harm(at, addr, harm);
+            }
+        }
+    }
+
+    fn tear(&mut self, at: usize) {
+        let disk = &mut self.servers[at].disk;
+        disk.sync(disk.ticket_after(disk.unsynced()));
+        let last = disk.last_write;
+        self.stop(Host::Server(at), false);
+        if let Some((_, torn)) = last {
+            self.harm(at, torn.addr, Harm::BadSector);
+            // An undo leaves a hole at that version.
+            self.note_harm(torn.addr, torn.replaced);
+            self.servers[at].disk.torn = last;
+        }
+    }
+
+    fn lose_index(&mut self, at: usize, chance: f64) {
+        let mut image = self.servers[at].disk.durable.clone();
+        for (shard, addr, _) in image.cells() {
+            image.shard_mut(shard).state.complete = false;
+            if self.world.dice.chance(chance) {
+                image.shard_mut(shard).set(addr, Cell::default());
+            }
+        }
+        self.swap_disk(at, image);
+    }
+
+    fn migrate(&mut self, at: usize) {
+        self.servers[at].disk.keep_only_crcs();
+        self.stop(Host::Server(at), true);
+    }
+}

@@ -1,0 +1,155 @@
+//! What a simulated disk holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_protocol::disk::{Cause, Condition, Flaw, ShardState};
+use onecopy_wire::inspect::Damage;
+use onecopy_wire::{Block, BlockAddr, Content, ShardId, Version, checksum, crc32c};
+use rustc_hash::FxHashMap;
+
+use crate::stamp::Stamp;
+
+/// What has become of a block's bytes on the medium.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// Some bits have changed.
+    Rotted,
+    /// Every read of them is an error.
+    BadSector,
+    /// Its slot holds another write's page.
+    Replaced(Stamp),
+}
+
+/// One stored block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell {
+    pub version: Version,
+    /// `None` for an unwritten or discarded block. A hole has that of the bytes which it keeps.
+    pub stamp: Option<Stamp>,
+    pub harm: Option<Harm>,
+    pub condition: Condition,
+}
+
+impl Cell {
+    pub fn of(version: Version, content: Option<Content<'_>>) -> Self {
+        let stamp = content.and_then(|content| Stamp::of(content.bytes.0));
+        let is_wrong = content.is_some_and(|content| stamp.is_none() || !content.is_intact());
+        Self { version, stamp, harm: is_wrong.then_some(Harm::Rotted), ..Self::default() }
+    }
+
+    pub fn hole_over(self, version: Version) -> Self {
+        let flaw = Some(Flaw { cause: Cause::Missing, is_lost: false });
+        Self { version, condition: Condition { flaw, is_unconfirmed: false }, ..self }
+    }
+
+    pub fn is_discarded(self) -> bool {
+        self.stamp.is_none() && self.condition.flaw.is_none()
+    }
+
+    /// Whether its flaw keeps any read from the bytes.
+    pub fn is_barred(self) -> bool {
+        self.condition.flaw.is_some_and(|flaw| flaw.cause != Cause::Unreadable)
+    }
+
+    /// Whether a disk that works reads it as it was written.
+    pub fn is_good(self) -> bool {
+        self.harm.is_none() && !self.is_barred()
+    }
+
+    /// The bytes in its slot, if they pass the check that the store has for them.
+    pub fn checked_bytes(self) -> Option<Block> {
+        let written = self.stamp.filter(|_| !self.is_barred())?.block();
+        match self.harm {
+            None => Some(written),
+            Some(Harm::Rotted | Harm::BadSector) => None,
+            Some(Harm::Replaced(other)) => {
+                Some(other.block()).filter(|found| match self.condition.is_unconfirmed {
+                    true => crc32c(found) == crc32c(&written),
+                    false => checksum(found) == checksum(&written),
+                })
+            }
+        }
+    }
+
+    fn awaits_comparison(self) -> bool {
+        self.condition.is_unconfirmed && self.condition.flaw.is_none()
+    }
+}
+
+/// One shard on the medium.
+#[derive(Clone, Debug, Default)]
+pub struct ShardImage {
+    pub state: ShardState,
+    blocks: BTreeMap<BlockAddr, Cell>,
+    owed: BTreeSet<BlockAddr>,
+    unconfirmed: u64,
+}
+
+impl ShardImage {
+    pub fn cell(&self, addr: BlockAddr) -> Cell {
+        self.blocks.get(&addr).copied().unwrap_or_default()
+    }
+
+    pub fn blocks(&self) -> &BTreeMap<BlockAddr, Cell> {
+        &self.blocks
+    }
+
+    pub fn owed(&self) -> &BTreeSet<BlockAddr> {
+        &self.owed
+    }
+
+    pub fn damage(&self) -> Damage {
+        let flaws = self.owed.iter().filter_map(|&addr| self.cell(addr).condition.flaw);
+        let lost = flaws.filter(|flaw| flaw.is_lost).count() as u64;
+        Damage { owed: self.owed.len() as u64, lost, unconfirmed: self.unconfirmed }
+    }
+
+    /// Returns what it held.
+    pub fn set(&mut self, addr: BlockAddr, cell: Cell) -> Cell {
+        let old = match cell.version {
+            Version::ZERO => self.blocks.remove(&addr),
+            _ => self.blocks.insert(addr, cell),
+        };
+        match cell.condition.flaw {
+            Some(_) => self.owed.insert(addr),
+            None => self.owed.remove(&addr),
+        };
+        let old = old.unwrap_or_default();
+        self.unconfirmed += u64::from(cell.awaits_comparison());
+        self.unconfirmed -= u64::from(old.awaits_comparison());
+        old
+    }
+
+    pub fn update(&mut self, addr: BlockAddr, change: impl FnOnce(&mut Cell)) {
+        let mut cell = self.cell(addr);
+        change(&mut cell);
+        self.set(addr, cell);
+    }
+}
+
+/// What a disk holds. The default is an empty one.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    shards: FxHashMap<ShardId, ShardImage>,
+    empty: ShardImage,
+}
+
+impl Image {
+    pub fn shard(&self, shard: ShardId) -> &ShardImage {
+        self.shards.get(&shard).unwrap_or(&self.empty)
+    }
+
+    pub fn shard_mut(&mut self, shard: ShardId) -> &mut ShardImage {
+        self.shards.entry(shard).or_default()
+    }
+
+    /// Every block that has a version.
+    pub fn cells(&self) -> Vec<(ShardId, BlockAddr, Cell)> {
+        let shards = self.shards.iter();
+        shards
+            .flat_map(|(&shard, it)| {
+                it.blocks.iter().map(move |(&addr, &cell)| (shard, addr, cell))
+            })
+            .collect()
+    }
+}
