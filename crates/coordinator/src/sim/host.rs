@@ -38,8 +38,10 @@ pub struct Line {
 
 impl Line {
     pub async fn dial(_: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
-        let run = visit(to.id, |node| async move { node.run }).await?;
-        Ok(Self { to: to.id, run })
+        let route = scheduler::running().machine().map(|from| (from, to.id));
+        let to = route.and_then(|it| with(|world| world.routes.get(&it).copied())).unwrap_or(to.id);
+        let run = visit(to, |node| async move { node.run }).await?;
+        Ok(Self { to, run })
     }
 
     pub async fn ask<T: DeserializeOwned>(

@@ -19,6 +19,10 @@ pub struct Machine {
     /// What its next process starts with.
     pub file: ClusterFile,
     pub disk: Option<Vec<u8>>,
+    /// The coordinator that it is a copy of.
+    pub plays: Option<u32>,
+    /// Something outside its disk shows that it ran before.
+    pub has_run: bool,
     /// Earlier states of the disk.
     pub backups: Vec<Vec<u8>>,
     /// Its disk was set back, and it has not voted since.
@@ -37,6 +41,8 @@ impl Machine {
         Self {
             file,
             disk: None,
+            plays: None,
+            has_run: false,
             backups: Vec::new(),
             has_forgotten: false,
             is_retired: false,
@@ -91,8 +97,15 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     let (writer, changes) = mpsc::channel(log_file::QUEUE);
     scheduler::spawn(Owner::Process(id), write(id, changes));
     let store = Store::new(found, &consensus::voters(&file), writer)?;
+    let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
+    has_run.then(|| store.earlier_run.set("its host remembers".into()));
     loop {
-        let node = Arc::new(Node::new(file.clone(), id, credential.clone(), store.clone()));
+        let node = Arc::new(Node::new(
+            file.clone(),
+            plays.unwrap_or(id),
+            credential.clone(),
+            store.clone(),
+        ));
         with(|world| world.machine(id).node = Some(Arc::clone(&node)));
         let life = Runtime::scope(host::random(), async move { node.live().await });
         let image = scheduler::spawn(Owner::Generation(id), life).await.unwrap()?;

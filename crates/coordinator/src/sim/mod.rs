@@ -4,6 +4,7 @@
 //! network, the disks and the order of tasks are models. `docs/simulator.md` says what is checked.
 
 mod faults;
+mod histories;
 pub mod host;
 mod machine;
 mod operators;
@@ -13,6 +14,7 @@ mod world;
 
 use std::cell::Cell;
 use std::hash::Hasher;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -163,12 +165,15 @@ fn play<F: Future<Output = ()> + 'static>(
 }
 
 /// `SEEDS=5000..9000` runs others, and `TRACE=1` shows what happens in them.
-#[test]
-fn the_set_changes_under_faults_with_one_history_and_no_loss() {
+fn seeds() -> Range<u64> {
     let seeds = env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("write SEEDS as FIRST..END");
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let runs: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run(seed, None))).collect();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn the_set_changes_under_faults_with_one_history_and_no_loss() {
+    let runs: Vec<_> = seeds().into_par_iter().map(|seed| (seed, run(seed, None))).collect();
     let failed = runs.iter().filter_map(|(seed, run)| Some((seed, run.as_ref().err()?)));
     let failed = Vec::from_iter(failed.map(|(seed, why)| format!("seed {seed}: {why}")));
     assert!(failed.is_empty(), "{} failed:\n{}", failed.len(), failed.join("\n"));
@@ -195,6 +200,41 @@ fn a_leader_that_misses_the_end_of_its_set_does_no_harm() {
     (0..100).into_par_iter().for_each(|seed| {
         assert_eq!(play(straggler::scenario, seed, None).err(), None, "seed {seed}");
     });
+}
+
+fn always<F: Future<Output = ()> + 'static>(scenario: fn() -> F) {
+    seeds().into_par_iter().for_each(|seed| {
+        assert_eq!(play(scenario, seed, None).err(), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn disks_that_return_one_by_one_bring_their_own_history_back() {
+    always(histories::late_mounts);
+}
+
+#[test]
+fn one_host_that_remembers_prevents_a_second_founding() {
+    always(histories::remembered);
+}
+
+#[test]
+fn a_copy_of_a_coordinator_beside_it_does_no_harm() {
+    always(histories::twin);
+}
+
+#[test]
+fn a_copy_of_the_cluster_and_the_original_survive_crossed_addresses() {
+    always(histories::crossed_addresses);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn each_guard_against_another_history_is_missed_when_it_is_off() {
+    needs(Guard::HistoriesStayApart, "lost", histories::late_mounts);
+    needs(Guard::HistoriesStayApart, "lost", histories::crossed_addresses);
+    needs(Guard::FoundsOnce, "founded again", histories::remembered);
+    needs(Guard::PeersAreVetted, "two histories", histories::twin);
 }
 
 #[test]

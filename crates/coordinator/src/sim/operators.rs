@@ -34,8 +34,9 @@ async fn call(call: Call) -> (Answer, u64) {
         sleep(PAUSE).await;
     };
     loop {
-        let count = with(|world| world.machines.len() as u32);
-        let race = select_all((0..count).map(|id| Box::pin(ask(id))));
+        let asked =
+            with(|world| world.asked.start..world.asked.end.min(world.machines.len() as u32));
+        let race = select_all(asked.map(|id| Box::pin(ask(id))));
         if let Ok((answer, ..)) = timeout(ATTEMPT, race).await {
             return answer;
         }

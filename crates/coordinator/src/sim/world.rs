@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::hash::{DefaultHasher, Hash};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,12 @@ pub struct World {
     pub pace: (Duration, f64),
     /// Whether a run goes on after a request has crossed between sets, to show what comes of it.
     pub may_cross: bool,
+    /// Whether the machines may be of more than one history.
+    pub may_part: bool,
+    /// The machine that one finds at a coordinator's address, if not the one of that number.
+    pub routes: BTreeMap<(u32, u32), u32>,
+    /// The machines that operators ask.
+    pub asked: Range<u32>,
     /// Indexed by generation.
     pub sets: Vec<BTreeSet<u32>>,
     pub acknowledged: BTreeMap<VolumeId, String>,
@@ -66,6 +73,9 @@ impl World {
             machines: BTreeMap::new(),
             cuts: Vec::new(),
             may_cross: false,
+            may_part: false,
+            routes: BTreeMap::new(),
+            asked: 0..u32::MAX,
             sets: Vec::new(),
             acknowledged: BTreeMap::new(),
             history: BTreeMap::new(),
@@ -133,7 +143,7 @@ impl World {
         let revision = ledger.state.map().volumes.revision;
         let state = (ledger.applied, ledger.mark(), ledger.panel.generation, revision);
         let first = *self.history.entry(ledger.position()).or_insert(state);
-        if first != state {
+        if first != state && !self.may_part {
             self.broken(format!("two histories: coordinator {id} has {state:?}, not {first:?}"));
         }
     }
