@@ -72,7 +72,10 @@ impl Image {
     /// The last point that it knows to be committed, without its epoch. None until it is founded.
     pub fn mark(&self) -> Option<Mark> {
         let (history, _) = self.founding().filter(|(_, index)| *index <= self.committed)?;
-        let last = self.commands(self.committed).next_back();
+        // Raft may commit entries after the one that ends the set, but they never take effect.
+        let ends_set = |(_, it): &(u64, &Stamped)| matches!(it.command, Command::Reseat(_));
+        let committed = || self.commands(self.committed);
+        let last = committed().find(ends_set).or_else(|| committed().next_back());
         let Mark { position, author, .. } = self.snapshot.mark();
         let (position, author) = last.map_or((position, author), |(at, it)| (at, it.author));
         Some(Mark { position, author, ..Mark::start_of(history) })

@@ -182,6 +182,11 @@ fn the_set_changes_under_faults_with_one_history_and_no_loss() {
 }
 
 #[test]
+fn entries_after_the_end_of_a_set_keep_nobody_from_the_next() {
+    [290, 1302, 1371].into_iter().for_each(|seed| assert_eq!(run(seed, None).err(), None));
+}
+
+#[test]
 fn a_leader_that_resigns_always_leaves_an_heir() {
     (0..20).for_each(|seed| assert_eq!(play(resignations, seed, None).err(), None, "seed {seed}"));
 }
