@@ -52,6 +52,12 @@ pub enum Guard {
     FastFenceHearsAll,
     /// 12: a primary answers only the nodes that its mirror knows of.
     ServesOnlyRoster,
+    /// 11: a node that has hung up stays on the roster while it has a session.
+    RosterKeepsSessions,
+    /// 12: the fast fence waits out the lease that the primary gave itself while it was alone.
+    FastFenceAwaitsSelfLease,
+    /// 12: a new primary caches nothing before the timed fence.
+    CachesAfterTimedFence,
     /// 13: a reclaim needs the current version.
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.

@@ -53,7 +53,7 @@ impl Legacy {
         let has_moved_on = |node| witnesses.term == term && witnesses.nodes.contains(node);
         self.has_expired(now)
             || fence == Fence::Fast
-                && now >= self.unlisted_until
+                && (now >= self.unlisted_until || !Guard::FastFenceAwaitsSelfLease.holds())
                 && (self.roster.iter().all(has_moved_on) || !Guard::FastFenceHearsAll.holds())
     }
 }

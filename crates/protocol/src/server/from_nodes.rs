@@ -6,6 +6,7 @@ use onecopy_wire::{NodeId, Time};
 use super::host::Cx;
 use super::nodes::{Caller, Sender};
 use super::{ConnId, Server, ServerIo, Shards};
+use crate::guard::Guard;
 
 impl Server {
     /// A node said hello. If this returns false, refuse it.
@@ -56,7 +57,9 @@ impl Server {
 
 impl Shards {
     pub(super) fn forget_departed_nodes(&mut self, cx: &mut Cx<'_>) {
-        cx.host.nodes.forget_departed(|node| self.primaries().any(|it| it.has_session(node)));
+        cx.host.nodes.forget_departed(|node| {
+            Guard::RosterKeepsSessions.holds() && self.primaries().any(|it| it.has_session(node))
+        });
     }
 
     fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {

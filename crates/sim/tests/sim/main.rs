@@ -9,6 +9,8 @@ mod clocks;
 mod clones;
 mod disks;
 #[cfg(debug_assertions)]
+mod fast_fence;
+#[cfg(debug_assertions)]
 mod guards;
 mod moves;
 mod outages;

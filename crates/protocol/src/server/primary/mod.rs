@@ -315,7 +315,8 @@ impl Primary {
 
     /// Whether it may make a cached copy.
     fn may_cache(&self, now: Time) -> bool {
-        self.phase == Phase::Open && self.legacy.has_expired(now) && self.is_leased(now)
+        let has_expired = self.legacy.has_expired(now) || !Guard::CachesAfterTimedFence.holds();
+        self.phase == Phase::Open && has_expired && self.is_leased(now)
     }
 
     fn lease_key(&self) -> LeaseKey {
