@@ -27,7 +27,8 @@ fn build_and_run(source: &str, library: &str) -> String {
     command.args(["-c", script]).arg(root.join(source)).arg(cluster.file_path());
     command.env("PKG_CONFIG_PATH", "lib/pkgconfig").env("LD_LIBRARY_PATH", "lib");
     let output = command.current_dir(&prefix).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.is_empty(), "{}: {said}", output.status);
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -47,4 +48,14 @@ fn every_call_works_and_refuses_bad_input() {
 #[test]
 fn every_forked_child_that_connects_has_its_write_stored() {
     assert_eq!(build_and_run("tests/c/children.c", "libonecopy.so"), "");
+}
+
+#[test]
+fn a_child_is_refused_its_parents_handles_and_harms_nobody_by_freeing_them() {
+    assert_eq!(build_and_run("tests/c/inherited.c", "libonecopy.so"), "");
+}
+
+#[test]
+fn the_library_takes_no_signal_and_survives_a_limit_on_threads() {
+    assert_eq!(build_and_run("tests/c/host.c", "libonecopy.so"), "");
 }

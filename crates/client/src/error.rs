@@ -78,7 +78,7 @@ pub enum Error {
     Refused(String),
     /// The coordinators did not answer.
     #[error(transparent)]
-    Coordinators(#[from] ControlError),
+    Coordinators(ControlError),
     /// The operating system refused a resource.
     #[error("cannot {action}: {cause}")]
     System {
@@ -87,6 +87,15 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+}
+
+impl From<ControlError> for Error {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Thread(cause) => Self::System { action: "start a thread", cause },
+            error => Self::Coordinators(error),
+        }
+    }
 }
 
 impl Error {

@@ -1,13 +1,21 @@
 //! Finds the volume that a name stands for now.
 
-use onecopy_wire::VolumeId;
+use std::thread;
+use std::time::Duration;
+
+use onecopy_net::clock;
 use onecopy_wire::map::{self, MapUpdate, Volumes};
+use onecopy_wire::{Time, VolumeId};
 
 use crate::{Client, Error, Result, Volume};
 
+const PRIMARIES_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOK_GAP: Duration = Duration::from_millis(2);
+
 impl Client {
     /// Opens a volume. It asks the coordinators, so it sees every change made before the call, and
-    /// it blocks. While they are down, it opens the volumes that the node last heard of.
+    /// it blocks. If they do not answer, it opens a volume that the node knows of, once every
+    /// primary has confirmed that it knows of no deletion since.
     pub fn volume(&self, name: &str) -> Result<Volume> {
         self.0.hub.check_origin()?;
         self.0.credential.holder().check_volume(name)?;
@@ -36,14 +44,34 @@ impl Client {
         if hub.with_engine(|engine| engine.is_closed()) {
             return Err(Error::Closed);
         }
+        let began = clock::now();
         let answer = match known() {
-            Some(_) => self.0.brief_control().volumes().ok(),
             None => Some(self.0.control.volumes()?),
+            Some(_) => match self.0.brief_control().volumes() {
+                Ok(volumes) => Some(volumes),
+                Err(_) if self.hears_from_primaries(began) => None,
+                // The coordinators may only have been slow.
+                Err(_) => Some(self.0.control.volumes()?),
+            },
         };
         hub.with_engine(|engine| {
             engine.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
         });
         hub.send();
         Ok(known())
+    }
+
+    /// Whether every primary has told it, since then, of the deletions that it knows of.
+    fn hears_from_primaries(&self, since: Time) -> bool {
+        let (hub, give_up) = (&self.0.hub, clock::now() + PRIMARIES_TIMEOUT);
+        loop {
+            let has_heard =
+                hub.with_engine(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));
+            hub.send();
+            if has_heard != Some(false) || clock::now() >= give_up {
+                return has_heard == Some(true);
+            }
+            thread::sleep(LOOK_GAP);
+        }
     }
 }

@@ -185,7 +185,7 @@ impl Drop for Queue {
     fn drop(&mut self) {
         if self.hub().is_inherited() {
             // The child may have closed its descriptors, and opened others under those numbers.
-            mem::forget((self.doorbell.take(), self.mailbox.clone()));
+            mem::forget((self.doorbell.take(), self.tied_to.take(), self.mailbox.clone()));
         }
         self.flush();
     }

@@ -1,11 +1,11 @@
 //! A blocking connection to one coordinator, on which no step waits past its deadline.
 
 use std::io::{self, ErrorKind};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{AuthError, Credential, Holder, Stream};
+use onecopy_net::socket;
 use onecopy_wire::frame::{self, FrameError, PREFIX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -85,7 +85,7 @@ impl Connection {
         deadline: Instant,
     ) -> Result<Self, Failure> {
         let address = to.address.resolve()?;
-        let socket = TcpStream::connect_timeout(&address, left(deadline)?.min(DIAL_PATIENCE))?;
+        let socket = socket::connect(address, left(deadline)?.min(DIAL_PATIENCE))?;
         socket.set_write_timeout(Some(left(deadline)?))?;
         let stream = Stream::dial(socket, credential, Holder::Coordinator(to.id), deadline)?;
         let cluster = credential.cluster();

@@ -28,6 +28,9 @@ pub enum ControlError {
     /// The request was understood, and changed nothing.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// The system refused a thread.
+    #[error("cannot start a thread: {0}")]
+    Thread(std::io::Error),
     /// No majority answered in time. A change may still take effect.
     #[error("no majority of the coordinators answers ({0}); start them, or check the cluster file")]
     Unavailable(String),

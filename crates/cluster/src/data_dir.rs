@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_auth::{durable, random};
+use onecopy_process::sync::Mutex;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::{ClusterId, ServerId};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::held::{Gone, HeldFiles};

@@ -50,12 +50,13 @@ impl Racers {
         for (index, to) in panel.members.iter().cloned().enumerate() {
             let (credential, roster) = (self.credential()?, Arc::clone(&self.roster));
             let (call, reports) = (Arc::downgrade(&call), reports.clone());
-            thread::spawn(move || {
+            let racer = move || {
                 if favourite < count && index != favourite {
                     thread::sleep(HEAD_START);
                 }
                 run(&credential, &roster, index, &to, &call, &reports);
-            });
+            };
+            onecopy_process::thread::spawn("map-call", racer).map_err(ControlError::Thread)?;
         }
         let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
         while let Some(left) = deadline.checked_duration_since(Instant::now())

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use onecopy_process::sync::{Condvar, Mutex};
 use onecopy_wire::history::Epoch;
-use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Failure;
@@ -91,7 +91,8 @@ impl Roster {
             if Instant::now() >= deadline {
                 return Err(Failure::Unconfirmed);
             }
-            self.epoch_shown.wait_until(&mut epochs, deadline);
+            let left = deadline.saturating_duration_since(Instant::now());
+            (epochs, _) = self.epoch_shown.wait_timeout(epochs, left);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod calls;
+mod deletions;
 mod recipient;
 mod refusals;
 mod remainder;
@@ -10,10 +11,12 @@ mod world;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use calls::Wakers;
+use deletions::Deletions;
 use onecopy_cluster::ClusterFile;
 use onecopy_net::{Inbox, Jump, LeaseClock, LinkEvent, NetError, Poller, Waker, clock};
 use onecopy_pool::Page;
@@ -21,7 +24,7 @@ use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Standing};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, Time, frame};
+use onecopy_wire::{ServerId, Time, VolumeId, frame};
 pub(crate) use recipient::Recipient;
 pub(crate) use remainder::Remainder;
 use waiting::Waiting;
@@ -40,6 +43,7 @@ pub(crate) struct Engine {
     node: Node<AnyFrames>,
     world: World,
     waiting: Waiting,
+    deletions: Deletions,
     max_in_flight: usize,
     timeout: Duration,
     /// Has the volumes fetched. Dropping it ends the thread that does that.
@@ -66,6 +70,7 @@ impl Engine {
             node,
             world: World::new(file, identity, &poller),
             waiting: Waiting::default(),
+            deletions: Deletions::default(),
             max_in_flight: options.max_in_flight,
             timeout: options.timeout.min(LONGEST_TIMEOUT),
             size_bell: Some(size_bell),
@@ -100,6 +105,12 @@ impl Engine {
             self.world.file.learn_servers(servers);
         }
         self.drive(|node, io| node.on_map(io, update));
+        self.deletions.publish(self.node.volumes());
+    }
+
+    /// A flag that is raised when the node hears that the volume was deleted.
+    pub fn watch_deletion(&mut self, volume: VolumeId) -> Arc<AtomicBool> {
+        self.deletions.watch(self.node.volumes(), volume)
     }
 
     pub fn flush(&mut self) {
@@ -117,6 +128,8 @@ impl Engine {
         while let Some((_, server, event)) = self.world.links.next_event(&mut self.inbox) {
             if !self.world.closed {
                 on_event(&mut self.node, &mut self.world, server, event);
+                // Before the next message, which may extend a lease.
+                self.deletions.publish(self.node.volumes());
             } else if matches!(event, LinkEvent::Closed(_)) {
                 self.world.disconnect(server);
             }

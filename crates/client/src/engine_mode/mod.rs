@@ -95,7 +95,9 @@ impl EngineVolume {
     /// call. If not, take the block again. No lock and no system call.
     pub fn holds(&self, grant: Grant) -> bool {
         let hub = self.volume.hub();
-        !hub.is_inherited() && self.checker.holds(grant, hub.lease_clock.now())
+        !hub.is_inherited()
+            && self.checker.holds(grant, hub.lease_clock.now())
+            && !self.volume.is_deleted()
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After

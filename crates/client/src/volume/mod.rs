@@ -6,7 +6,8 @@ mod calls;
 mod settle;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
@@ -24,6 +25,7 @@ pub struct Volume {
     client: Client,
     id: VolumeId,
     name: Arc<str>,
+    is_deleted: Arc<AtomicBool>,
     recording: Option<Recording>,
 }
 
@@ -36,7 +38,8 @@ pub(crate) enum Prepared<'a> {
 
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
-        Self { client, id, name: name.into(), recording: None }
+        let is_deleted = client.0.hub.with_engine(|engine| engine.watch_deletion(id));
+        Self { client, id, name: name.into(), is_deleted, recording: None }
     }
 
     /// The same volume, with every read, scan and write through it added to a trace, hits too.
@@ -78,8 +81,17 @@ impl Volume {
         }
         let (version, bytes) =
             self.client.0.pool.hit(self.addr(block)?, self.hub().lease_clock.now())?;
+        if self.is_deleted() {
+            return None;
+        }
         self.client.0.hits.mine().fetch_add(1, Relaxed);
         Some(Page { bytes, version, source: Source::Local })
+    }
+
+    /// Ask it after the lease, which may have been extended since the node heard.
+    #[inline]
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.is_deleted.load(SeqCst)
     }
 
     /// Starts reading blocks into the cache, and tells how many it took. It stops early rather than

@@ -1,10 +1,10 @@
 //! A link's threads: each stays connected to one coordinator, and passes on what it says.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Stream, random};
+use onecopy_process::thread;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::{Shared, send_or_hang_up};
@@ -18,18 +18,19 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 impl Shared {
-    /// Starts a thread for each coordinator that has none.
+    /// Starts a thread for each coordinator that has none. One that is refused is tried next time.
     pub fn dial_members(self: &Arc<Self>) {
         let mut state = self.state.lock();
+        state.thread_error = None;
         for to in self.roster.panel().members {
-            state.failures.entry(to.id).or_insert_with(|| {
-                let (shared, entry) = (Arc::clone(self), to.clone());
-                thread::Builder::new()
-                    .name("map-link".into())
-                    .spawn(move || shared.stay_connected(&entry))
-                    .expect("the system can start a thread");
-                (to, Failure::Silent)
-            });
+            if state.failures.contains_key(&to.id) {
+                continue;
+            }
+            let (shared, entry) = (Arc::clone(self), to.clone());
+            match thread::spawn("map-link", move || shared.stay_connected(&entry)) {
+                Ok(_) => drop(state.failures.insert(to.id, (to, Failure::Silent))),
+                Err(error) => state.thread_error = Some(error),
+            }
         }
     }
 
@@ -60,7 +61,7 @@ impl Shared {
             self.changed.notify_all();
             // At random, so that a thousand links do not dial a restarted coordinator at once.
             let wait = pause.mul_f64(0.5 + random::fraction() / 2.0);
-            self.changed.wait_while_for(&mut state, |state| !state.dropped, wait);
+            let (state, _) = self.changed.wait_timeout_while(state, wait, |state| !state.dropped);
             if state.dropped {
                 return;
             }

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Stream};
+use onecopy_process::sync::{Condvar, Mutex};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, frame};
-use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 pub use self::own_run::OwnRun;
@@ -75,6 +75,8 @@ struct State {
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
     /// Each shard's latest proposal and when it was made, until the leader is next heard.
     held: BTreeMap<ShardId, (Proposal, Instant)>,
+    /// Why some coordinator has no thread.
+    thread_error: Option<std::io::Error>,
     dropped: bool,
 }
 
@@ -122,6 +124,7 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
+                thread_error: None,
                 dropped: false,
             }),
             changed: Condvar::new(),
@@ -157,6 +160,9 @@ impl MapLink {
         let deadline = after(timeout);
         let mut state = self.0.state.lock();
         loop {
+            if let Some(error) = state.thread_error.take() {
+                return Err(ControlError::Thread(error));
+            }
             if let Some(map) = &state.first_map {
                 return Ok(map.clone());
             }
@@ -168,7 +174,8 @@ impl MapLink {
             if matches!(error, ControlError::Rejected(_)) || Instant::now() >= deadline {
                 return Err(error);
             }
-            self.0.changed.wait_until(&mut state, deadline);
+            let left = deadline.saturating_duration_since(Instant::now());
+            (state, _) = self.0.changed.wait_timeout(state, left);
         }
     }
 
