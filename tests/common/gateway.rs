@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::process::send_signal;
-use super::{PATIENCE, TestCluster};
+use super::{Onecopy, PATIENCE, TestCluster};
 
 pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
@@ -30,15 +30,19 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(cluster: &TestCluster, volume: &str) -> Self {
+        Self::start_with(cluster.file_path(), volume)
+    }
+
+    pub fn start_with(cluster_file: &Path, volume: &str) -> Self {
         let dir = TempDir::new().unwrap();
         let socket = dir.path().join("nbd.sock");
-        let process = Self::spawn(cluster, volume, &socket);
+        let process = Self::spawn(cluster_file, volume, &socket);
         Self { socket, process, volume: volume.into(), _dir: dir }
     }
 
     /// Starts a new process on the same socket.
     pub fn restart(&mut self, cluster: &TestCluster) {
-        self.process = Self::spawn(cluster, &self.volume, &self.socket);
+        self.process = Self::spawn(cluster.file_path(), &self.volume, &self.socket);
     }
 
     /// Returns whether it exited with success.
@@ -67,8 +71,9 @@ impl Gateway {
         client
     }
 
-    fn spawn(cluster: &TestCluster, volume: &str, socket: &Path) -> Process {
-        let mut command = cluster.onecopy("nbd --cache 4MiB --socket").arg(socket).arg(volume);
+    fn spawn(cluster_file: &Path, volume: &str, socket: &Path) -> Process {
+        let command = Onecopy::new("nbd --cache 4MiB --socket").cluster(cluster_file);
+        let mut command = command.arg(socket).arg(volume);
         command.command.stderr(Stdio::inherit());
         let (mut process, mut line) = (command.spawn(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();

@@ -1,0 +1,156 @@
+//! Programs that use the library.
+
+use std::time::Duration;
+
+use onecopy_client::{
+    Access, Client, ClusterFile, EngineOptions, EngineVolume, Options, Placement, Request, Version,
+    Volume,
+};
+use onecopy_wire::ZERO_BLOCK;
+
+use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::detour::{BLOCKS, Detour, DoomedWriter, LATE_ROUND};
+use crate::start;
+
+/// A node that is connected to every server.
+fn standby(cluster: &TestCluster) -> Volume {
+    let volume = cluster.client(4 << 20).volume("data").unwrap();
+    volume.settle().unwrap();
+    volume
+}
+
+/// Has a writer die with its writes held up. `act` comes before they arrive, and they all must be
+/// dropped. The standby connected before the writer, and has every block cached.
+fn after_a_death(
+    round: Option<u32>,
+    act: impl FnOnce(&TestCluster, &Volume),
+) -> (TestCluster, Volume) {
+    DoomedWriter::play_if_asked();
+    let cluster = start();
+    let (standby, detour) = (standby(&cluster), Detour::new(&cluster));
+    round.inspect(|&round| fill(&standby, BLOCKS, round, Placement::Keep));
+    DoomedWriter::start(&detour.file).die_on(&detour);
+    act(&cluster, &standby);
+    detour.deliver();
+    assert_eq!(cluster.total("dropped_writes"), BLOCKS.end);
+    (cluster, standby)
+}
+
+#[test]
+fn a_dead_nodes_writes_never_land_on_a_standbys() {
+    let (_cluster, standby) = after_a_death(None, |_, it| fill(it, BLOCKS, 1, Placement::Keep));
+    assert_holds(&standby, BLOCKS, 1);
+}
+
+#[test]
+fn nor_on_its_discards_of_unwritten_blocks() {
+    let (_cluster, standby) = after_a_death(None, |_, it| it.discard_range(BLOCKS).unwrap());
+    assert!(standby.read_many(BLOCKS).unwrap().iter().all(|page| **page == ZERO_BLOCK));
+}
+
+#[test]
+fn a_restarted_program_can_trust_what_it_reads() {
+    let read = |cluster: &TestCluster, _: &Volume| {
+        assert_holds(&cluster.client(0).volume("data").unwrap(), BLOCKS, 1);
+    };
+    let (_cluster, standby) = after_a_death(Some(1), read);
+    assert_holds(&standby, BLOCKS, 1);
+}
+
+#[test]
+fn a_standby_can_trust_its_cache_once_it_has_settled() {
+    let (_cluster, standby) = after_a_death(Some(1), |_, standby| {
+        standby.settle().unwrap();
+        assert_eq!(standby.client().cached_blocks(), BLOCKS.end as usize);
+    });
+    assert_holds(&standby, BLOCKS, 1);
+}
+
+#[test]
+fn so_can_an_engine_with_shared_access() {
+    DoomedWriter::play_if_asked();
+    let cluster = start();
+    let options = EngineOptions { access: Access::Shared, ..EngineOptions::default() };
+    let engine = EngineVolume::open(cluster.file(), "data", options).unwrap();
+    engine.settle().unwrap();
+    let detour = Detour::new(&cluster);
+    DoomedWriter::start(&detour.file).die_on(&detour);
+    engine.settle().unwrap();
+    detour.deliver();
+    assert_eq!(cluster.total("dropped_writes"), BLOCKS.end);
+    for block in BLOCKS {
+        assert_eq!(engine.take(block, &mut [0; _]).unwrap().version, Version::ZERO);
+    }
+}
+
+#[test]
+fn writes_that_meet_no_rival_land_even_if_their_node_is_dead() {
+    DoomedWriter::play_if_asked();
+    let cluster = start();
+    let (standby, detour) = (standby(&cluster), Detour::new(&cluster));
+    DoomedWriter::start(&detour.file).die_on(&detour);
+    detour.deliver();
+    standby.settle().unwrap();
+    assert_holds(&standby, BLOCKS, LATE_ROUND);
+    assert_eq!(cluster.total("challenges"), 0);
+}
+
+#[test]
+fn writes_in_a_stalled_servers_socket_never_land_on_a_standbys() {
+    DoomedWriter::play_if_asked();
+    let cluster = start();
+    let standby = standby(&cluster);
+    let mut queue = standby.client().queue(BLOCKS.end as usize).unwrap();
+    for round in 1..=5 {
+        let writer = DoomedWriter::start(cluster.file_path());
+        (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+        writer.write_and_die(|| ());
+        for block in BLOCKS.rev() {
+            let (bytes, options) = (pattern(block, round), Placement::Uncached.into());
+            queue.submit(&standby, 0, Request::Write(block, &bytes, options)).unwrap();
+        }
+        queue.flush();
+        (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
+        BLOCKS.for_each(|_| drop(queue.wait(PATIENCE).unwrap().result.unwrap()));
+        standby.settle().unwrap();
+        assert_holds(&standby, BLOCKS, round);
+    }
+}
+
+#[test]
+fn a_write_of_unknown_outcome_can_be_learnt_as_its_message_says() {
+    let cluster = start();
+    let (standby, detour) = (standby(&cluster), Detour::new(&cluster));
+    let options = Options { timeout: Duration::from_millis(500), ..Options::default() };
+    let client = Client::connect(&ClusterFile::load(&detour.file).unwrap(), options).unwrap();
+    let writer = client.volume("data").unwrap();
+    eventually("the writer is connected", || writer.settle().is_ok());
+    detour.hold();
+    let error = writer.write(0, &pattern(0, LATE_ROUND)).unwrap_err();
+    assert!(error.is_outcome_unknown() && error.to_string().contains("call `settle`"), "{error}");
+
+    standby.settle().unwrap();
+    assert_eq!(standby.read(0).unwrap().version(), Version::ZERO);
+    detour.release();
+    eventually("the write is dropped", || cluster.total("dropped_writes") == 1);
+    eventually("its own node reads the block", || {
+        writer.read(0).is_ok_and(|page| page.version() == Version::ZERO)
+    });
+    assert_eq!(standby.read(0).unwrap().version(), Version::ZERO);
+}
+
+#[test]
+fn writes_that_meet_no_rival_are_not_challenged() {
+    let cluster = start();
+    let nodes = [standby(&cluster), standby(&cluster)];
+    // Each hears of the other's arrival with its next answer.
+    nodes.iter().for_each(|node| drop(node.read_many(0..1024).unwrap()));
+    for round in 0..200 {
+        for (own, node) in (1..).zip(&nodes) {
+            node.write(own + 2 * round, &pattern(0, 0)).unwrap();
+            node.read(0).unwrap();
+            node.write(0, &pattern(0, 0)).unwrap();
+        }
+    }
+    assert_eq!(cluster.total("challenges"), 0);
+}
