@@ -1,5 +1,7 @@
 //! The programs that use the nodes. They call, and the answers are judged as they come.
 
+mod orphans;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use onecopy_wire::session::{Failure, Placement, Reason, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use crate::Sim;
+use crate::check::late::{LateWrites, Reliance};
 use crate::check::{Promise, Verdict, ensure};
 use crate::config::Load;
 use crate::stamp::Stamp;
@@ -26,6 +29,8 @@ pub enum Op {
     Scan,
     /// Takes a grant without the bytes. Only for an engine.
     Claim,
+    /// Settles the block's shard.
+    Settle,
     /// Writes bytes that no other write has.
     Write(Placement),
     /// Writes if the block is at this version.
@@ -57,6 +62,7 @@ struct Call {
     began: Time,
     /// The newest attachment that had started by then.
     started: Option<u64>,
+    reliance: Reliance,
 }
 
 #[derive(Default)]
@@ -69,6 +75,7 @@ pub struct Callers {
     /// The failures that the faults so far can explain.
     excused: Vec<Failure>,
     pub longest_wait: Duration,
+    pub late: LateWrites,
 }
 
 impl Callers {
@@ -79,11 +86,6 @@ impl Callers {
     pub fn is_loaded(&self) -> bool {
         self.load.is_some()
     }
-
-    /// Forgets the calls of a node that has died. Its writes may still apply.
-    pub fn orphan(&mut self, node: usize) {
-        self.open.retain(|&(of, _), _| of != node);
-    }
 }
 
 impl Sim {
@@ -91,16 +93,26 @@ impl Sim {
     pub fn call(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<OpId> {
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
-            Op::Read | Op::Scan | Op::Claim => (None, None, Placement::Keep),
+            Op::Read | Op::Scan | Op::Claim | Op::Settle => (None, None, Placement::Keep),
             Op::Write(placement) => (Some(Stamp(id.0 + 1)), None, placement),
             Op::WriteIf(version) => (Some(Stamp(id.0 + 1)), Some(version), Placement::Keep),
             Op::Discard => (Some(Stamp::ZEROS), None, Placement::Uncached),
         };
         let floor = self.world.history.latest(addr);
+        let place = (addr, self.map().locate(addr).shard);
+        let reliance = self.callers.late.begin((node, id), place, stamp);
         self.callers.ends.push(None);
         self.callers.open.insert(
             (node, id),
-            Call { addr, op, stamp, floor, began: self.now(), started: self.last_started },
+            Call {
+                addr,
+                op,
+                stamp,
+                floor,
+                began: self.now(),
+                started: self.last_started,
+                reliance,
+            },
         );
         if let Some(engine) = self.nodes[node].engine_mut() {
             engine.note_call(addr, op);
@@ -113,6 +125,7 @@ impl Sim {
             let operation = match (op, stamp) {
                 (Op::Scan, _) => Operation::Scan,
                 (Op::Claim, _) => Operation::Claim,
+                (Op::Settle, _) => Operation::Settle,
                 (_, None) => Operation::Read,
                 (_, Some(stamp)) => {
                     let page = (op != Op::Discard).then(|| node.page(&stamp.block()));
@@ -120,7 +133,7 @@ impl Sim {
                 }
             };
             // The library's callers try the pool themselves before they ask the machine.
-            match node.frames().hit(addr, io.now).filter(|_| stamp.is_none()) {
+            match node.frames().hit(addr, io.now).filter(|_| stamp.is_none() && op != Op::Settle) {
                 Some((version, page)) => {
                     io.net.complete(id, Outcome::Read { page, version, source: Source::Local });
                 }
@@ -199,6 +212,9 @@ impl Sim {
         let index = (dice.fraction().powi(load.skew) * load.blocks as f64) as usize;
         let addr = load.addr(index, self.world.config.volumes.len());
         let is_engine = self.nodes[node].engine().is_some();
+        if load.settles > 0.0 && dice.chance(load.settles) && !is_engine {
+            return self.call(node, addr, Op::Settle).map(drop);
+        }
         let op = match dice.weighted(&load.mix) {
             0 => Op::Read,
             1 => Op::Scan,
@@ -244,7 +260,8 @@ impl Sim {
             };
             engine.note_end(id, (call.addr, call.op), done, stamp.unwrap_or(Stamp::DIRTY));
         }
-        self.record(&call, outcome)?;
+        let lateness = self.check_lateness((node, id), &call, &outcome);
+        self.record(&call, outcome).and(lateness)?;
 
         let (waited, excused) = (self.now() - call.began, &self.callers.excused);
         let acceptable = match done {
@@ -269,7 +286,9 @@ impl Sim {
                 let torn = || Promise::Fresh.broken(format!("{addr:?} is torn"));
                 history.seen(addr, floor, version, Some(Stamp::of(&page).ok_or_else(torn)?))
             }
-            (Outcome::Claimed(version), None) => history.seen(addr, floor, version, None),
+            (Outcome::Claimed(version) | Outcome::Settled(version), None) => {
+                history.seen(addr, floor, version, None)
+            }
             (Outcome::Written(version), stamp @ Some(_)) => {
                 history.seen(addr, floor, version, stamp)
             }

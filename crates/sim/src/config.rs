@@ -152,6 +152,8 @@ pub struct Load {
     pub mix: [u32; 6],
     /// The chance that an earlier notice is sent again in place of an eviction.
     pub repeated_notices: f64,
+    /// The chance that an operation is a settle instead.
+    pub settles: f64,
     /// The most operations that one node has outstanding.
     pub callers: usize,
     /// Operations in a burst.
@@ -170,6 +172,7 @@ impl Default for Load {
             skew: 2,
             mix: [10, 2, 4, 2, 1, 4],
             repeated_notices: 0.0,
+            settles: 0.0,
             callers: 8,
             burst: 12,
             burst_time: ms(2),
@@ -192,6 +195,7 @@ impl Load {
             skew: dice.pick(&[1, 1, 3]),
             mix,
             repeated_notices: dice.pick(&[0.0, 0.3]),
+            settles: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
             callers: dice.pick(&[1, 2, 4, 16]),
             burst,
             burst_time: dice.any_scale(step / 8..=step * 4) * burst as u32,

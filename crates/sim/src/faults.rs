@@ -47,6 +47,12 @@ pub enum Fault {
     Isolate(Host),
     /// Ends every cut to and from a host.
     Rejoin(Host),
+    /// Holds back what a host sends on its present connections, and loses none of it if it dies.
+    Detain(Host),
+    /// Lets that through.
+    Deliver(Host),
+    /// The callers of a node's writes leave, and the node runs on.
+    Abandon(usize),
     /// Resets one of a host's connections. The two ends learn of it at different times.
     Reset(Host),
     /// The second host sees its connections with the first end. The first hears no more on them.
@@ -123,6 +129,7 @@ impl Sim {
             }
             let ends = [
                 Fault::Thaw(host),
+                Fault::Deliver(host),
                 Fault::Narrow(host, None),
                 Fault::Garble(host, 0),
                 Fault::Start(host),
@@ -170,6 +177,9 @@ impl Sim {
             Fault::Cut(from, to) => world.network.cut(from, to),
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),
+            Fault::Detain(host) => world.network.detain(host),
+            Fault::Deliver(host) => world.deliver(host),
+            Fault::Abandon(node) => self.abandon_writes(node),
             Fault::Reset(host) => world.reset_one(host),
             Fault::HangUp(from, at) => world.hang_up(from, at),
             Fault::Silence(host) => world.silence_one(host),
@@ -219,7 +229,10 @@ impl Sim {
         self.world.boot(host);
         match host {
             Host::Server(server) => self.servers[server].start(&mut self.world),
-            Host::Node(node) => self.nodes[node].start(&mut self.world),
+            Host::Node(node) => {
+                self.callers.late.note_start(node);
+                self.nodes[node].start(&mut self.world);
+            }
             Host::Clone => self.start_clone(),
             Host::Coordinators => return Ok(()),
         }
@@ -305,6 +318,7 @@ impl Sim {
             let disk = &self.servers[heir(entry).0 as usize].disk.durable;
             Some(disk.shard(entry.shard).cell(addr).version)
         });
+        self.callers.late.excuse(|addr| at_risk.contains(&map.locate(addr).shard));
         self.ruined.retain(|shard| !at_risk.contains(shard));
     }
 

@@ -7,6 +7,7 @@ pub mod copies;
 pub mod durability;
 pub mod good_copies;
 pub mod history;
+pub mod late;
 
 /// What a check defends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +18,8 @@ pub enum Promise {
     Fresh,
     /// A write applies once at most.
     Once,
+    /// A write that nobody waits for lands on no later write, nor after a read that relied on that.
+    NotLate,
     /// A block has one readable copy at most.
     OneCopy,
     /// Once an attachment has started, no other node reads, writes or trusts its buffers.

@@ -62,6 +62,8 @@ pub struct Network {
     open: BTreeSet<(Host, End)>,
     /// Packets from the first to the second wait.
     cuts: BTreeSet<(Host, Host)>,
+    /// What is on its way to these ends waits, and is not lost.
+    detained: BTreeSet<End>,
     /// Ends whose next packet is due but cannot be delivered.
     stalled: Vec<End>,
     scratch: Vec<u8>,
@@ -85,6 +87,10 @@ impl Network {
 
     pub fn cut(&mut self, from: Host, to: Host) {
         self.cuts.insert((from, to));
+    }
+
+    pub fn detain(&mut self, host: Host) {
+        self.detained.extend(self.ends_of(host).into_iter().map(End::far));
     }
 
     /// Ends the cuts that `chosen` picks. Call [`World::retransmit`] next.
@@ -175,7 +181,7 @@ impl World {
     /// Only for a connection on which nothing more will be sent to `end`.
     pub fn lose_tail(&mut self, end: End) {
         let socket = &mut self.network.sockets[end.0];
-        if !socket.deaf {
+        if !socket.deaf && !self.network.detained.contains(&end) {
             socket.incoming.truncate(self.dice.below(socket.incoming.len() + 1));
             socket.incoming_bytes = socket.incoming.iter().map(|(_, packet)| size(packet)).sum();
         }
@@ -190,6 +196,13 @@ impl World {
     pub fn rejoin(&mut self, host: Host) {
         self.network.mend(|from, to| from == host || to == host);
         self.retransmit();
+    }
+
+    pub fn deliver(&mut self, host: Host) {
+        let Network { detained, sockets, .. } = &mut self.network;
+        if detained.extract_if(.., |end| sockets[end.far().0].host == host).count() > 0 {
+            self.retransmit();
+        }
     }
 
     pub fn reset_one(&mut self, host: Host) {
@@ -246,7 +259,8 @@ impl World {
         let (from, to) = (self.network.host_of(end.far()), self.network.host_of(end));
         self.network.sockets[end.0].incoming.front().filter(|(due, _)| *due <= now)?;
         let machine = self.machine(to);
-        if machine.frozen || !machine.powered || self.network.is_cut(from, to) {
+        let is_held = self.network.is_cut(from, to) || self.network.detained.contains(&end);
+        if machine.frozen || !machine.powered || is_held {
             self.network.stalled.push(end);
             return None;
         }

@@ -37,6 +37,8 @@ struct Outputs {
     id: NodeId,
     connections: BTreeMap<ServerId, Connection>,
     completed: Vec<(OpId, Outcome<Page>)>,
+    /// The writes whose callers have left.
+    abandoned: Vec<OpId>,
     engine: Option<Engine>,
     kept_notice: Option<(ServerId, Notice<'static>, Option<Stamp>)>,
 }
@@ -88,6 +90,10 @@ impl NodeHost {
 
     pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
         self.node.as_ref().map(|node| node.inspect(now, scope)).unwrap_or_default()
+    }
+
+    pub fn abandon(&mut self, writes: Vec<OpId>) {
+        self.outputs.abandoned = writes;
     }
 
     pub fn take_completed(&mut self) -> Vec<(OpId, Outcome<Page>)> {
@@ -192,6 +198,10 @@ impl NodeNet<Page> for NodeWires<'_> {
         let backlog = |connection: &Connection| self.world.network.backlog(connection.end);
         let waiting = self.outputs.connections.get(&server).map_or(0, backlog);
         waiting >= self.world.config.backed_up_bytes
+    }
+
+    fn is_abandoned(&self, op: OpId) -> bool {
+        self.outputs.abandoned.contains(&op)
     }
 
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod clones;
+mod late_writes;
 mod lost_disks;
 pub mod scale;
 mod single;

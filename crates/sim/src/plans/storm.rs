@@ -78,8 +78,12 @@ pub fn run(
         sim.await_health()?;
     }
     let (calm, longest) = (dice.pick(&[ms(300), ms(2000), ms(4000)]), dice.pick(&[2000, 12_000]));
+    let stranding = dice.pick(&[0.0, 0.2, 0.7]);
     for _ in 0..dice.pick(&[3, 8, 16]) {
         sim.await_tender_moment(dice, calm)?;
+        if dice.chance(stranding) {
+            super::late_writes::strand(sim, dice)?;
+        }
         let (kind, _, failure) = *kinds[dice.weighted(&weights)];
         excused.extend(failure);
         sim.excuse(&excused);

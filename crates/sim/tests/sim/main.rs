@@ -12,6 +12,8 @@ mod disks;
 mod fast_fence;
 #[cfg(debug_assertions)]
 mod guards;
+#[cfg(debug_assertions)]
+mod late_writes;
 mod moves;
 mod outages;
 #[cfg(debug_assertions)]

@@ -22,6 +22,7 @@ const REGRESSIONS: &[u64] = &[
     1_186_821,
     1_000_004_527,
     1_000_018_787,
+    2_000_000_579,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {

@@ -4,11 +4,12 @@
 //! dropped, and a settle is answered after that. A new connection needs no settle: each of its reads
 //! waits for those of its own block.
 
-use onecopy_wire::session::Reply;
+use onecopy_wire::session::{Failure, Reply};
 use onecopy_wire::{BlockAddr, LogicalTime};
 
 use super::{Phase, Primary};
 use crate::guard::Guard;
+use crate::known_map::is_deleted;
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
 
@@ -76,8 +77,11 @@ impl Primary {
         let is_due = |&(_, arrival): &(_, _)| oldest.is_none_or(|oldest| arrival < oldest);
         let due = self.settles.waiting.partition_point(is_due);
         for (caller, _) in self.settles.waiting.drain(..due) {
-            let version = cx.disk.version(self.shard, caller.addr);
-            cx.reply(caller, None, Reply::Settled(version));
+            let reply = match is_deleted(&cx.host.volumes, caller.addr) {
+                true => Reply::Failed(Failure::UnknownVolume),
+                false => Reply::Settled(cx.disk.version(self.shard, caller.addr)),
+            };
+            cx.reply(caller, None, reply);
         }
     }
 

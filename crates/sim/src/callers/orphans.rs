@@ -1,0 +1,69 @@
+//! Tells the check of late writes what callers did, and when they died, left or gave up.
+
+use onecopy_pool::Page;
+use onecopy_protocol::node::{OpId, Outcome};
+use onecopy_wire::session::Failure;
+
+use super::{Call, Callers};
+use crate::Sim;
+use crate::check::Verdict;
+use crate::stamp::Stamp;
+
+impl Callers {
+    /// Forgets the calls of a node that has died. Its writes may still apply, but not late.
+    pub fn orphan(&mut self, node: usize) {
+        self.orphan_writes(node);
+        self.open.retain(|&(of, _), _| of != node);
+    }
+
+    fn orphan_writes(&mut self, node: usize) -> Vec<OpId> {
+        let mut writes = Vec::new();
+        for (&(_, id), call) in self.open.range((node, OpId(0))..(node + 1, OpId(0))) {
+            if let Some(stamp) = call.stamp {
+                self.late.orphan((node, id), call.addr, stamp);
+                writes.push(id);
+            }
+        }
+        writes
+    }
+}
+
+impl Sim {
+    /// The callers of a node's writes leave, as a gateway's client may. The node is not told.
+    pub(crate) fn abandon_writes(&mut self, node: usize) {
+        let writes = self.callers.orphan_writes(node);
+        self.nodes[node].abandon(writes);
+    }
+
+    pub(super) fn check_lateness(
+        &mut self,
+        (node, id): (usize, OpId),
+        &Call { addr, stamp, reliance, .. }: &Call,
+        outcome: &Outcome<Page>,
+    ) -> Verdict {
+        let shard = self.map().locate(addr).shard;
+        let late = &mut self.callers.late;
+        match (outcome, stamp) {
+            (Outcome::Failed(Failure::OutcomeUnknown), Some(stamp)) => {
+                late.orphan((node, id), addr, stamp);
+            }
+            (&Outcome::Written(version), _) => late.answered(id, addr, Some(version)),
+            (_, Some(_)) => late.answered(id, addr, None),
+            _ => {}
+        }
+        match *outcome {
+            Outcome::Read { ref page, version, .. } => {
+                late.found(addr, reliance, (version, Stamp::of(page)))
+            }
+            Outcome::Claimed(version) | Outcome::Conflict(version) => {
+                late.found(addr, reliance, (version, None))
+            }
+            Outcome::Written(version) => late.found(addr, reliance.in_full(), (version, stamp)),
+            Outcome::Settled(version) => {
+                late.note_settled(shard, reliance);
+                late.found(addr, reliance.in_full(), (version, None))
+            }
+            Outcome::Failed(_) => Ok(()),
+        }
+    }
+}

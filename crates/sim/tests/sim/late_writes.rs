@@ -1,0 +1,322 @@
+//! Writes that are still on their way when their node has died or given them up.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::*;
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::Version;
+use onecopy_wire::session::Failure;
+use onecopy_wire::session::Placement::{Keep, Uncached};
+
+use crate::guards::{needs, some_seed_needs};
+use crate::script::*;
+
+const WRITER: Host = Host::Node(0);
+const STANDBY: usize = 1;
+const THIRD: usize = 2;
+
+/// A cluster whose nodes are all connected, and have heard that of each other.
+fn calm(config: Config) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&OUTAGE);
+    sim.run_for(ms(2000)).map(|()| sim)
+}
+
+/// Node 0's write is held up in the network when `end` befalls it.
+fn stranded(op: Op, end: Fault) -> Verdict<Sim> {
+    let mut sim = calm(config())?;
+    sim.inject(&[Detain(WRITER)])?;
+    sim.call(0, BLOCK, op)?;
+    sim.run_for(ms(1))?;
+    sim.inject(&[end]).map(|()| sim)
+}
+
+/// Lets the write through, and has the block read.
+fn deliver(mut sim: Sim) -> Verdict {
+    sim.inject(&[Deliver(WRITER)])?;
+    sim.run_for(ms(3000))?;
+    sim.read(STANDBY, BLOCK)?;
+    sim.finish()
+}
+
+fn challenges(sim: &mut Sim) -> u64 {
+    sim.counters(0).challenges
+}
+
+#[test]
+fn a_dead_nodes_write_never_lands_on_a_later_one() {
+    for end in [Crash(WRITER), PowerCut(WRITER), Close(0)] {
+        for op in [Op::Write(Keep), Op::Discard] {
+            needs(Guard::ChallengeAfterWrite, NotLate, || {
+                let mut sim = stranded(op, end)?;
+                sim.write(STANDBY, BLOCK, Keep)?;
+                deliver(sim)
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_on_a_discard_that_changed_nothing() {
+    for op in [Op::Write(Keep), Op::WriteIf(Version::ZERO)] {
+        needs(Guard::DiscardIsRival, NotLate, || {
+            let mut sim = stranded(op, Crash(WRITER))?;
+            assert_eq!(sim.perform(STANDBY, BLOCK, Op::Discard)?, Done::Written(Version::ZERO));
+            deliver(sim)
+        });
+    }
+}
+
+#[test]
+fn nor_on_a_write_that_the_primary_has_forgotten() {
+    needs(Guard::ChallengeWhenForgotten, NotLate, || {
+        let mut sim = stranded(Op::Write(Keep), Crash(WRITER))?;
+        sim.write(STANDBY, BLOCK, Uncached)?;
+        (1..10_000).try_for_each(|at| sim.perform(STANDBY, block(at), Op::Discard).map(drop))?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_restarted_node_can_trust_a_read_whether_the_write_has_arrived_or_not() {
+    needs(Guard::ChallengeAfterConnect, NotLate, || {
+        let mut sim = stranded(Op::Write(Keep), Crash(WRITER))?;
+        sim.inject(&[Start(WRITER)])?;
+        sim.read(0, BLOCK)?;
+        deliver(sim)
+    });
+    needs(Guard::NewConnectionAwaitsWrites, NotLate, || {
+        let mut sim = calm(config())?;
+        sim.inject(&[StallSyncs(1)])?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.run_for(ms(10))?;
+        sim.inject(&[Crash(WRITER), Start(WRITER)])?;
+        sim.inject_after(ms(500), ResumeDisk(1));
+        let began = sim.now();
+        sim.read(0, block(1))?;
+        assert!(sim.now() - began < ms(100), "other blocks do not wait");
+        sim.read(0, BLOCK)?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_standby_can_trust_a_read_once_it_has_settled() {
+    needs(Guard::ChallengeAfterSettle, NotLate, || {
+        let mut sim = stranded(Op::Write(Keep), Crash(WRITER))?;
+        sim.read(STANDBY, BLOCK)?;
+        sim.perform(STANDBY, block(1), Op::Settle)?;
+        sim.read(STANDBY, BLOCK)?;
+        deliver(sim)
+    });
+    needs(Guard::SettleAwaitsWrites, NotLate, || {
+        let mut sim = calm(config())?;
+        sim.inject(&[StallSyncs(1)])?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.run_for(ms(10))?;
+        sim.inject(&[Crash(WRITER)])?;
+        sim.inject_after(ms(500), ResumeDisk(1));
+        sim.perform(STANDBY, block(1), Op::Settle)?;
+        sim.read(STANDBY, BLOCK)?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_settle_leaves_the_cache_as_it_is() -> Verdict {
+    let mut sim = calm(config())?;
+    let version = sim.write(STANDBY, BLOCK, Keep)?;
+    assert_eq!(sim.perform(STANDBY, BLOCK, Op::Settle)?, Done::Settled(version));
+    assert_eq!(sim.holders(BLOCK)?, [Host::Node(STANDBY)]);
+    sim.finish()
+}
+
+#[test]
+fn a_write_sent_to_a_new_primary_never_lands_on_what_the_old_one_answered_later() {
+    needs(Guard::ChallengeAfterFence, NotLate, || {
+        let mut sim = calm(config())?;
+        // The standby and the old primary learn of no new term, and keep their lease for a while.
+        let deaf = [S0, Host::Node(STANDBY)].map(|host| Cut(Host::Coordinators, host));
+        sim.inject(&deaf)?;
+        sim.inject(&[Cut(S0, S1), Cut(S1, S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S1])?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Detain(WRITER)])?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.inject(&[Crash(WRITER)])?;
+        assert_eq!(sim.perform(STANDBY, BLOCK, Op::Discard)?, Done::Written(Version::ZERO));
+        assert_eq!(sim.counters(0).recalls + sim.counters(1).challenges, 0);
+        sim.inject(&[Rejoin(Host::Coordinators)])?;
+        sim.run_for(ms(2000))?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_write_that_reached_one_disk_is_decided_before_a_new_node_reads() -> Verdict {
+    for_each_timing(60, |config| {
+        let (steps, stalled) = (config.seed / 2, config.seed as usize % 2);
+        let mut sim = calm(config)?;
+        sim.inject(&[StallSyncs(stalled)])?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.run_steps(steps)?;
+        sim.inject(&[Crash(WRITER), PowerCut(S0), Start(WRITER), ResumeDisk(stalled)])?;
+        sim.read(0, BLOCK)?;
+        sim.inject(&[PowerCut(S1), Start(S0), Start(S1)])?;
+        deliver(sim)
+    })
+}
+
+#[test]
+fn a_write_that_ended_unknown_is_not_vouched_for() {
+    needs(Guard::AnswerOnlyForWaitingCaller, NotLate, || {
+        let mut config = config();
+        config.node.timeout = ms(300);
+        let mut sim = calm(config)?;
+        sim.inject(&[Detain(WRITER)])?;
+        let done = sim.perform(0, BLOCK, Op::Write(Keep))?;
+        assert_eq!(done, Done::Failed(Failure::OutcomeUnknown));
+        sim.write(STANDBY, BLOCK, Keep)?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_node_that_wakes_after_its_writes_time_is_up_does_not_vouch_for_it() -> Verdict {
+    for_each_timing(20, |mut config| {
+        config.node.timeout = ms(300);
+        let mut sim = calm(config)?;
+        sim.inject(&[Detain(WRITER)])?;
+        let write = sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.inject(&[Freeze(WRITER)])?;
+        let version = sim.write(STANDBY, BLOCK, Keep)?;
+        sim.inject(&[Deliver(WRITER)])?;
+        sim.run_for(ms(600))?;
+        sim.inject(&[Thaw(WRITER)])?;
+        assert!(matches!(sim.wait(write)?, Done::Failed(_)));
+        sim.run_for(ms(100))?;
+        assert_eq!(sim.read(THIRD, BLOCK)?.0, version);
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_write_whose_caller_has_left_is_not_sent_again() {
+    needs(Guard::SendOnlyForWaitingCaller, NotLate, || {
+        let mut sim = stranded(Op::Write(Keep), Abandon(0))?;
+        sim.write(STANDBY, BLOCK, Keep)?;
+        deliver(sim)
+    });
+}
+
+/// Node 0's write has been challenged, and the answer is held up.
+fn challenged() -> Verdict<Sim> {
+    let mut sim = calm(config())?;
+    sim.write(STANDBY, BLOCK, Uncached)?;
+    sim.call(0, BLOCK, Op::Write(Keep))?;
+    sim.run_to(|sim| challenges(sim) == 1)?;
+    sim.inject(&[Detain(WRITER)])?;
+    sim.run_for(ms(5)).map(|()| sim)
+}
+
+#[test]
+fn a_challenged_write_keeps_its_place() {
+    needs(Guard::HeldWriteKeepsPlace, NotLate, || {
+        let mut sim = challenged()?;
+        sim.inject(&[Crash(WRITER)])?;
+        sim.inject_after(ms(100), Deliver(WRITER));
+        // With this answer's time, the next write needs no challenge of its own.
+        sim.read(STANDBY, block(1))?;
+        sim.write(STANDBY, BLOCK, Keep)?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn an_answer_counts_only_for_the_write_that_it_names() {
+    needs(Guard::AnswerNamesChallenge, NotLate, || {
+        let mut sim = stranded(Op::Write(Keep), PowerCut(WRITER))?;
+        let version = sim.write(STANDBY, BLOCK, Uncached)?;
+        sim.inject(&[Deliver(WRITER)])?;
+        sim.run_to(|sim| challenges(sim) == 1)?;
+        sim.perform(THIRD, BLOCK, Op::WriteIf(version))?;
+        deliver(sim)
+    });
+}
+
+#[test]
+fn a_node_that_never_answers_delays_a_block_by_one_lease() -> Verdict {
+    let mut sim = challenged()?;
+    let began = sim.now();
+    sim.write(STANDBY, BLOCK, Keep)?;
+    assert!(sim.now() - began < onecopy_protocol::timing::LEASE + ms(50));
+    assert_eq!(sim.counters(0).dropped_writes, 1);
+    deliver(sim)
+}
+
+#[test]
+fn a_killed_node_delays_nobody() {
+    let scenario = || {
+        let mut sim = calm(config())?;
+        sim.write(STANDBY, BLOCK, Uncached)?;
+        sim.call(0, BLOCK, Op::Write(Keep))?;
+        sim.run_to(|sim| challenges(sim) == 1)?;
+        sim.inject(&[Crash(WRITER)])?;
+        let began = sim.now();
+        sim.write(STANDBY, BLOCK, Keep).map(|_| sim.now() - began)
+    };
+    assert!(scenario().unwrap() < ms(20));
+    assert!(Guard::HeldWriteEndsWithLink.without(scenario).unwrap() > ms(1000));
+}
+
+#[test]
+fn a_write_that_meets_no_rival_is_not_challenged() -> Verdict {
+    let mut sim = calm(config())?;
+    for round in 0..100 {
+        // Blocks of a node's own, and one that changes hands by being read first.
+        for node in 0..3 {
+            sim.write(node, block(1 + node as u64 + 3 * round), Uncached)?;
+            sim.read(node, BLOCK)?;
+            sim.write(node, BLOCK, Keep)?;
+        }
+    }
+    // A node that has nothing cached, and so renews nothing, takes over from another.
+    sim.inject(&[Close(0), Start(WRITER)])?;
+    sim.run_for(ms(2000))?;
+    sim.write(STANDBY, block(1000), Uncached)?;
+    sim.run_for(ms(2000))?;
+    sim.write(0, block(1000), Uncached)?;
+    assert_eq!(challenges(&mut sim), 0);
+    sim.finish()
+}
+
+#[test]
+fn a_hot_row_starves_nobody() -> Verdict {
+    let mut sim = calm(Config { nodes: 5, ..config() })?;
+    sim.excuse(&[]);
+    let (mix, burst_gap) = ([0, 0, 1, 0, 0, 0], ms(1));
+    sim.set_load(Some(Load { blocks: 1, mix, callers: 1, burst_gap, ..Load::default() }));
+    sim.run_for(ms(3000))?;
+    let counters = sim.counters(0);
+    assert!(counters.challenges > 1000, "{counters:?}");
+    assert_eq!((counters.dropped_writes, counters.busy), (0, 0));
+    assert!(sim.totals().longest_wait < ms(20), "{:?}", sim.totals());
+    sim.finish()
+}
+
+#[test]
+fn the_default_plans_find_late_writes() {
+    use Guard::*;
+    for guard in [
+        ChallengeAfterWrite,
+        ChallengeAfterConnect,
+        ChallengeAfterSettle,
+        AnswerOnlyForWaitingCaller,
+        SendOnlyForWaitingCaller,
+        SettleAwaitsWrites,
+        NewConnectionAwaitsWrites,
+    ] {
+        println!("{guard:?}");
+        some_seed_needs(guard, NotLate, 0);
+    }
+}
