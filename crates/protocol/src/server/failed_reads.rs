@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::{BlockAddr, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use super::device::{Load, Purpose};
 use super::host::Cx;
+use crate::disk::Stored;
 
 /// A disk counts as failing from the first of these many failures in 32 reads, down to the second.
 const FAILING_FROM: u32 = 24;
@@ -31,7 +32,7 @@ pub(super) struct FailedReads {
 
 impl FailedReads {
     /// Says whether the disk has begun or ceased to count as failing.
-    pub fn note(&mut self, has_failed: bool) -> bool {
+    fn note(&mut self, has_failed: bool) -> bool {
         self.latest = self.latest << 1 | u32::from(has_failed);
         let limit = if self.is_failing { SOUND_FROM + 1 } else { FAILING_FROM };
         let is_failing = self.latest.count_ones() >= limit;
@@ -39,27 +40,46 @@ impl FailedReads {
     }
 
     /// A number to choose a block by, if a trial is due.
-    pub fn take_trial(&mut self, now: Time) -> Option<usize> {
+    fn take_trial(&mut self, now: Time) -> Option<u64> {
         if !self.is_failing && self.latest & 1 == 0 || now < self.next_trial {
             return None;
         }
         self.next_trial = if self.is_failing { now + TRIAL_GAP } else { now };
         self.trials += 1;
-        Some(mix(self.trials) as usize)
+        Some(mix(self.trials))
     }
 }
 
 impl Cx<'_> {
-    /// Reads some block of the shard that is not known to be damaged.
-    pub fn read_on_trial(&mut self, entry: &ShardEntry, choice: usize) {
-        let shard = entry.shard;
-        let regions = (0..REGIONS).map(|step| (choice % REGIONS + step) % REGIONS);
-        let mut blocks = regions.flat_map(|it| self.disk.list(shard, it, BlockAddr(0), CHOICE));
-        let sound =
-            blocks.find(|it| !it.discarded && self.disk.condition(shard, it.addr).flaw.is_none());
-        if let Some(block) = sound.filter(|_| self.host.device.has_time()) {
-            let (addr, version) = (block.addr, block.version);
-            self.load(shard, Load { addr, version, term: entry.term, purpose: Purpose::Trial });
+    /// Counts a read of a block that was not known to be damaged, or one that succeeded.
+    pub fn count_read(&mut self, has_failed: bool) {
+        if self.host.device.failed_reads.note(has_failed) {
+            match self.host.device.failed_reads.is_failing {
+                true => tracing::warn!("the disk fails most reads; leaving them to the partners"),
+                false => tracing::info!("the disk reads well again"),
+            }
+            self.host.beat_all_now();
         }
+    }
+
+    /// Reads some block that is not known to be damaged, if a trial is due.
+    pub fn read_on_trial<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
+        let Some(choice) = self.host.device.failed_reads.take_trial(self.now) else { return };
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|entry| mix(choice ^ u64::from(entry.shard.0)));
+        let sound = |entry: &&'a ShardEntry| Some((*entry, self.sound_block(entry.shard, choice)?));
+        if let Some((entry, Stored { addr, version, .. })) = entries.iter().find_map(sound) {
+            let load = Load { addr, version, term: entry.term, purpose: Purpose::Trial };
+            self.load(entry.shard, load);
+        } else if entries.iter().all(|entry| self.disk.damage(entry.shard).owed == 0) {
+            // With nothing to read, it could never clear its name.
+            self.count_read(false);
+        }
+    }
+
+    fn sound_block(&self, shard: ShardId, choice: u64) -> Option<Stored> {
+        let regions = (0..REGIONS).map(|step| (choice as usize % REGIONS + step) % REGIONS);
+        let mut blocks = regions.flat_map(|it| self.disk.list(shard, it, BlockAddr(0), CHOICE));
+        blocks.find(|it| !it.discarded && self.disk.condition(shard, it.addr).flaw.is_none())
     }
 }

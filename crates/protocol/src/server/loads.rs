@@ -26,11 +26,8 @@ impl Shards {
             shard.repairs.expire(cx, &shard.entry);
             shard.walk_owed(cx);
         }
-        if let Some(choice) = cx.host.device.failed_reads.take_trial(cx.now)
-            && let Some(at) = (choice >> 8).checked_rem(self.by_id.len())
-            && let Some(shard) = self.by_id.values().nth(at)
-        {
-            cx.read_on_trial(&shard.entry, choice);
+        if cx.host.device.has_time() {
+            cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
     }
 }
@@ -55,10 +52,8 @@ impl Shard {
         let cause = flaw.map(|flaw| flaw.cause);
         cx.host.counters.failed_reads +=
             u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
-        if !(has_failed && cause.is_some()) && cx.host.device.failed_reads.note(has_failed) {
-            let is_failing = cx.host.device.failed_reads.is_failing;
-            tracing::warn!(is_failing, "the share of reads that the disk fails has changed");
-            cx.host.beat_all_now();
+        if !has_failed || cause.is_none() {
+            cx.count_read(has_failed);
         }
         let noted = match (has_failed, cause) {
             (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
