@@ -114,8 +114,20 @@ pub enum Guard {
     CommitAfterNewcomer,
     /// 26: a server stops freeing a shard that is given back to it.
     ReturningShardSpared,
-    /// 29: a scrub never overwrites a live write on the mirror.
+    /// 63: a server that has left a shard frees nothing while its entry lists former holders.
+    FormerHolderKeepsBlocks,
+    /// 63: the holders read all their blocks before they let the former ones go.
+    HoldersReadFirst,
+    /// 65: a block from the store's format 1 is confirmed only if both copies are equal.
+    UnconfirmedIsCompared,
+    /// 61: a repair never overwrites a later write.
     MendYieldsToWrite,
+    /// 60: a block that a disk owes is asked for until it is repaired.
+    OwedIsAskedAgain,
+    /// 64: an unacknowledged write that a crash tore is undone before its disk leads.
+    TornWriteUndone,
+    /// 64: a torn write stays if the mirror that lacks it has been set back.
+    UndoSparesAcknowledged,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
     /// 21: a new primary answers nothing until it knows the newest attachment.

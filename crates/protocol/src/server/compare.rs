@@ -7,6 +7,7 @@ use super::device::{Load, Purpose};
 use super::host::Cx;
 use super::mirror::Mirror;
 use crate::disk::{Cause, Flaw};
+use crate::guard::Guard;
 use crate::known_map::is_deleted;
 
 impl Mirror {
@@ -39,6 +40,7 @@ impl Mirror {
                 Comparison::Differs
             }
             Some(it) if it.checksum == sample.checksum => Comparison::Same,
+            Some(_) if !Guard::UnconfirmedIsCompared.holds() => Comparison::Same,
             Some(_) => Comparison::Differs,
             None => Comparison::Unknown,
         };

@@ -91,6 +91,7 @@ impl Repairs {
             && self.searches.len() < WALK_BELOW
             && cx.disk.damage(entry.shard).owed > 0
             && cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            && Guard::OwedIsAskedAgain.holds()
         {
             self.walked = cx.disk.owed(entry.shard, self.walked, 1).pop();
             if let Some(addr) = self.walked {

@@ -10,6 +10,7 @@ use onecopy_wire::peer::Record;
 use super::fence::Witnesses;
 use super::host::Cx;
 use crate::disk::{Ticket, Torn};
+use crate::guard::Guard;
 
 /// The torn writes that nobody can have been told of. `mirrored` is the position of the complete
 /// disk of the other in-sync member.
@@ -20,12 +21,13 @@ pub(super) fn unacknowledged(
     witnesses: &Witnesses,
 ) -> Vec<Torn> {
     let known = entry.floor.max(witnesses.highest_seen());
-    let is_whole = mirrored >= known;
+    let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
     let mut torn = cx.disk.torn(entry.shard);
     torn.retain(|it| {
         is_whole
             && (it.replaced..it.version).contains(&mirrored)
             && cx.disk.version(entry.shard, it.addr) == it.version
+            && Guard::TornWriteUndone.holds()
     });
     torn
 }

@@ -12,6 +12,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 
 use super::Primary;
 use super::scrub::Cursor;
+use crate::guard::Guard;
 use crate::server::host::Cx;
 
 /// How many blocks are read together.
@@ -173,6 +174,9 @@ impl Primary {
         let check = &mut self.check;
         if check.pass.is_some() {
             return;
+        }
+        if check.is_awaited() && !Guard::HoldersReadFirst.holds() {
+            check.finished = Some(cx.now);
         }
         let may_compare = has_mirror && cx.now >= check.next_pass;
         let has_own = may_compare && cx.disk.damage(self.shard).unconfirmed > 0;
