@@ -1,0 +1,61 @@
+# Damage that must not spread
+
+## The problem
+
+0.2.0 repaired a block only when a caller or the scrub met it, only from an in-sync mirror, and forgot the failure at once.
+A resync sent what it could not read under a wrong checksum. So draining the healthy server of a pair copied the other's damage
+and freed the good copy, and one failed read during a resync left a block with one copy for good. The simulator excused any
+block that had ever been damaged, so it saw neither. On the old rules, four tests in `tests/damage/moves.rs` failed: three with
+`Corrupt`, and one with 4 of 24 shards still unmirrored after 90 s.
+
+## Where the list of owed blocks lives
+
+| option | verdict |
+|---|---|
+| A bounded list in memory, and a bit for each region once it overflows | Needs a rescan after every restart, and until that ends `ok-to-stop` says yes. |
+| Write a hole over a block that fails | Durable, but it makes a loose cable permanent. |
+| A mark beside the block in the store's index | Built. It has no bound to overflow, and the bytes stay. The rules keep a cursor and the searches under way. |
+
+## Who sends the repair
+
+The mirror used to get its repairs pushed on the stream of writes, and the primary pulled its own. Both now pull, by exact
+version, with one pair of messages that ignores roles and terms. The receiver decides whether to store the answer, so no order
+is needed. That is what lets a server outside the shard supply a block. A failed load is parked in the search and finished
+with whatever that finds, so reads, resync and the scrub have no repair code of their own. Callers used to be turned away and
+to try again, which on a disk that fails every read only fails again.
+
+## When a copy may be freed
+
+| option | verdict |
+|---|---|
+| Hold the swap until the newcomer owes nothing | Misses damage that nobody has met, a leaver that is down, and a move that is called off. A lost block holds the swap for ever. |
+| Read the newcomer's skipped regions before the swap | Closes only the first. |
+| The leaver asks the holders before it frees | It has no link to them, and they would refuse its dial. |
+| The map lists former holders, and the holders read everything afterwards | Built. One rule covers all of those. |
+
+The price is one more read of the shard on each holder, and one more change to the map, for each move.
+
+A former holder's refusal may be a passing error, so no number of refusals proves a block lost. The first sketch freed the copy
+after some rounds. Now the two questions are apart: the drain ends once everyone has been asked, and the copy stays for as long as
+any block is owed. That costs one shard's space until the operator rewrites the block.
+
+What remains is a race that nothing can close: both holders' copies may rot just after they were read.
+
+## The torn write
+
+| option | verdict |
+|---|---|
+| Let the mirror lead | No new code, but it undoes every write that the mirror lacks. If the mirror was set back, those were acknowledged, and still readable. |
+| Have the store drop its last commit | The store would have to stay unsettled until the partner returns. |
+| Fetch the older version before leading | Needs messages between two servers that are both outside. |
+| Make the block a hole at the version that the write replaced | Built. The ordinary repair does the rest. |
+
+If the replaced version is itself above the mirror's position, nobody has it, and the block stays owed.
+
+## Wrong guesses
+
+- That any failure could count towards "this disk fails its reads". One lost block that is asked for again and again would then
+  depose a sound disk, so only a block's first failure counts.
+- That reads on trial always find something to read. Seed 3572 moved a failing disk's last block away, and it never led again.
+- That two unconfirmed copies could settle a difference by the usual repair. Whichever marked itself first would have taken the
+  other's bytes, right or wrong. A disputed block now takes only a confirmed copy.
