@@ -36,6 +36,32 @@ impl Site {
         self.command(&format!("postgres -D data-{port} -p {port}"))
     }
 
+    /// A start that must be refused, and say all of `expected`.
+    #[track_caller]
+    pub fn assert_refused(&self, port: u16, expected: &[&str]) {
+        let log = self.path(&format!("log-{port}"));
+        let _ = fs::remove_file(&log);
+        assert!(Instance::try_start(self, port, &[]).is_none(), "it should have been refused");
+        let log = fs::read_to_string(log).unwrap();
+        assert!(expected.iter().all(|text| log.contains(text)), "expected {expected:?}: {log}");
+    }
+
+    /// Runs a shell's command line as PostgreSQL's user.
+    #[track_caller]
+    pub fn sh(&self, line: &str) -> String {
+        ok(self.command("sh -ec").arg(line))
+    }
+
+    /// Adds a line to an instance's settings, where the last of a name counts.
+    pub fn set(&self, port: u16, setting: &str) {
+        self.sh(&format!("echo \"\n{setting}\" >>data-{port}/postgresql.auto.conf"));
+    }
+
+    #[track_caller]
+    pub fn adopt(&self, port: u16) {
+        ok(&mut self.command(&format!("onecopy-postgres-agent adopt data-{port}")));
+    }
+
     /// Starts the first instance, whose database `db` is in the tablespace `volume`.
     pub fn set_up(&self, settings: &str) -> Instance {
         self.initdb(FIRST, settings);
@@ -89,9 +115,14 @@ impl Instance {
 
     /// Returns once it takes connections, or has ended.
     pub fn try_start(site: &Site, port: u16, env: &[(&str, &str)]) -> Option<Self> {
-        let log = site.path(&format!("log-{port}"));
         let mut postgres = site.postgres(port);
         postgres.envs(env.iter().copied());
+        Self::spawn(site, port, postgres)
+    }
+
+    /// As [`Self::try_start`], for a command that becomes the postmaster.
+    pub fn spawn(site: &Site, port: u16, mut postgres: Command) -> Option<Self> {
+        let log = site.path(&format!("log-{port}"));
         postgres.stderr(File::options().create(true).append(true).open(&log).unwrap());
         let mut instance = Self { port, postmaster: spawn_tied(postgres).unwrap(), log };
         instance.comes_up(site).then_some(instance)

@@ -4,7 +4,10 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod copies;
+mod durable;
 mod faults;
+mod homes;
 mod instance;
 mod outages;
 mod refusals;
@@ -12,3 +15,6 @@ mod regression;
 mod second_instance;
 mod site;
 mod space;
+#[path = "../common/trace.rs"]
+#[allow(dead_code, reason = "these tests use a part of it")]
+mod trace;

@@ -12,6 +12,7 @@ use crate::site::{Site, fails, ok};
 fn promote_a_copy(site: &Site, port: u16) {
     site.copy(&site.path(&format!("data-{FIRST}")), &format!("data-{port}"));
     unload_extension(site, port);
+    site.sh(&format!("rm -r data-{port}/pg_tblspc/* data-{port}/onecopy_tablespaces"));
     ok(&mut site.command(&format!("touch data-{port}/standby.signal")));
     let standby = Instance::start(site, port);
     ok(&mut site.psql(port, "postgres", "SELECT pg_promote()"));
@@ -80,28 +81,10 @@ fn mistakes_in_the_set_up_are_named() {
         fails(site.postgres(FIRST).args(["-c", setting]), &[cause]);
     }
     assert_eq!(site.cluster.onecopy("read used 0").bytes(), pattern(0, 0));
-
-    let postgres = Instance::start(&site, FIRST);
-    let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
-    for name in ["files", "tablespace"] {
-        ok(&mut site.command(&format!("mkdir -p {name}")));
-        ok(&mut sql(&format!(
-            "CREATE TABLESPACE \"{name}\" LOCATION '{}';
-             CREATE TABLE in_{name} TABLESPACE \"{name}\" AS SELECT 1 AS n",
-            site.path(name).display()
-        )));
-    }
-    postgres.end(Signal::INT);
-
-    fs::rename(site.path("tablespace/use_onecopy"), site.path("files/use_onecopy")).unwrap();
-    let postgres = Instance::start(&site, FIRST);
-    fails(&mut sql("TABLE in_files"), &["no place on the volume", "use_onecopy"]);
-    fails(&mut sql("TABLE in_tablespace"), &["invalid page"]);
-    postgres.end(Signal::INT);
-
-    fs::rename(site.path("files/use_onecopy"), site.path("tablespace/use_onecopy")).unwrap();
-    unload_extension(&site, FIRST);
-    let _postgres = Instance::start(&site, FIRST);
-    assert_eq!(ok(&mut sql("TABLE in_files")), "1");
-    fails(&mut sql("TABLE in_tablespace"), &["on a onecopy volume", "shared_preload_libraries"]);
+    site.cluster.onecopy("volume delete used --yes").ok();
+    site.cluster.onecopy("volume create used --size 1GiB").ok();
+    site.cluster.onecopy("write used 70000").stdin(&pattern(0, 0)).ok();
+    fails(site.postgres(FIRST).args(["-c", "onecopy.volume=used"]), &["holds other data"]);
+    assert_eq!(site.cluster.onecopy("read used 70000").bytes(), pattern(0, 0));
+    Instance::start(&site, FIRST).end(Signal::INT);
 }

@@ -21,8 +21,15 @@ fn another_instance_is_refused_while_the_first_runs_and_after_it_has_stopped() {
     let site = Site::new("1GiB");
     let first = site.set_up("autovacuum = off");
     site.sql("CHECKPOINT");
+    // With its draft's name taken the stamp cannot change, so the copy stays current.
+    let draft = site.path(&format!("data-{FIRST}/onecopy_stamp.new"));
+    eventually("the stamp is held", || fs::create_dir(&draft).is_ok());
     copy_data_directory(&site);
+    fs::remove_dir(site.path(&format!("data-{SECOND}/onecopy_stamp.new"))).unwrap();
+    fails(&mut site.postgres(SECOND), &["is a copy"]);
+    site.adopt(SECOND);
     fails(&mut site.postgres(SECOND), &["another instance is running"]);
+    fs::remove_dir(draft).unwrap();
     site.sql("CREATE TABLE t AS SELECT 1 AS n");
     first.end(Signal::INT);
 
@@ -43,6 +50,7 @@ fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
     let agent = first.child("onecopy-postgres-agent");
     kill_process(agent, Signal::STOP).unwrap();
     copy_data_directory(&site);
+    site.adopt(SECOND);
 
     let mut second = None;
     eventually("the first instance has been silent for long enough", || {
@@ -60,5 +68,5 @@ fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
     eventually("the first instance has stopped", || first.has_ended());
     assert!(first.log().contains("another engine has taken the volume over"));
     assert_eq!(ok(&mut sql(SECOND, "TABLE t")), "2");
-    fails(&mut site.postgres(FIRST), &["another instance is running"]);
+    fails(&mut site.postgres(FIRST), &["does not go with this data directory"]);
 }

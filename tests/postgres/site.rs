@@ -13,7 +13,7 @@ use crate::common::TestCluster;
 
 const NOBODY: u32 = 65_534;
 /// What PostgreSQL's credential allows. The others are for trying mistakes.
-const VOLUMES: [&str; 3] = ["pg", "used", "missing"];
+const VOLUMES: [&str; 4] = ["pg", "restored", "used", "missing"];
 const CONFIGURE: &str =
     "--without-icu --without-readline --without-zlib --enable-cassert CFLAGS=-O1";
 

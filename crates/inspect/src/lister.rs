@@ -56,7 +56,12 @@ impl Listing {
 
     /// Whether a block that holds this version has surely been written since.
     pub fn predates(&self, addr: BlockAddr, version: Version) -> bool {
-        self.shards[addr.shard(self.shards.len()).0 as usize].newest < version
+        self.newest_beside(addr) < version
+    }
+
+    /// The newest version among the listed blocks with data that are in `addr`'s shard.
+    pub fn newest_beside(&self, addr: BlockAddr) -> Version {
+        self.shards[addr.shard(self.shards.len()).0 as usize].newest
     }
 }
 

@@ -12,10 +12,8 @@
 
 #include "onecopy.h"
 
-/* The file's first page.  It fails every check, so nothing takes the holes for data. */
-static const PGIOAlignedBlock signpost = {
-	.data = "This file's pages are on a onecopy volume.\n"
-};
+/* The file's first page, so that nothing takes the holes for data. */
+static const PGIOAlignedBlock signpost = {.data = VOLUME_SIGNPOST};
 
 static Fork
 fork_at(RelFileLocator at, ForkNumber fork)
@@ -62,9 +60,14 @@ volume_zeroextend(SMgrRelation rel, ForkNumber fork, BlockNumber first, int coun
 	if (first + count <= old_size)
 		return;
 	resize(ERROR, rel->smgr_rlocator.locator, fork, old_size, first + count);
+
+	/*
+	 * A caller that skips the sync may count on later writes of these pages to
+	 * ask for one, as CREATE DATABASE does.  Those never touch the file.
+	 */
 	if (old_size == 0)
-		mdextend(rel, fork, 0, &signpost, skip_fsync);
-	mdsparseextend(rel, fork, first + count, skip_fsync);
+		mdextend(rel, fork, 0, &signpost, false);
+	mdsparseextend(rel, fork, first + count);
 }
 
 static void

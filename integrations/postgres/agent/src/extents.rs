@@ -4,16 +4,20 @@
 //! extents, and the rest of that extent holds no pages. A free extent reads as zeros. Changes reach
 //! the volume in the order that they were made, so after a crash no fork has a gap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
-use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version};
+use anyhow::{Context, Result, bail};
+use onecopy_client::{BLOCK_SIZE, EngineCompletion, EngineRequest, EngineVolume, Placement};
 use onecopy_postgres_channel::Fork;
+use onecopy_wire::ZERO_BLOCK;
+
+use crate::attachment::PATIENCE;
 
 /// Blocks in an extent.
 pub const EXTENT: u64 = 128;
 const ENTRY_BYTES: usize = 16;
 const GROUP: u64 = (BLOCK_SIZE / ENTRY_BYTES) as u64;
+const READS_AT_ONCE: usize = 256;
 
 pub fn first_block(extent: u64) -> u64 {
     extent * EXTENT
@@ -69,10 +73,9 @@ impl Extents {
     pub fn load(volume: &EngineVolume) -> Result<Self> {
         let (free, garbage) = Default::default();
         let mut this = Self { volume: volume.clone(), uses: vec![], free, garbage, unsaved: None };
-        let mut list = [0; BLOCK_SIZE];
-        for block in (0..volume.blocks()).step_by(first_block(GROUP) as usize) {
-            if volume.read_uncached(block, &mut list)?.version == Version::ZERO {
-                break;
+        for (group, list) in read_lists(volume)? {
+            while (this.uses.len() as u64) < group * GROUP {
+                this.push(Use::Free);
             }
             for entry in list.as_chunks().0 {
                 this.push(Use::decode(entry)?);
@@ -145,6 +148,27 @@ impl Extents {
             _ => false,
         };
     }
+}
+
+/// The lists that are not all zeros, by group. Every one is read, since a group that is wholly free
+/// looks unwritten after an export and an import, and others may follow it.
+fn read_lists(volume: &EngineVolume) -> Result<BTreeMap<u64, Vec<u8>>> {
+    let (mut queue, mut lists) = (volume.queue(READS_AT_ONCE)?, BTreeMap::new());
+    let groups = volume.blocks().div_ceil(first_block(GROUP));
+    for first in (0..groups).step_by(READS_AT_ONCE) {
+        let batch = first..groups.min(first + READS_AT_ONCE as u64);
+        for group in batch.clone() {
+            queue.submit(group, EngineRequest::ReadUncached(first_block(group * GROUP)))?;
+        }
+        for _ in batch {
+            let EngineCompletion { tag, result } = queue.wait(PATIENCE).context("no answer")?;
+            let page = result?.page.expect("a read gives a page");
+            if page[..] != ZERO_BLOCK {
+                lists.insert(tag, page.to_vec());
+            }
+        }
+    }
+    Ok(lists)
 }
 
 #[cfg(test)]

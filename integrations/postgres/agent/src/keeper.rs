@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 
 use crate::extents::{EXTENT, Extents, Use, first_block};
 use crate::placement::{Placed, Placement, UNPLACED};
-use crate::stamp::Stamp;
 
 const FULL: &str = "the volume is full; grow it with `onecopy volume resize`";
 
@@ -21,7 +20,6 @@ type Refusal = String;
 pub struct Keeper {
     volume: EngineVolume,
     channel: &'static Channel,
-    stamp: Stamp,
     extents: Extents,
     /// Never held across a call on the volume, as the relay takes it for every page.
     placement: Arc<Mutex<Placement>>,
@@ -29,8 +27,6 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn open(volume: &EngineVolume, channel: &'static Channel) -> Result<Self> {
-        let mut stamp = Stamp::check(volume)?;
-        stamp.renew(volume)?;
         let extents = Extents::load(volume)?;
         let mut owned = Vec::from_iter(extents.of_forks());
         owned.sort_unstable_by_key(|&(.., index)| index);
@@ -42,7 +38,7 @@ impl Keeper {
             placed.size = placed.capacity();
         }
         let placement = Arc::new(Mutex::new(placement));
-        Ok(Self { volume: volume.clone(), channel, stamp, extents, placement })
+        Ok(Self { volume: volume.clone(), channel, extents, placement })
     }
 
     pub fn placement(&self) -> Arc<Mutex<Placement>> {
@@ -85,8 +81,7 @@ impl Keeper {
                 forks.retain(|fork| (fork.tablespace, fork.database) == (tablespace, database));
                 forks.into_iter().try_for_each(|fork| self.cut(fork, 0))?;
             }
-            Request::Stamp => self.stamp.renew(&self.volume)?,
-            other => unreachable!("{other:?} is the relay's"),
+            other => unreachable!("{other:?} is not the keeper's"),
         }
         Ok(Ok(()))
     }

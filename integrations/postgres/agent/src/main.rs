@@ -1,7 +1,9 @@
 //! The process that holds a volume for one PostgreSQL instance. The extension starts it, with the
 //! channel as its standard input and output and the data directory as its working directory.
 //!
-//! One thread relays pages, and another keeps the volume's space. They keep these true:
+//! One thread relays pages, another keeps the volume's space, and a third its stamp. They keep
+//! these true:
+//! - A start that is refused has neither attached the volume nor written to it.
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
 //! - Every block past the end of a fork reads as zeros before the fork grows over it.
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
@@ -11,26 +13,52 @@ mod attachment;
 mod extents;
 mod keeper;
 mod notices;
+mod place;
 mod placement;
+mod record;
 mod relay;
 mod stamp;
+mod tablespaces;
 
+use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::time::Duration;
 use std::{env, io, process, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Lease};
-use onecopy_postgres_channel::{Channel, Reply, SLOTS};
+use onecopy_postgres_channel::{Channel, Reply, SLOTS, Slot};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::keeper::Keeper;
 use crate::relay::Relay;
+use crate::stamp::Stamper;
 
 /// PostgreSQL takes 0 and 1 for clean exits, and restarts after any other.
 const CRASH: i32 = 2;
 
+const USAGE: &str = "usage: onecopy-postgres-agent adopt DATA_DIRECTORY
+
+Lets a data directory that was moved, or restored with an image of its volume, start again.";
+
 fn main() -> Result<()> {
+    match &Vec::from_iter(env::args())[1..] {
+        [command, directory] if command == "adopt" => {
+            record::adopt(directory.as_ref())?;
+            println!("{directory} may now take its volume. Start PostgreSQL there.");
+            Ok(())
+        }
+        [command, path, name] if command == "serve" => serve(path, name),
+        [flag] if flag == "--help" || flag == "-h" => {
+            println!("{USAGE}");
+            Ok(())
+        }
+        _ => bail!(USAGE),
+    }
+}
+
+fn serve(path: &str, name: &str) -> Result<()> {
     tracing_subscriber::fmt()
         .with_env_filter("warn")
         .with_ansi(false)
@@ -49,7 +77,7 @@ fn main() -> Result<()> {
             None => thread::sleep(Duration::from_millis(1)),
         }
     };
-    match start_up(channel) {
+    match start_up(channel, path, name) {
         Ok((volume, mut relay)) => {
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run(inbox);
@@ -60,23 +88,35 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn start_up(channel: &'static Channel) -> Result<(EngineVolume, Relay)> {
-    let [_, path, name] = &Vec::from_iter(env::args())[..] else { unreachable!() };
+fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(EngineVolume, Relay)> {
     ensure!(!path.is_empty(), "set onecopy.cluster to the cluster file's path");
     ensure!(!name.is_empty(), "set onecopy.volume to the name of a volume");
     let file = ClusterFile::load(path)?;
     channel.set_spin(file.poll);
     let in_volume = || format!("volume {name:?}");
-    let volume = attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
+    let lock = record::lock()?;
+    let (volume, record) =
+        attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
+    let stamper = Stamper::start(&volume, record, lock).with_context(in_volume)?;
     let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
     let placement = keeper.placement();
-    let (to_keeper, requests) = crossbeam_channel::bounded(SLOTS);
-    let keepers_volume = volume.clone();
-    thread::Builder::new().name("keeper".into()).spawn(move || {
-        let Err(error) = keeper.run(&requests);
-        stop(&keepers_volume, &error)
+    let to_stamper = spawn("stamper", &volume, |requests| stamper.run(requests))?;
+    let to_keeper = spawn("keeper", &volume, |requests| keeper.run(requests))?;
+    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, to_stamper)?))
+}
+
+/// Starts a thread that serves requests, and whose failure ends the agent.
+fn spawn(
+    name: &str,
+    volume: &EngineVolume,
+    run: impl FnOnce(&Receiver<Slot<'static>>) -> Result<Infallible> + Send + 'static,
+) -> io::Result<Sender<Slot<'static>>> {
+    let (volume, (sender, requests)) = (volume.clone(), crossbeam_channel::bounded(SLOTS));
+    thread::Builder::new().name(name.into()).spawn(move || {
+        let Err(error) = run(&requests);
+        stop(&volume, &error)
     })?;
-    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper)?))
+    Ok(sender)
 }
 
 fn stop(volume: &EngineVolume, error: &anyhow::Error) -> ! {

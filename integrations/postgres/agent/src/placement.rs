@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 
 use crate::extents::{EXTENT, first_block};
 
-pub const UNPLACED: &str = "has no place on the volume; was `use_onecopy` added to a tablespace \
-                            that already had files? Then stop PostgreSQL and remove it";
+pub const UNPLACED: &str = "has no place on the volume; was its file copied into the tablespace's \
+                            directory? Move tables with ALTER TABLE ... SET TABLESPACE";
 
 /// The extents of a fork that has any.
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl Placement {
     /// Resizes a fork if that needs no change to the volume, and tells whether it did.
     pub fn resize_in_place(&mut self, fork: Fork, keep: u32, size: u32) -> bool {
         let Some(placed) = self.0.get_mut(&fork) else { return size == 0 };
-        let fits = placed.size == keep.into() && placed.capacity() >= size.into();
+        let fits = placed.size == u64::from(keep) && placed.capacity() >= size.into();
         if fits {
             placed.size = size.into();
         }

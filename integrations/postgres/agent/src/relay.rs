@@ -48,6 +48,7 @@ pub struct Relay {
     channel: &'static Channel,
     placement: Arc<Mutex<Placement>>,
     keeper: Sender<Slot<'static>>,
+    stamper: Sender<Slot<'static>>,
     notices: Notices,
     stays: Vec<Stay>,
     /// By slot.
@@ -64,6 +65,7 @@ impl Relay {
         channel: &'static Channel,
         placement: Arc<Mutex<Placement>>,
         keeper: Sender<Slot<'static>>,
+        stamper: Sender<Slot<'static>>,
     ) -> Result<Self> {
         Ok(Self {
             queue: volume.queue(SLOTS)?,
@@ -71,6 +73,7 @@ impl Relay {
             channel,
             placement,
             keeper,
+            stamper,
             notices: Notices::default(),
             stays: vec![Stay::Unknown; channel.buffers().len()],
             jobs: Vec::from_iter((0..SLOTS).map(|_| None)),
@@ -125,6 +128,7 @@ impl Relay {
                 );
             }
             Request::Sync => self.syncs.push_back((self.received, slot)),
+            Request::Stamp => self.stamper.send(slot).ok().context("the stamper has ended")?,
             Request::Resize { fork, keep, size }
                 if self.placement.lock().resize_in_place(fork, keep, size) =>
             {

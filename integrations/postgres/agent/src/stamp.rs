@@ -1,62 +1,123 @@
 //! Ties a volume to one data directory, as it is now.
 //!
 //! The WAL in any other directory, or in an old copy of this one, does not fit the volume's pages.
-//! So both carry a random stamp, which changes at every start and checkpoint. The directory takes
-//! the new one first and keeps the old beside it, so a crash in between does no harm.
+//! So both carry a random stamp, which changes every second and at each checkpoint. The directory
+//! takes the new one first and keeps the old beside it, so a crash in between does no harm.
+//!
+//! Only the attached node can read the stamp, but anyone can list a block's version. So each change
+//! also writes one of two witness blocks, in turn, while the directory names the other's version.
 
-use std::path::Path;
-use std::{fs, io};
+use std::convert::Infallible;
+use std::fs::File;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
+use crossbeam_channel::{Receiver, RecvTimeoutError};
 use onecopy_auth::random;
-use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version};
+use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version, WriteOptions};
+use onecopy_postgres_channel::{Reply, Slot};
+use onecopy_wire::ZERO_BLOCK;
 
-/// The patch knows this name too.
-const FILE: &str = "onecopy_stamp";
-/// In the extent of the first table.
+use crate::place::Place;
+use crate::record::Record;
+use crate::tablespaces;
+
+/// These are in the extent of the first table.
 const BLOCK: u64 = 1;
+pub const WITNESS_BLOCKS: [u64; 2] = [2, 3];
 const MAGIC: &str = "onecopy for PostgreSQL, format 1, stamp ";
-const BLANK: &str = "blank";
+/// Stands for the stamp of a volume that has none yet.
+pub const BLANK: &str = "blank";
+/// How long a copy of a running instance stays current.
+const PERIOD: Duration = Duration::from_secs(1);
 
-pub struct Stamp(String);
+pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
+pub const OTHER_DIRECTORY: &str =
+    "it belongs to another data directory; make a new one with `onecopy volume create`";
+pub const OTHER_MOMENT: &str = "it does not go with this data directory: one of the two is an \
+     older copy, or it is another instance's volume; check onecopy.volume, or start the directory \
+     that used it last";
 
-impl Stamp {
-    /// Refuses a volume that does not go with the working directory.
-    pub fn check(volume: &EngineVolume) -> Result<Self> {
-        let found = read(volume)?;
-        match fs::read_to_string(FILE) {
-            Ok(expected) => ensure!(
-                expected.split_whitespace().any(|stamp| stamp == found),
-                "it does not go with this data directory, or a copy of the directory has used it \
-                 since; check onecopy.volume, or start that copy"
-            ),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => ensure!(
-                found == BLANK,
-                "it belongs to another data directory; make a new one with `onecopy volume create`"
-            ),
-            Err(cause) => return Err(cause).context(FILE),
-        }
-        Ok(Self(found))
+/// Fails unless the volume has one of the record's stamps. Returns that, and its block's version.
+pub fn check(volume: &EngineVolume, record: &Record) -> Result<(String, Version)> {
+    let mut label = [0; BLOCK_SIZE];
+    let version = volume.read_uncached(BLOCK, &mut label)?.version;
+    let found = match label.strip_prefix(MAGIC.as_bytes()) {
+        Some(stamp) => String::from_utf8_lossy(stamp).trim_end().into(),
+        None if label == ZERO_BLOCK => BLANK.to_owned(),
+        None => bail!(OTHER_DATA),
+    };
+    let cause = if record.stamps == [BLANK] { OTHER_DIRECTORY } else { OTHER_MOMENT };
+    ensure!(record.stamps.contains(&found), Mismatch(cause));
+    Ok((found, version))
+}
+
+/// The volume has a stamp that this directory did not give it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Mismatch(&'static str);
+
+/// Keeps the stamp changing, on a thread of its own.
+pub struct Stamper {
+    volume: EngineVolume,
+    record: Record,
+    _directory_lock: File,
+}
+
+impl Stamper {
+    /// Checks the attached volume, and outdates every earlier copy of either.
+    pub fn start(volume: &EngineVolume, record: Record, lock: File) -> Result<Self> {
+        let mut this = Self { volume: volume.clone(), record, _directory_lock: lock };
+        this.checkpoint()?;
+        Ok(this)
     }
 
-    pub fn renew(&mut self, volume: &EngineVolume) -> Result<()> {
-        let next = format!("{:032x}", u128::from_ne_bytes(random::bytes()));
-        let both = format!("{}\n{next}\n", self.0);
-        onecopy_cluster::replace_file(Path::new(FILE), both.as_bytes()).context(FILE)?;
+    /// Serves the requests of checkpoints, and changes the stamp between them.
+    pub fn run(mut self, requests: &Receiver<Slot<'static>>) -> Result<Infallible> {
+        loop {
+            let outcome = match requests.recv_timeout(PERIOD) {
+                Err(RecvTimeoutError::Timeout) => self.renew(&new_stamp()),
+                request => {
+                    let (slot, outcome) = (request?, self.checkpoint());
+                    slot.reply(outcome.as_ref().map(|()| Reply::Done));
+                    outcome
+                }
+            };
+            // Any other failure, such as a full disk, is no reason to stop answering queries.
+            if let Some(error) = outcome.err().filter(|error| error.is::<Mismatch>()) {
+                return Err(error.context("the volume's stamp has changed under this instance"));
+            }
+        }
+    }
+
+    /// Two changes, so that the directory no longer lists the stamp from before.
+    fn checkpoint(&mut self) -> Result<()> {
+        let stamp = new_stamp();
+        let before = self.record.tablespaces.clone();
+        self.record.tablespaces.values_mut().for_each(|stamps| stamps.push(stamp.clone()));
+        self.renew(&stamp).inspect_err(|_| self.record.tablespaces = before)?;
+        let stamped = tablespaces::stamp_all(&stamp)?;
+        self.record.tablespaces = stamped.into_iter().map(|it| (it, vec![stamp.clone()])).collect();
+        self.renew(&new_stamp())
+    }
+
+    /// It may stop at any step, and be called again.
+    fn renew(&mut self, next: &str) -> Result<()> {
+        let (current, version) = check(&self.volume, &self.record)?;
+        self.record.stamps = vec![current, next.into()];
+        (self.record.place, self.record.blocks) = (Some(Place::here()?), self.volume.blocks());
+        self.record.save()?;
         let label = format!("{:BLOCK_SIZE$}", format!("{MAGIC}{next}"));
-        volume.write(BLOCK, label.as_bytes(), Placement::Uncached)?;
-        self.0 = next;
+        let other = WITNESS_BLOCKS[usize::from(self.record.witness.0 == WITNESS_BLOCKS[0])];
+        let witnessed = self.volume.write(other, label.as_bytes(), Placement::Uncached)?.version;
+        // Of two running copies of one machine, only one may go on.
+        let options = WriteOptions { placement: Placement::Uncached, if_version: Some(version) };
+        self.volume.write(BLOCK, label.as_bytes(), options)?;
+        self.record.witness = (other, witnessed);
         Ok(())
     }
 }
 
-fn read(volume: &EngineVolume) -> Result<String> {
-    let mut label = [0; BLOCK_SIZE];
-    let versions = [volume.read_uncached(0, &mut label)?, volume.read_uncached(BLOCK, &mut label)?]
-        .map(|answer| answer.version);
-    match label.strip_prefix(MAGIC.as_bytes()) {
-        Some(stamp) => Ok(String::from_utf8_lossy(stamp).trim_end().into()),
-        None if versions == [Version::ZERO; 2] => Ok(BLANK.into()),
-        None => bail!("it holds other data; make a new one with `onecopy volume create`"),
-    }
+fn new_stamp() -> String {
+    format!("{:032x}", u128::from_ne_bytes(random::bytes()))
 }

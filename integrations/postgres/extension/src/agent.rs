@@ -33,7 +33,7 @@ impl Agent {
         let channel = Channel::create(buffers as usize)?;
         let [memory, doorbell] = channel.descriptors()?;
         let child = Command::new(program)
-            .args([cluster, volume])
+            .args([OsStr::new("serve"), cluster, volume])
             .stdin(memory)
             .stdout(doorbell)
             // It must outlast a Ctrl-C, for the shutdown checkpoint.

@@ -1,0 +1,59 @@
+# PostgreSQL: telling an instance from its copies, before it attaches
+
+0.2.0 had three holes. A tablespace was on the volume whenever `use_onecopy` existed, so adding the file gave 109 of
+100,001 rows. The stamp could be read only after attaching, so a stranger that was refused had already ended a frozen
+original. And a copy made since the last checkpoint had the right stamp.
+
+## Where a tablespace's home is recorded
+
+| option | why not |
+|---|---|
+| a tablespace option, in the catalog | Recovery cannot read catalogs, and a standby would inherit the choice. |
+| a second file beside the marker | An unmounted directory loses both, and then looks like a new local tablespace. |
+| on the volume | It cannot speak for a start without the extension. |
+| in the data directory | chosen |
+
+A tablespace without a record is judged by its files, since a fork on the volume starts with a signpost. That one rule
+converts 0.2.0's instances, replaces a lost record, and covers the moment in `DROP TABLESPACE` when there is none, so
+there is no migration to interrupt. Its first version took a page of zeros for no evidence. The test then started a
+crashed instance on the wrong side: all its pages had still been in `shared_buffers`. Zeros that take up disk space now
+count as local.
+
+While it runs only the record counts, so a slip with the marker costs nothing until the next start names it.
+
+A PostgreSQL without the patch would replay the WAL into the sparse files. Changing `PG_VERSION` or the control file's
+version would stop it, and every stock tool too. An unknown setting in `postgresql.auto.conf` is what the user would
+delete first. But since version 12 it refuses to start beside any `recovery.conf`, so we leave one that says why.
+
+## Checking without attaching
+
+| option | why not |
+|---|---|
+| Remember the attachment's generation | It changes only at a start, so it cannot tell a snapshot of this run from a reboot. |
+| Keep the stamp in the map | Each checkpoint would need the coordinators, and their log would grow with time. |
+| Let an unattached node read one block | It puts an exception into the rule that carries exclusivity. |
+| List a block's version, as a node already may | chosen |
+
+The directory learns a version only after the write, and must survive a crash in between. Accepting "any later version"
+while a write is pending would let through a snapshot from that moment. So two blocks are written in turn, and the
+directory names the one that is not next. That takes one local write for each change.
+
+The stamp changes every second, and not only at checkpoints, since commits reach the WAL in between. That costs two
+small syncs and two block writes a second, on a thread of its own. A failure there is ignored: the first design would
+have stopped a PostgreSQL that only read, because a server's disk was full.
+
+## A copy or a reboot
+
+A copy of a stopped instance has the right stamp, so only its place can tell. `cp` cannot keep a directory's birth time.
+A snapshot can, but is mounted at another path or from another device. A cloned machine has both, and new network cards.
+We left out what changes by itself: the boot id, device numbers across boots, and a container's name and cards. The
+firmware's UUID would be best, but only root can read it. A clone that keeps everything, of an instance that has not run
+since, is a reboot as far as anyone can see. It has every commit, so nothing is lost if it wins.
+
+## Found on the way
+
+- The table of extents was read up to its first unwritten block. An import skips blocks of zeros, so a wholly free group
+  hid all later ones. Every group is now read, 256 at a time.
+- "Holds other data" looked only at blocks 0 and 1.
+- `CREATE DATABASE` extends a fork without asking for a sync, because its later writes will ask. Ours go to the volume.
+  Every extension now asks.

@@ -1,0 +1,183 @@
+//! A copy of an instance, or of its volume, is used only on purpose, and only if it is current.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common::eventually;
+use crate::instance::{FIRST, Instance};
+use crate::site::{Site, fails, ok};
+
+const COPY: u16 = FIRST + 1;
+const STRANGER: u16 = FIRST + 2;
+const OLDER: &str = "one of the two is an older copy";
+
+/// Copies a running instance as a snapshot would. Its agent is left frozen.
+fn snapshot(site: &Site, postgres: &Instance, name: &str) -> Pid {
+    let agent = postgres.child("onecopy-postgres-agent");
+    kill_process(agent, Signal::STOP).unwrap();
+    site.sh(&format!("cp -a data-{FIRST} {name}; rm {name}/postmaster.pid"));
+    agent
+}
+
+/// Waits until the volume has had a stamp that the directory did not list at the call.
+fn await_new_stamp(site: &Site) {
+    let stamp = || fs::read(site.path(&format!("data-{FIRST}/onecopy_stamp"))).unwrap();
+    for _ in 0..2 {
+        let before = stamp();
+        eventually("the stamp changes", || stamp() != before);
+    }
+}
+
+/// Waits until the servers take a frozen agent for gone, so that anyone could attach.
+fn await_silence() {
+    std::thread::sleep(onecopy_protocol::timing::LEASE * 3);
+}
+
+fn export(site: &Site, image: &str) {
+    eventually("it is detached", || {
+        site.cluster.onecopy("volume detach pg").output().status.success()
+    });
+    site.cluster.onecopy("volume export pg").arg(site.cluster.dir().join(image)).ok();
+}
+
+fn import(site: &Site, image: &str, volume: &str) {
+    let image = site.cluster.dir().join(image);
+    site.cluster.onecopy(&format!("volume import {volume}")).arg(image).ok();
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_stranger_is_refused_and_the_frozen_instance_goes_on() {
+    let site = Site::new("1GiB");
+    let mut production = site.set_up("autovacuum = off");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n");
+    site.initdb(STRANGER, "");
+    site.initdb(STRANGER + 1, "onecopy.volume = used");
+    site.cluster.onecopy("volume create used --size 1GiB").ok();
+    Instance::start(&site, STRANGER + 1).end(Signal::INT);
+    site.set(STRANGER + 1, "onecopy.volume = pg");
+
+    let agent = production.child("onecopy-postgres-agent");
+    kill_process(agent, Signal::STOP).unwrap();
+    await_silence();
+    site.assert_refused(STRANGER, &["belongs to another data directory"]);
+    site.assert_refused(STRANGER + 1, &["has used another volume"]);
+    site.adopt(STRANGER + 1);
+    site.assert_refused(STRANGER + 1, &["does not go with this data directory"]);
+    kill_process(agent, Signal::CONT).unwrap();
+    assert_eq!(site.sql("UPDATE t SET n = 2; CHECKPOINT; TABLE t"), "2");
+    assert!(!production.has_ended() && !production.log().contains("reinitializing"));
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_copy_of_a_running_instance_is_refused_and_the_frozen_instance_goes_on() {
+    let site = Site::new("1GiB");
+    let mut production = site.set_up("autovacuum = off");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n");
+    let agent = snapshot(&site, &production, &format!("data-{COPY}"));
+    await_silence();
+    site.assert_refused(COPY, &["is a copy", "onecopy-postgres-agent adopt"]);
+    kill_process(agent, Signal::CONT).unwrap();
+    assert_eq!(site.sql("UPDATE t SET n = 2; TABLE t"), "2");
+
+    // Now it is like a cloned machine that nothing tells from the original, but for its age.
+    site.adopt(COPY);
+    await_new_stamp(&site);
+    kill_process(agent, Signal::STOP).unwrap();
+    await_silence();
+    site.assert_refused(COPY, &[OLDER]);
+    kill_process(agent, Signal::CONT).unwrap();
+    assert_eq!(site.sql("UPDATE t SET n = 3; CHECKPOINT; TABLE t"), "3");
+    assert!(!production.has_ended() && !production.log().contains("reinitializing"));
+    let adopt = format!("onecopy-postgres-agent adopt data-{FIRST}");
+    fails(&mut site.command(&adopt), &["another instance is running"]);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_copy_of_a_stopped_instance_starts_once_it_is_adopted_and_then_the_original_does_not() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n");
+    postgres.end(Signal::INT);
+    site.sh(&format!("cp -a data-{FIRST} data-{COPY}"));
+    site.assert_refused(COPY, &["is a copy", "it last ran at"]);
+    // As on another host with the same paths.
+    site.sh(&format!("mv data-{FIRST} original; cp -a original data-{FIRST}"));
+    site.assert_refused(FIRST, &["is a copy", "another directory of this name"]);
+    site.sh(&format!("rm -r data-{FIRST}; mv original data-{FIRST}"));
+
+    site.adopt(COPY);
+    let moved = Instance::start(&site, COPY);
+    assert_eq!(ok(&mut site.psql(COPY, "db", "TABLE t")), "1");
+    moved.end(Signal::INT);
+    site.assert_refused(FIRST, &[OLDER]);
+    let _moved = Instance::start(&site, COPY);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_directory_that_was_set_back_in_place_is_refused() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n; CHECKPOINT");
+    site.sh("cp -a tablespace older-tablespace");
+    site.sql("INSERT INTO t SELECT generate_series(2, 10000); CHECKPOINT");
+    kill_process(snapshot(&site, &postgres, "older-data"), Signal::CONT).unwrap();
+    site.sql("INSERT INTO t VALUES (0)");
+    await_new_stamp(&site);
+    postgres.end(Signal::QUIT);
+
+    let swap = |one: &str, other: &str| {
+        site.sh(&format!("mkdir x; mv {one}/* x; mv {other}/* {one}; mv x/* {other}; rmdir x"));
+    };
+    for (directory, older, cause) in [
+        (&*format!("data-{FIRST}"), "older-data", OLDER),
+        ("tablespace", "older-tablespace", "not from this data directory's last checkpoint"),
+    ] {
+        swap(directory, older);
+        site.assert_refused(FIRST, &[cause]);
+        swap(directory, older);
+    }
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("SELECT count(*) FROM t"), "10001");
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn an_image_is_restored_with_the_directories_of_its_moment_and_with_no_others() {
+    let site = Site::new("2GiB");
+    site.initdb(FIRST, "autovacuum = off");
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
+    sql(&format!("CREATE TABLESPACE volume LOCATION '{}'", site.path("tablespace").display()));
+    // These take the first 512 extents, whose list is then all zeros and missing from the image.
+    let make = (0..520).map(|n| format!("CREATE TABLE a{n} TABLESPACE volume AS SELECT 1;"));
+    let names = Vec::from_iter((0..520).map(|n| format!("a{n}")));
+    sql(&format!("{}CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n", make.collect::<String>()));
+    sql(&format!("DROP TABLE {}; CREATE EXTENSION onecopy", names.join(",")));
+    eventually("their space is free", || site.stat("used_bytes") <= 1 << 20);
+    postgres.end(Signal::INT);
+    export(&site, "monday");
+    site.sh(&format!("tar cSf monday.tar data-{FIRST} tablespace"));
+
+    let postgres = Instance::start(&site, FIRST);
+    sql("UPDATE t SET n = 2");
+    postgres.end(Signal::QUIT);
+    import(&site, "monday", "restored");
+    site.set(FIRST, "onecopy.volume = restored");
+    site.assert_refused(FIRST, &["has used another volume", "adopt"]);
+    site.adopt(FIRST);
+    site.assert_refused(FIRST, &[OLDER]);
+
+    site.sh(&format!("rm -r data-{FIRST} tablespace; tar xf monday.tar"));
+    site.adopt(FIRST);
+    site.assert_refused(FIRST, &[OLDER]);
+    site.set(FIRST, "onecopy.volume = restored");
+    let mut postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql("TABLE t"), "1");
+    postgres.crash(&site, "onecopy-postgres-agent");
+    assert_eq!(sql("TABLE t"), "1");
+}
