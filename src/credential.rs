@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use onecopy_auth::{Access, Holder, Pass};
 use onecopy_cluster::{ClusterFile, Control, check_volume_name, parse_time};
 use onecopy_wire::{Serial, ServerId};
@@ -23,6 +23,9 @@ pub enum Command {
         /// Its serial, as `credential list` shows it
         #[arg(value_parser = parse_serial)]
         serial: Serial,
+        /// Take the serial on trust, for when the list is lost or out of date
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Make a new authority, and a new credential for each process and for an administrator
     Init,
@@ -89,24 +92,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             let header = ["serial", "holder", "volumes", "expires", "state"];
             global.print(&rows, table(header, header.len(), rows.iter().map(Row::cells)))
         }
-        Command::Revoke { serial } => {
-            let pass = file.authority()?.issued()?.into_iter().find(|pass| pass.serial == serial);
-            let pass = pass.with_context(|| {
-                format!(
-                    "no credential has serial {serial}; see `onecopy credential list`, or copy \
-                     that credential's file into {}",
-                    file.credentials.display()
-                )
-            })?;
-            ensure!(
-                !matches!(pass.holder, Holder::Admin(_))
-                    || file.client_credential()?.serial() != serial,
-                "this command is using {serial}; run `onecopy credential issue admin NAME` first, \
-                 and revoke it with the new one"
-            );
-            Control::new(&file).revoke(serial)?;
-            global.print(&Row::of(&pass, true), format!("Revoked {serial} of {}.", pass.holder))
-        }
+        Command::Revoke { serial, unlisted } => revoke(&file, serial, unlisted, global),
         Command::Init => {
             file.create_credentials()?;
             global.print(&file.credentials, format!("Wrote {}.", file.credentials.display()))
@@ -143,6 +129,28 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
         );
     }
     global.print(&serde_json::json!({ "file": path, "serial": serial, "replaces": replaced }), text)
+}
+
+fn revoke(file: &ClusterFile, serial: Serial, unlisted: bool, global: &Global) -> Result<()> {
+    let issued = if unlisted { Vec::new() } else { file.authority()?.issued()? };
+    let pass = issued.into_iter().find(|pass| pass.serial == serial);
+    ensure!(
+        unlisted || pass.is_some(),
+        "no credential has serial {serial}; see `onecopy credential list`, and if that is out of \
+         date, add --unlisted"
+    );
+    let own = file.client_credential()?;
+    ensure!(
+        own.serial() != serial || !matches!(own.holder(), Holder::Admin(_)),
+        "this command is using {serial}; run `onecopy credential issue admin NAME` first, \
+         and revoke it with the new one"
+    );
+    Control::new(file).revoke(serial)?;
+    let Some(pass) = pass else {
+        let row = serde_json::json!({ "serial": serial.to_string(), "state": "revoked" });
+        return global.print(&row, format!("Revoked {serial}."));
+    };
+    global.print(&Row::of(&pass, true), format!("Revoked {serial} of {}.", pass.holder))
 }
 
 fn issue_token(file: &ClusterFile, global: &Global) -> Result<()> {

@@ -8,8 +8,8 @@ use std::{fs, thread};
 use onecopy_launch::{Port, Process, spawn_tied};
 
 use crate::common::{BINARY, Onecopy, TestCluster, eventually, scratch};
-use crate::issue;
 use crate::trace::{STRACE_OPTIONS, Unsynced};
+use crate::{cluster_with_volumes, command_for, issue};
 
 /// Runs a command in `dir` until it first prints. By then it must have written `expected`, and all
 /// that it wrote must be durable.
@@ -93,6 +93,23 @@ fn a_torn_or_lost_entry_of_the_register_keeps_no_credential_from_being_revoked()
     for serial in serials {
         cluster.onecopy(&format!("credential revoke {serial}")).ok();
     }
+}
+
+#[test]
+fn a_credential_that_an_old_backup_of_the_authority_lacks_can_be_revoked() {
+    let cluster = cluster_with_volumes();
+    let register = cluster.file().credentials.join("issued.crt");
+    let (backup, stolen) = (fs::read(&register).unwrap(), cluster.dir().join("stolen.pem"));
+    let (file, serial) = issue(&cluster, "node app --volumes db");
+    fs::rename(file, &stolen).unwrap();
+    fs::write(register, backup).unwrap();
+    command_for(&cluster, &stolen, "read db 0").ok();
+    cluster.onecopy(&format!("credential revoke {serial}")).fails("--unlisted");
+    cluster.onecopy(&format!("credential revoke {serial} --unlisted")).ok();
+    eventually("it is refused", || {
+        let output = command_for(&cluster, &stolen, "read db 0").output();
+        String::from_utf8_lossy(&output.stderr).contains("is revoked")
+    });
 }
 
 #[test]
