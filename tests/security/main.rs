@@ -1,5 +1,6 @@
 //! Credentials, what they allow, and what stays private, on real clusters.
 
+mod budgets;
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;

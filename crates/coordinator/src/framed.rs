@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
+use onecopy_net::{FRAME_PATIENCE, socket};
 use onecopy_wire::frame::{self, FrameError, PREFIX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::seats::Seat;
 
 /// The other side must take a frame in this time.
 const SEND_PATIENCE: Duration = Duration::from_secs(10);
@@ -25,6 +28,9 @@ pub enum Ended {
     Io(#[from] io::Error),
     #[error("no answer in time")]
     Silent(#[from] Elapsed),
+    /// The caller's credential has more than its share of places or of memory.
+    #[error("too many callers use its credential")]
+    Crowded,
     /// One side will not talk to the other, for a reason that a person should read.
     #[error("{0}")]
     Rejected(String),
@@ -46,6 +52,10 @@ pub struct Framed {
     stream: TcpStream,
     channel: Channel,
     received: Vec<u8>,
+    /// A caller's, once it has been let in.
+    seat: Option<Seat>,
+    /// When a caller's unfinished frame must be whole.
+    frame_due: Option<Instant>,
 }
 
 impl Framed {
@@ -64,7 +74,13 @@ impl Framed {
 
     fn new(stream: TcpStream, channel: Channel) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, channel, received: Vec::new() })
+        Ok(Self { stream, channel, received: Vec::new(), seat: None, frame_due: None })
+    }
+
+    /// From now on it is held to a caller's limits.
+    pub fn seat(&mut self, seat: Seat) -> io::Result<()> {
+        self.seat = Some(seat);
+        socket::limit_unsent(&self.stream)
     }
 
     pub async fn shake_hands(&mut self) -> Result<(), Ended> {
@@ -82,9 +98,11 @@ impl Framed {
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
-        let Self { stream, channel, received } = self;
+        let Self { stream, channel, received, seat, frame_due } = self;
         let stream = stream.into_std();
-        async { Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received }) }
+        async move {
+            Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received, seat, frame_due })
+        }
     }
 
     /// The next frame's body. Cancelling this loses nothing.
@@ -92,10 +110,17 @@ impl Framed {
         loop {
             if let Some(length) = frame::body(&self.received, limit)?.map(<[u8]>::len) {
                 self.channel.check_peer()?;
+                self.frame_due = None;
                 let rest = self.received.split_off(PREFIX + length);
                 return Ok(std::mem::replace(&mut self.received, rest).split_off(PREFIX));
             }
-            self.fill().await?;
+            self.hold(0)?;
+            if self.seat.is_some() && !self.received.is_empty() {
+                let due = *self.frame_due.get_or_insert_with(|| Instant::now() + FRAME_PATIENCE);
+                timeout_at(due, self.fill()).await??;
+            } else {
+                self.fill().await?;
+            }
         }
     }
 
@@ -116,7 +141,7 @@ impl Framed {
 
     /// Reads from the socket once. Cancelling this loses nothing.
     async fn fill(&mut self) -> Result<(), Ended> {
-        self.stream.readable().await?;
+        unless_displaced(self.seat.as_ref(), self.stream.readable()).await??;
         let mut wire = [0; 16 << 10];
         match self.stream.try_read(&mut wire) {
             Ok(0) => Err(io::Error::other("it hung up").into()),
@@ -130,7 +155,21 @@ impl Framed {
         let mut wire = Vec::new();
         self.channel.seal(&bytes, &mut wire);
         drop(bytes);
-        Ok(timeout(SEND_PATIENCE, self.stream.write_all(&wire)).await??)
+        // What the socket takes at once is not held, so a crowd cannot stop a caller that keeps up.
+        let sent = self.stream.try_write(&wire).unwrap_or(0);
+        if sent < wire.len() {
+            self.hold(wire.capacity())?;
+            let rest = timeout(SEND_PATIENCE, self.stream.write_all(&wire[sent..]));
+            unless_displaced(self.seat.as_ref(), rest).await???;
+            self.hold(0)?;
+        }
+        Ok(())
+    }
+
+    /// Charges a caller for what it has sent ahead or left unfinished, and for `unsent` bytes.
+    fn hold(&mut self, unsent: usize) -> Result<(), Ended> {
+        let bytes = self.received.capacity() + unsent;
+        self.seat.as_mut().map_or(Ok(()), |seat| seat.hold(bytes))
     }
 
     /// Closes it. If we rejected the other side, it is first told why.
@@ -144,5 +183,18 @@ impl Framed {
             Ok::<_, Ended>(tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await?)
         };
         let _ = timeout(LINGER, explain).await;
+    }
+}
+
+/// A caller loses its place only while it is waited for, so no order stops half-way.
+async fn unless_displaced<T>(
+    seat: Option<&Seat>,
+    wait: impl Future<Output = T>,
+) -> Result<T, Ended> {
+    let Some(seat) = seat else { return Ok(wait.await) };
+    tokio::select! {
+        biased;
+        () = seat.displaced() => Err(Ended::Crowded),
+        outcome = wait => Ok(outcome),
     }
 }

@@ -25,6 +25,7 @@ mod peers;
 mod recovery;
 mod rights;
 mod runs;
+mod seats;
 #[cfg(test)]
 mod sim;
 mod store;

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
+use crate::seats::Seats;
 use crate::{Error, calls, links, peers, rights};
 
 const MAX_CALLERS: u64 = 8192;
@@ -37,8 +38,7 @@ pub async fn accept(
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
-    let seats = Arc::new(Semaphore::new(limit));
-    let door = Door { node, peers, callers, seats, limit };
+    let door = Door { node, peers, callers, seats: Seats::new(limit) };
     let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
         let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
@@ -64,21 +64,20 @@ struct Door {
     /// The runtimes that serve other coordinators, and everyone else.
     peers: Handle,
     callers: Handle,
-    seats: Arc<Semaphore>,
-    limit: usize,
+    seats: Arc<Seats>,
 }
 
 impl Door {
     async fn admit(self, stream: TcpStream, socket: OwnedSemaphorePermit) {
         let Ok(mut framed) = Framed::accepted(stream, &self.node.credential) else { return };
-        let (purpose, seat) = match self.greet(&mut framed).await {
+        let purpose = match self.greet(&mut framed).await {
             Ok(admitted) => admitted,
             Err(ended) => return framed.finish(Err(ended)).await,
         };
         let runtime = if purpose == Purpose::Peer { self.peers } else { self.callers };
         let (node, framed) = (self.node, framed.handed_over());
         runtime.spawn(async move {
-            let _held = (socket, seat);
+            let _held = socket;
             let Ok(mut framed) = framed.await else { return };
             let result = match purpose {
                 Purpose::Peer => peers::serve(&node, &mut framed).await,
@@ -89,29 +88,21 @@ impl Door {
         });
     }
 
-    async fn greet(
-        &self,
-        framed: &mut Framed,
-    ) -> Result<(Purpose, Option<OwnedSemaphorePermit>), Ended> {
+    async fn greet(&self, framed: &mut Framed) -> Result<Purpose, Ended> {
         let hello = async {
             framed.shake_hands().await?;
             framed.body(MAX_HELLO).await
         };
         let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
         rights::check_purpose(&framed.peer().holder, purpose)?;
-        let full = |_| {
-            Ended::Rejected(format!(
-                "it has {} callers already, which is its limit; stop some, or try again",
-                self.limit
-            ))
-        };
-        let seat = (purpose != Purpose::Peer).then(|| Arc::clone(&self.seats).try_acquire_owned());
-        let seat = seat.transpose().map_err(full)?;
+        if purpose != Purpose::Peer {
+            framed.seat(self.seats.take(&framed.peer().holder)?)?;
+        }
         // In this order, since a reign begins after its epoch.
         let leads = self.node.reign.borrow().is_some();
         let epoch = *self.node.machine.epoch.borrow();
         framed.reply(Welcome { panel: self.node.panel.clone(), epoch, leads }).await?;
-        Ok((purpose, seat))
+        Ok(purpose)
     }
 
     fn check(&self, hello: &[u8]) -> Result<Purpose, Ended> {

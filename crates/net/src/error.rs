@@ -61,9 +61,24 @@ pub enum NetError {
     /// The other side does not read what it is sent.
     #[error("the other side has stopped reading, with {0} bytes waiting for it")]
     Stalled(usize),
+    /// A caller began a frame, and did not finish it.
+    #[error("a frame was left unfinished for {:?}", crate::FRAME_PATIENCE)]
+    UnfinishedFrame,
+    /// The callers with one credential have more than this many bytes unread or unfinished.
+    #[error(
+        "the callers with its credential have over {} MiB unread or unfinished; \
+         find what is stalled, or revoke that credential",
+        .0 >> 20
+    )]
+    OverBudget(usize),
 }
 
 impl NetError {
+    /// Whether we ended the connection because the other side did not keep up.
+    pub fn is_stall(&self) -> bool {
+        matches!(self, Self::Stalled(_) | Self::UnfinishedFrame | Self::OverBudget(_))
+    }
+
     /// Whether someone answered, but not as a matching onecopy process would. Unlike an outage,
     /// this needs an operator.
     pub fn is_mismatch(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use onecopy_process::fork;
@@ -17,6 +17,8 @@ use crate::{NetError, clock};
 const BACKLOG: i32 = 4096;
 /// A silent connection is probed this often, so that a vanished caller's place is freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
+/// Without a limit, the kernel keeps up to 4 MiB for each caller that does not read.
+const UNSENT_BYTES: u32 = 256 << 10;
 
 /// Looks up `host:port`, which may block. IPv4 comes first, as servers listen on `0.0.0.0`.
 pub fn look_up(address: &str) -> io::Result<SocketAddr> {
@@ -51,6 +53,11 @@ impl ClosedPort {
         net::listen(&self.0, BACKLOG)?;
         Ok(self.0.into())
     }
+}
+
+/// Bounds the bytes that wait in the kernel for a caller. Those on their way do not count.
+pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
 /// Lets this process open as many files as its hard limit allows, and returns that number.

@@ -1,4 +1,5 @@
 //! Accepts connections, and limits each kind so that none can crowd out a partner or the store.
+//! Within a kind, no credential can crowd out another.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -75,15 +76,23 @@ impl Gate {
         self.knocked |= self.jammed;
     }
 
-    /// Fails if there is no place for one more of this kind.
-    pub fn room_for(&self, remote: Remote, links: &Links<Remote>) -> Result<(), Full> {
+    /// Finds a place of this kind for `link`, which may be that of another that must then go.
+    pub fn room_for(
+        &self,
+        link: LinkId,
+        remote: Remote,
+        links: &Links<Remote>,
+    ) -> Result<Option<LinkId>, Full> {
         let (limit, kind) = match remote {
             Remote::Node => (self.max_nodes, "database nodes"),
             Remote::Tool => (MAX_TOOLS, "connections from tools"),
             Remote::Lister => (MAX_LISTERS, "connections that list a node's volumes"),
-            Remote::Stranger | Remote::Partner(_) => return Ok(()),
+            Remote::Stranger | Remote::Partner(_) => return Ok(None),
         };
-        if links.tagged(remote).count() < limit { Ok(()) } else { Err(Full { limit, kind }) }
+        if links.tagged(remote).count() < limit {
+            return Ok(None);
+        }
+        links.gives_way(link, remote).map(Some).ok_or(Full { limit, kind })
     }
 
     /// Where a link came from, if it is one of the latest. Its socket may be gone by now.

@@ -8,7 +8,7 @@ use onecopy_auth::{Holder, Stream};
 use onecopy_cluster::messages::{FromLink, Hello, MAX_REPLY, Purpose, Reply, VERSION};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, Role};
 use onecopy_wire::frame::framed;
-use onecopy_wire::{ClusterId, ShardId, frame};
+use onecopy_wire::{ClusterId, ServerId, ShardId, frame};
 
 use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
 
@@ -121,15 +121,18 @@ fn a_crowd_is_turned_away_and_the_coordinators_still_reach_each_other() {
     let server = Watcher::new(&cluster.file, Interest::Everything);
     let link = |_| start_link(&cluster.file, Interest::Everything, drop);
     let crowd: Vec<_> = (0..24).map(link).collect();
+    let credential = cluster.file.credential_of(Role::Server(ServerId(0))).unwrap();
+    let one_more = Control::with_credential(&cluster.file, credential);
     let full = || {
-        let mut problems = cluster.control.coordinators().into_iter().map(|it| it.problem);
+        let mut problems = one_more.coordinators().into_iter().map(|it| it.problem);
         problems.all(|it| it.is_some_and(|it| it.contains("16 callers already"))).then_some(())
     };
     eventually("every coordinator to be full", full);
+    eventually("another credential to get in", || cluster.control.volumes().ok());
 
     // An election takes new connections.
     cluster.kill(leader);
     assert_eq!(server.swap(takeover(&server.first_entry(ShardId(0)), 1)).revision, 1);
     drop(crowd);
-    eventually("room for a call", || cluster.control.volumes().ok());
+    eventually("room for a call", || one_more.volumes().ok());
 }

@@ -15,7 +15,7 @@ use super::LinkId;
 use crate::NetError;
 
 /// The most bytes that one turn takes from a socket.
-const RECEIVE_BYTES: usize = 256 << 10;
+pub(super) const RECEIVE_BYTES: usize = 256 << 10;
 /// The most memory kept in spare buffers.
 const SPARE_BYTES: usize = 8 << 20;
 /// A buffer that has grown past this is freed after use.
@@ -64,6 +64,16 @@ impl Outbox {
     /// How many bytes wait only for the socket.
     pub fn ready(&self) -> usize {
         self.bytes.len() - self.sent
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity() + self.unsealed.capacity()
+    }
+
+    pub fn shrink(&mut self) {
+        self.bytes.drain(..mem::take(&mut self.sent));
+        self.bytes.shrink_to_fit();
+        self.unsealed.shrink_to_fit();
     }
 
     pub fn push(&mut self, message: &impl Serialize, to_seal: bool, spares: &mut Spares) {
@@ -124,13 +134,15 @@ impl Default for Inbox {
 }
 
 impl Inbox {
-    /// Takes what a link's last turn `left` and, if that holds no whole frame, one read's worth.
+    /// Takes what a link's last turn `left` and, if that holds no whole frame, one read of up to
+    /// `most` bytes.
     pub(super) fn fill(
         &mut self,
         socket: &TcpStream,
         channel: Option<&mut Channel>,
         left: &mut Vec<u8>,
         limit: usize,
+        most: usize,
         spares: &mut Spares,
     ) -> Result<(), NetError> {
         self.unread = 0..0;
@@ -138,7 +150,8 @@ impl Inbox {
         if frame::body(left, limit)?.is_none() {
             let room = &mut self.bytes[start..start + RECEIVE_BYTES];
             let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
-            let count = match net::recv(socket, into, RecvFlags::empty()) {
+            let most = most.min(into.len());
+            let count = match net::recv(socket, &mut into[..most], RecvFlags::empty()) {
                 Ok((0, _)) => return Err(NetError::HungUp),
                 Ok((count, _)) => count,
                 Err(Errno::AGAIN | Errno::INTR) => return Ok(()),

@@ -2,6 +2,7 @@
 
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
+use std::time::Duration;
 
 use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
@@ -10,13 +11,16 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
 use super::LinkId;
-use super::buffers::Outbox;
+use super::budget::{Account, Accounts};
+use super::buffers::{Outbox, RECEIVE_BYTES};
 use crate::{NetError, handshake};
 
 /// The most frames that a link delivers in one turn.
 const TURN_FRAMES: usize = 128;
 /// A caller with this much unsent is not read from until it has taken some.
 const PAUSE_BYTES: usize = 256 << 10;
+/// While its credential is throttled, the same, and also the most that one turn reads.
+const THROTTLED_BYTES: usize = 16 << 10;
 /// A caller with this much unsent has stalled. Only answers to earlier requests get it there.
 const CALLER_STALL_BYTES: usize = 32 << 20;
 /// The same for links that are always read from.
@@ -46,6 +50,15 @@ pub(super) struct Link<T> {
     /// The other side is a node or a tool that dialled us. Only such a link is ever paused. Its
     /// other end never is, so two processes cannot wait for each other.
     pub is_caller: bool,
+    /// A caller's buffers count towards its credential's, until the link ends.
+    pub account: Option<Account>,
+    pub charged: usize,
+    /// Its account was over its first limit when its last turn began.
+    pub is_throttled: bool,
+    /// How long its present frame has been unfinished.
+    pub frame_wait: Duration,
+    /// How long its socket has taken nothing.
+    pub reader_wait: Duration,
     /// It was accepted, and has had no greeting yet.
     pub awaits_greeting: bool,
     pub turn_frames: usize,
@@ -73,6 +86,11 @@ impl<T> Link<T> {
             channel: None,
             peer: None,
             is_caller: false,
+            account: None,
+            charged: 0,
+            is_throttled: false,
+            frame_wait: Duration::ZERO,
+            reader_wait: Duration::ZERO,
             outbox: Outbox::default(),
             left: Vec::new(),
             send_by: Time::NEVER,
@@ -88,8 +106,12 @@ impl<T> Link<T> {
         Ok(())
     }
 
-    /// Closes the socket.
-    pub fn detach(&mut self, epoll: &OwnedFd) {
+    /// Closes the socket, and frees the buffers.
+    pub fn detach(&mut self, epoll: &OwnedFd, accounts: &mut Accounts) {
+        (self.outbox, self.left) = Default::default();
+        if let Some(account) = self.account.take() {
+            accounts.charge(account, &mut self.charged, 0);
+        }
         if let Some(socket) = self.socket.take() {
             // Closing alone leaves it watched while a child being spawned shares it.
             let _ = epoll::delete(epoll, &socket);
@@ -104,8 +126,22 @@ impl<T> Link<T> {
         if self.is_open() { MAX_FRAME } else { handshake::MAX_FRAME }
     }
 
+    pub fn read_limit(&self) -> usize {
+        if self.is_throttled { THROTTLED_BYTES } else { RECEIVE_BYTES }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        self.outbox.capacity() + self.left.capacity()
+    }
+
+    pub fn shrink_buffers(&mut self) {
+        self.outbox.shrink();
+        self.left.shrink_to_fit();
+    }
+
     pub fn is_paused(&self) -> bool {
-        self.is_caller && self.outbox.len() >= PAUSE_BYTES
+        let most = if self.is_throttled { THROTTLED_BYTES } else { PAUSE_BYTES };
+        self.is_caller && self.outbox.len() >= most
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -4,6 +4,7 @@
 //! what the round produced for a link leaves in one send. A link reports its end once, and reports
 //! nothing after that or after its owner closed it.
 
+mod budget;
 mod buffers;
 mod link;
 mod open;
@@ -16,6 +17,8 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
+use budget::Accounts;
+pub use budget::FRAME_PATIENCE;
 pub use buffers::Inbox;
 use buffers::Spares;
 use link::{Link, Phase};
@@ -68,6 +71,7 @@ pub struct Links<T> {
     waker: Waker,
     resolver: Resolver,
     spares: Spares,
+    accounts: Accounts,
     /// The links that get a turn in this round.
     turns: VecDeque<LinkId>,
     /// The links that get one in the next, without waiting for their sockets.
@@ -112,6 +116,7 @@ impl<T: Copy> Links<T> {
             waker: poller.waker(),
             resolver: Resolver::new(),
             spares: Spares::default(),
+            accounts: Accounts::default(),
             turns: VecDeque::new(),
             next_turns: Vec::new(),
             failed: VecDeque::new(),
@@ -158,7 +163,7 @@ impl<T: Copy> Links<T> {
     pub fn close(&mut self, id: LinkId) {
         self.transmit(id);
         if let Some(mut link) = self.table.remove(id) {
-            link.detach(self.waker.epoll());
+            link.detach(self.waker.epoll(), &mut self.accounts);
         }
     }
 
@@ -175,7 +180,7 @@ impl<T: Copy> Links<T> {
     /// Closes a link's socket, and queues the news for its owner.
     fn fail(&mut self, id: LinkId, error: NetError) {
         if let Some(link) = self.table.live(id) {
-            link.detach(self.waker.epoll());
+            link.detach(self.waker.epoll(), &mut self.accounts);
             link.phase = Phase::Failed(error);
             self.failed.push_back(id);
         }

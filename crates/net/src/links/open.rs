@@ -7,12 +7,13 @@ use onecopy_auth::{Channel, Credential, Holder};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::{Member, ServerId, Time};
 
+use super::budget::Accounts;
 use super::link::{Link, Phase};
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
 use crate::{NetError, clock, handshake, socket};
 
-/// How often the credentials of open links are checked.
-const CHECK_GAP: Duration = Duration::from_millis(250);
+/// How often open links are checked.
+pub(super) const CHECK_GAP: Duration = Duration::from_millis(250);
 
 impl<T: Copy> Links<T> {
     /// Dials `server` at `host:port` and says hello. The outcome is [`LinkEvent::Connected`] or
@@ -113,6 +114,7 @@ impl<T: Copy> Links<T> {
     pub(super) fn shake_hands(
         link: &mut Link<T>,
         credential: &Credential,
+        accounts: &mut Accounts,
         body: &[u8],
     ) -> Result<LinkEvent<'static>, NetError> {
         let peer = link.channel.as_ref().and_then(|channel| channel.peer());
@@ -122,6 +124,10 @@ impl<T: Copy> Links<T> {
             Phase::AwaitingHello => {
                 let caller = handshake::read_hello(body, credential, &peer.holder)?;
                 link.is_caller = !matches!(caller, Caller::Server(_));
+                link.account = link.is_caller.then(|| accounts.of(&peer.holder));
+                if link.is_caller {
+                    link.socket.as_ref().map(socket::limit_unsent).transpose()?;
+                }
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.
                     link.turn_frames = 1;
@@ -139,16 +145,19 @@ impl<T: Copy> Links<T> {
 
     /// Fails a link over what it sent. If that was wrong, the other side is told why.
     pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
-        use NetError::{Auth, Frame, WrongCluster, WrongVersion};
-        if matches!(error, Auth(_) | Frame(_) | WrongVersion(_) | WrongCluster { .. }) {
+        use NetError::{Auth, Frame, UnfinishedFrame, WrongCluster, WrongVersion};
+        if matches!(
+            error,
+            Auth(_) | Frame(_) | UnfinishedFrame | WrongVersion(_) | WrongCluster { .. }
+        ) {
             self.explain(id, &error.to_string());
             self.transmit(id);
         }
         self.fail(id, error);
     }
 
-    /// Ends the links whose other end's credential has since been revoked, or has expired. Call it
-    /// at every tick.
+    /// Ends the links whose other end's credential has since been revoked or has expired, and the
+    /// callers that have stalled. Call it at every tick.
     pub fn check_credentials(&mut self, now: Time) {
         if now < self.next_check {
             return;
@@ -161,6 +170,7 @@ impl<T: Copy> Links<T> {
         for (id, error) in Vec::from_iter(invalid) {
             self.reject(id, error.into());
         }
+        self.expire_stalls();
     }
 
     pub(super) fn expire_handshakes(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::iter;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::link::Phase;
 use super::{Inbox, LinkEvent, LinkId, Links};
@@ -81,10 +82,11 @@ impl<T: Copy> Links<T> {
     fn begin_turn(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<(), NetError> {
         let Some(link) = self.table.live(id) else { return Ok(()) };
         link.queued = false;
-        let limit = link.frame_limit();
+        link.is_throttled = link.account.is_some_and(|it| self.accounts.is_throttled(it));
+        let (limit, most) = (link.frame_limit(), link.read_limit());
         if let Some(socket) = &link.socket {
             let channel = link.channel.as_deref_mut();
-            inbox.fill(socket, channel, &mut link.left, limit, &mut self.spares)?;
+            inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
             inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
@@ -98,12 +100,16 @@ impl<T: Copy> Links<T> {
             _ => return Ok(None),
         }
         let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
+        link.frame_wait = Duration::ZERO;
         let step = match link.phase {
             Phase::Open => {
                 handshake::check_not_dismissed(inbox.body(at.clone()))?;
                 Step::Frame(at)
             }
-            _ => Step::Handshake(Self::shake_hands(link, &self.credential, inbox.body(at))?),
+            _ => {
+                let (credential, accounts) = (&self.credential, &mut self.accounts);
+                Step::Handshake(Self::shake_hands(link, credential, accounts, inbox.body(at))?)
+            }
         };
         Ok(Some((link.tag, step)))
     }
@@ -117,6 +123,7 @@ impl<T: Copy> Links<T> {
             self.transmit(id);
         } else {
             self.queue_if_frames_left(id);
+            self.charge(id);
         }
     }
 

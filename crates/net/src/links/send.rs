@@ -22,6 +22,7 @@ impl<T: Copy> Links<T> {
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
         link.outbox.push(message, link.channel.is_some(), &mut self.spares);
+        let is_blocked = link.blocked;
         if link.is_stalled() {
             let waiting = link.outbox.len();
             self.fail(id, NetError::Stalled(waiting));
@@ -36,6 +37,9 @@ impl<T: Copy> Links<T> {
         } else if link.send_by != Time::ZERO {
             link.send_by = Time::ZERO;
             self.unsent.push(id);
+        }
+        if is_blocked {
+            self.charge(id);
         }
     }
 
@@ -77,11 +81,16 @@ impl<T: Copy> Links<T> {
                 link.channel = None;
             }
         }
+        let waiting = link.outbox.ready();
         let sent = link.outbox.send(socket, &mut self.spares);
         link.blocked = link.outbox.ready() > 0;
+        if link.outbox.ready() < waiting {
+            link.reader_wait = Duration::ZERO;
+        }
         match sent.and_then(|()| link.update_watch(self.waker.epoll())) {
             Ok(()) => self.queue_if_frames_left(id),
             Err(errno) => self.fail(id, errno.into()),
         }
+        self.charge(id);
     }
 }

@@ -30,8 +30,8 @@ impl EventLoop {
     }
 
     fn admit_node(&mut self, link: LinkId, node: NodeId, dial: u64, label: &str) {
-        if let Err(full) = self.gate.room_for(Remote::Node, &self.machine.net.links) {
-            return self.refuse(link, &full);
+        if !self.find_place(link, Remote::Node) {
+            return;
         }
         self.note_reach(Reach::Nodes);
         // The greeting goes first, as the machine may have something to say at once.
@@ -74,10 +74,24 @@ impl EventLoop {
         let links = &mut self.machine.net.links;
         let remote =
             if rights::limits(links, link).is_some() { Remote::Lister } else { Remote::Tool };
-        match self.gate.room_for(remote, links) {
-            Ok(()) => links.welcome(link, self.me, remote),
-            Err(full) => self.refuse(link, &full),
+        if self.find_place(link, remote) {
+            self.machine.net.links.welcome(link, self.me, remote);
         }
+    }
+
+    /// Refuses the caller if there is none.
+    fn find_place(&mut self, link: LinkId, remote: Remote) -> bool {
+        let room = self.gate.room_for(link, remote, &self.machine.net.links);
+        match &room {
+            Ok(None) => {}
+            &Ok(Some(other)) => {
+                let reason = "the server has no place left, and this credential has the most";
+                self.refuse(other, &reason);
+                self.forget(other, remote, &reason);
+            }
+            Err(full) => self.refuse(link, full),
+        }
+        room.is_ok()
     }
 
     fn note_reach(&mut self, reach: Reach) {
@@ -100,7 +114,7 @@ impl EventLoop {
     }
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
-        if error.is_mismatch() || matches!(error, NetError::Stalled(_)) {
+        if error.is_mismatch() || error.is_stall() {
             let at = self.gate.origin(link).map(|it| format!(" at {it}")).unwrap_or_default();
             self.complain(format_args!("the connection with {remote}{at} ended: {error}"));
         }
