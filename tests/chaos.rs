@@ -32,6 +32,16 @@ fn every_promise_holds_through_one_fault_of_each_family() {
 }
 
 #[test]
+fn no_write_lands_late_when_a_dead_nodes_packets_arrive() {
+    let line =
+        "chaos --kinds late-writes --faults 3 --seed 1 --servers 2 --size 24MiB --threads 16";
+    let report = Onecopy::new(&format!("{line} --rate 1000 --dir")).arg(scratch().path()).json();
+    let mut verdicts = report["verdicts"].as_array().unwrap().iter();
+    let verdict = verdicts.find(|it| it["promise"] == "P3 no late write").unwrap();
+    assert!(verdict["examined"].as_str().unwrap().starts_with("3 deaths"), "{verdict}");
+}
+
+#[test]
 fn every_promise_holds_while_servers_drain_restart_stay_away_and_rot() {
     let kinds = "rolling-restart,drain,kill-in-move,stay-away,rot";
     let line =

@@ -2,16 +2,21 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/detour.rs"]
+mod detour;
 
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use common::TestCluster;
+use detour::{BLOCKS, Detour, DoomedWriter};
+use onecopy_launch::Process;
 
-/// Installs the header and one library, builds `source` against them, and tells what it prints.
-fn build_and_run(source: &str, library: &str) -> String {
+/// Installs the header and one library. The command builds `source` against them and runs it.
+fn program(source: &str, library: &str) -> (TestCluster, Command) {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create data --size 1MiB").ok();
     let (root, prefix) = (Path::new(env!("CARGO_MANIFEST_DIR")), cluster.dir().join("prefix"));
@@ -22,11 +27,18 @@ fn build_and_run(source: &str, library: &str) -> String {
     symlink(built, prefix.join("lib").join(library)).unwrap();
 
     let script = r#"cc -std=c11 -Wall -Wextra -Werror "$0" -o program \
-        $(pkg-config --static --cflags --libs onecopy) && ./program "$1" data"#;
+        $(pkg-config --static --cflags --libs onecopy) && exec ./program "$1" data $2"#;
     let mut command = Command::new("sh");
     command.args(["-c", script]).arg(root.join(source)).arg(cluster.file_path());
     command.env("PKG_CONFIG_PATH", "lib/pkgconfig").env("LD_LIBRARY_PATH", "lib");
-    let output = command.current_dir(&prefix).output().unwrap();
+    command.current_dir(&prefix);
+    (cluster, command)
+}
+
+/// Tells what the program prints.
+fn build_and_run(source: &str, library: &str) -> String {
+    let (_cluster, mut command) = program(source, library);
+    let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.is_empty(), "{}: {said}", output.status);
     String::from_utf8(output.stdout).unwrap()
@@ -43,6 +55,28 @@ fn the_tour_runs_with_either_library() {
 #[test]
 fn every_call_works_and_refuses_bad_input() {
     assert_eq!(build_and_run("tests/c/calls.c", "libonecopy.so"), "");
+}
+
+#[test]
+fn a_standby_can_trust_what_it_reads_once_it_has_settled() {
+    DoomedWriter::play_if_asked();
+    for mode in ["pool", "engine"] {
+        let (cluster, mut command) = program("tests/c/standby.c", "libonecopy.so");
+        command.arg(mode).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut standby = Process(command.spawn().unwrap());
+        let mut go = standby.0.stdin.take().unwrap();
+        let mut said = BufReader::new(standby.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(said.next().as_deref(), Some("ready"));
+
+        let detour = Detour::new(&cluster);
+        DoomedWriter::start(&detour.file).die_on(&detour);
+        writeln!(go).unwrap();
+        assert_eq!(said.next().as_deref(), Some("ready"));
+        detour.deliver();
+        writeln!(go).unwrap();
+        assert!(standby.0.wait().unwrap().success());
+        assert_eq!(cluster.total("dropped_writes"), BLOCKS.end);
+    }
 }
 
 #[test]

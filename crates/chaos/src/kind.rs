@@ -45,6 +45,8 @@ pub enum Kind {
     CutFromNodes,
     /// Cut a database node off from everyone
     CutNode,
+    /// Hold back what a database node sends, kill it, and then let that through
+    LateWrites,
     /// Restart a server on an earlier copy of its disk
     OldDisk,
     /// Restart a server on an empty disk
@@ -128,6 +130,7 @@ impl Kind {
                 | CutFromServers
                 | CutFromNodes
                 | CutNode
+                | LateWrites
                 | CutInChange
         )
     }

@@ -12,6 +12,7 @@ use std::{process, thread};
 use anyhow::Result;
 use onecopy_check::record::{Recorder, Subject, Via};
 use onecopy_client::{Client, ClusterFile, Options};
+use onecopy_net::clock;
 use serde::{Deserialize, Serialize};
 
 use crate::load::Load;
@@ -19,6 +20,7 @@ use crate::options::LoadOptions;
 use crate::recorded_volume::RecordedVolume;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(2);
+const SETTLE_PERIOD: Duration = Duration::from_millis(500);
 const FINAL_PASS_THREADS: u64 = 16;
 
 /// What a node is started to do.
@@ -35,10 +37,12 @@ pub struct Task {
 pub fn run(task: &Task) -> Result<()> {
     let cache = task.load.map_or(0, |load| load.cache);
     let options = Options { cache, label: format!("chaos {}", task.name), ..Options::default() };
+    let began = clock::now();
     let client = Client::connect(&ClusterFile::load(&task.cluster_file)?, options)?;
     let writer = rand::random_range(1..=u32::MAX);
     let recorder = Recorder::create(&task.records, &task.name, Some((writer, task.subject)))?;
     let volume = RecordedVolume::new(client.volume_by_id(task.subject.volume)?, recorder, writer);
+    volume.note_settled(began)?;
     match task.load {
         Some(options) => {
             apply(&Load::new(task.subject, volume.volume.blocks())?, options, &volume)?
@@ -60,6 +64,7 @@ fn apply(load: &Load, options: LoadOptions, volume: &RecordedVolume) -> io::Resu
             scope.spawn(|| repeat(&stop, period.unwrap_or_default(), || load.call(volume)));
         }
         scope.spawn(|| repeat(&stop, PROBE_PERIOD, || load.peek(volume)));
+        scope.spawn(|| repeat(&stop, SETTLE_PERIOD, || volume.settle()));
         scope.spawn(|| probe(&probes[0], Load::probe_reads));
         scope.spawn(|| probe(&probes[1], Load::probe_writes));
         let answered = answer_parent(&probes, load.shards());

@@ -48,6 +48,11 @@ impl NodeProcess {
         Ok(kill_process(Pid::from_child(&self.child.0), signal)?)
     }
 
+    /// Waits for the end of a process that was killed, and gives the id that it had.
+    pub fn reap(&mut self) -> io::Result<u32> {
+        self.child.0.wait().map(|_| self.pid())
+    }
+
     /// Waits until each of `nodes` has read and written every shard.
     pub fn await_service(nodes: &[&Self]) -> Result<()> {
         let failed =

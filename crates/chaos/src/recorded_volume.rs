@@ -63,6 +63,17 @@ impl RecordedVolume {
         self.append(block, call, done, outcome)
     }
 
+    /// One that fails promises nothing, and the reads and writes beside it show the fault.
+    pub fn settle(&self) -> Result<()> {
+        let call = clock::now();
+        self.volume.settle().map_or(Ok(()), |()| self.note_settled(call))
+    }
+
+    /// A settle, or the node's start, that began at `call` has just ended.
+    pub fn note_settled(&self, call: Time) -> Result<()> {
+        Ok(self.recorder.lock().append(&Entry::Settled { call, done: clock::now() })?)
+    }
+
     /// Marks the record as whole.
     pub fn finish(self) -> Result<()> {
         Ok(self.recorder.into_inner().append(&Entry::Finished)?)

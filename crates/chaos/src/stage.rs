@@ -113,6 +113,12 @@ impl Stage {
             };
             pid.map(|pid| self.recorder.append(&Entry::Killed { pid, at })).transpose()?;
         }
+        for &party in parties {
+            if let Party::Node(index) = party {
+                let pid = self.nodes[index].reap()?;
+                self.recorder.append(&Entry::Reaped { pid, at: clock::now() })?;
+            }
+        }
         Ok(())
     }
 

@@ -86,6 +86,7 @@ impl<'a> Injection<'a> {
             Kind::CutFromServers => self.cut(&[server], between(&[server], &servers)),
             Kind::CutFromNodes => self.cut(&[server], between(&[server], &nodes)),
             Kind::CutNode => self.cut(&[node], between(&[node], &everyone)),
+            Kind::LateWrites => self.kill_and_deliver(routes(&[node], &servers)),
             Kind::OldDisk => self.old_disk(self.server, Kind::Kill),
             Kind::OldLeaderDisk => self.old_disk(self.stage.leader, Kind::KillLeader),
             Kind::EmptyDisk => self.empty_disk(self.server),
@@ -191,6 +192,18 @@ impl<'a> Injection<'a> {
         let endured = self.endure(victims);
         self.stage.network.cut(Vec::new());
         endured
+    }
+
+    /// The node's last writes arrive after the others have written and read their blocks.
+    fn kill_and_deliver(&mut self, routes: Vec<Route>) -> Result<()> {
+        let victim = [self.node];
+        self.stage.network.cut(routes);
+        sleep(Duration::from_millis(50));
+        let killed = self.stage.kill(&victim);
+        sleep(PAST_A_LEASE.mul_f64(2.0 * self.chance));
+        self.stage.network.cut(Vec::new());
+        killed?;
+        self.endure(&victim).and(self.stage.revive(&victim))
     }
 
     fn empty_disk(&mut self, role: Role) -> Result<()> {
