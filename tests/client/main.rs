@@ -9,6 +9,7 @@ mod allocator;
 mod bad_input;
 mod calls;
 mod faults;
+mod forks;
 mod futures;
 mod order;
 mod queue;

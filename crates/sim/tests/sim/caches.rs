@@ -1,10 +1,13 @@
 //! The cache tiers on a healthy cluster, and under overload.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::server::{Population, Sharing};
-use onecopy_sim::Sim;
+use onecopy_protocol::timing::LEASE;
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Verdict, ms};
+use onecopy_sim::{Promise, Sim, ensure};
 use onecopy_wire::session::{Placement, Source};
 
+use crate::guards::needs;
 use crate::script::*;
 
 const SHARINGS: [Sharing; 5] =
@@ -114,6 +117,19 @@ fn a_slow_read_of_a_volume_deleted_meanwhile_caches_nothing_old() -> Verdict {
     sim.wait(read)?;
     assert_eq!(sim.holders(BLOCK)?, []);
     sim.finish()
+}
+
+#[test]
+fn a_node_cut_from_the_coordinators_keeps_a_deleted_volumes_frames_for_one_lease_at_most() {
+    needs(Guard::DeletionPrecedesLease, Promise::Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Fault::Cut(Host::Coordinators, Host::Node(0)), Fault::DeleteVolume(1)])?;
+        sim.run_for(LEASE)?;
+        let holders = sim.holders(BLOCK)?;
+        ensure(holders.is_empty(), Promise::Fresh, || format!("{holders:?} can still read it"))?;
+        sim.finish()
+    });
 }
 
 #[test]
