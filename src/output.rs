@@ -57,11 +57,11 @@ pub fn size(blocks: u64) -> String {
     ByteSize(blocks * BLOCK_SIZE as u64).to_string()
 }
 
-/// A version as the number that `--if-version` takes, and what it means.
+/// A version as the number that `--if-version` takes.
 pub fn version(version: Version) -> String {
     match version {
         Version::ZERO => "0 (never written)".into(),
-        _ => format!("{} (write {} of term {})", version.0, version.sequence(), version.term()),
+        _ => version.to_string(),
     }
 }
 

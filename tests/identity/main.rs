@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod last_term;
 mod servers;
 
 use std::sync::atomic::{AtomicBool, Ordering};

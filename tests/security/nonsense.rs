@@ -12,8 +12,7 @@ use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
 use onecopy_wire::{
-    BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, Version,
-    ZERO_BLOCK,
+    BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, ZERO_BLOCK,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -29,7 +28,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
     let volume = map.volumes.named(volume).unwrap().id;
     let (addr, token, bytes) = (BlockAddr::new(volume, 0), Token(1), Some(Bytes(&ZERO_BLOCK)));
     let (shard, term) = (map.locate(addr).shard, map.locate(addr).term);
-    let version = Version::start_of(term).next();
+    let version = map.locate(addr).start.next();
     let write = |content| Write {
         number: 5,
         confirmed_below: 2,

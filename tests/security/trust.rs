@@ -93,7 +93,7 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     assert_eq!(terms(&Control::new(&file).map().unwrap().shards), terms(&before));
 
     for (shard, entry) in (0..).map(ShardId).zip(&before) {
-        let seen = Version(Version::start_of(entry.term).0 + 1_000_000);
+        let seen = Version(entry.start.0 + 1_000_000);
         readers[0].send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
     }
     readers[0].send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
@@ -120,7 +120,7 @@ fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
 
     let mut witness = RawNode::connect(&file, "db");
     let ShardEntry { shard, term, .. } = *witness.map.locate(witness.addr);
-    let seen = Version(Version::start_of(before[shard.0 as usize].term).0 + 1_000_000);
+    let seen = Version(before[shard.0 as usize].start.0 + 1_000_000);
     witness.wire.send(&ToServer::Witness { shard, term, seen });
     witness.sync();
     assert!(reader.read(0).unwrap_err().to_string().contains("missing acknowledged writes"));

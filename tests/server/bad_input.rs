@@ -115,11 +115,11 @@ fn well_formed_nonsense_is_answered_or_ignored() {
     }
 
     let mut wire = Wire::open(cluster.file(), FIRST, node(1, 1));
-    wire.send(&ToServer::Left(shard, SessionId(u32::MAX)));
-    wire.send(&ToServer::Witness { shard, term: Term(u32::MAX), seen: version });
+    wire.send(&ToServer::Left(shard, SessionId(u64::MAX)));
+    wire.send(&ToServer::Witness { shard, term: Term(u64::MAX), seen: version });
     wire.send(&ToServer::CannotReach(ServerId(u32::MAX)));
     wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
-    let (term, action) = (Term(u32::MAX), Action::Reclaim { version, checksum: UNREAD });
+    let (term, action) = (Term(u64::MAX), Action::Reclaim { version, checksum: UNREAD });
     wire.send(&ToServer::Request(Request {
         id: 1,
         addr,

@@ -99,7 +99,7 @@ pub(crate) fn accepted_terms(log: &[(Time, CopyEvent)], killed: Time) -> Vec<(Le
     let mut ended = Vec::new();
     for &(now, event) in log {
         if let CopyEvent::Accepts(shard, term, _) = event {
-            let earlier = current.insert(shard, LeaseKey { shard, epoch: term.0 });
+            let earlier = current.insert(shard, LeaseKey { shard, epoch: term.0 as u32 });
             ended.extend(earlier.map(|key| (key, now)));
         }
     }

@@ -88,7 +88,7 @@ impl Host {
     }
 
     fn accept(&mut self, term: u32) -> &mut Self {
-        self.logs[NODE].record(CopyEvent::Accepts(LEASE.shard, Term(term), Some(PRIMARY)));
+        self.logs[NODE].record(CopyEvent::Accepts(LEASE.shard, Term(term.into()), Some(PRIMARY)));
         self
     }
 

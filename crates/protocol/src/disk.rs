@@ -5,7 +5,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
 use onecopy_wire::{
-    BlockAddr, Bytes, Checksum, Content, ShardId, UNREAD, Version, VolumeId, ZERO_BLOCK,
+    BlockAddr, Bytes, Checksum, Content, ShardId, Term, UNREAD, Version, VolumeId, ZERO_BLOCK,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub struct Ticket(pub u64);
 pub struct ShardState {
     /// The last write or mark.
     pub position: Version,
+    /// That of the last mark.
+    #[serde(skip)]
+    pub term: Term,
     /// Whether the disk holds every write up to the position.
     pub complete: bool,
     /// See [`Receipts`].
@@ -36,8 +39,8 @@ impl ShardState {
         match record {
             Record::Write { id, version, .. } => self.note_write(*id, *version),
             Record::Copy { .. } => {}
-            Record::Mark { position, complete, receipts } => {
-                (self.position, self.complete) = (*position, *complete);
+            Record::Mark { position, term, complete, receipts } => {
+                (self.position, self.term, self.complete) = (*position, *term, *complete);
                 if let Some(receipts) = receipts {
                     self.receipts = receipts.clone();
                 }
@@ -48,12 +51,13 @@ impl ShardState {
     /// Whether it holds a term that `entry` has not reached. The coordinators have then forgotten
     /// that term, and would hand out its versions again.
     pub fn is_ahead_of(&self, entry: &ShardEntry) -> bool {
-        self.position.term() > entry.term
+        self.term > entry.term
     }
 
     /// The record that changes only the receipts.
     pub fn mark_with(&self, receipts: Receipts) -> Record<'static> {
-        Record::Mark { position: self.position, complete: self.complete, receipts: Some(receipts) }
+        let Self { position, term, complete, .. } = *self;
+        Record::Mark { position, term, complete, receipts: Some(receipts) }
     }
 
     /// The position, if the copy is complete.

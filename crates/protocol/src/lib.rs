@@ -15,3 +15,4 @@ mod prefetch;
 pub mod runs;
 pub mod server;
 pub mod timing;
+pub mod versions;

@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::former::Former;
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
-use onecopy_wire::{Member, Serial, ServerId, ShardId, Term, Version};
+use onecopy_wire::{Member, Serial, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
@@ -20,6 +20,7 @@ pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map
 pub use self::servers::NewServer;
 pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 use crate::guard::Guard;
+use crate::versions;
 
 /// How many results are kept for operators who lost their answer and ask again.
 pub const RECEIPTS: usize = 1024;
@@ -198,7 +199,7 @@ impl MapState {
                 let is_lost =
                     [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
                 if !is_lost && admits(entry, primary, mirror, position) {
-                    set_members(entry, primary, mirror, unix_seconds);
+                    set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);
                 }
             }
@@ -277,12 +278,20 @@ fn admits(entry: &ShardEntry, primary: Member, mirror: Option<Member>, position:
     let is_behind = Guard::BehindDiskRefuses.holds() && position < entry.floor;
     entry.home.contains(&primary.server)
         && mirror_fits
-        && (entry.primary == Some(primary) || !is_behind && entry.term < Term::MAX)
+        && (entry.primary == Some(primary) || !is_behind)
 }
 
-fn set_members(entry: &mut ShardEntry, primary: Member, mirror: Option<Member>, unix_seconds: u64) {
+/// `position` is how far the shard is known to have got, beyond what the entry says.
+fn set_members(
+    entry: &mut ShardEntry,
+    primary: Member,
+    mirror: Option<Member>,
+    position: Version,
+    unix_seconds: u64,
+) {
     if entry.primary != Some(primary) {
         entry.term.0 += 1;
+        entry.start = versions::next_start(entry, position);
     }
     if let Some(arrived) = entry.newcomer.take_if(|id| mirror.is_some_and(|it| it.server == *id)) {
         entry.former.push_front(std::mem::replace(&mut entry.home[1], arrived));

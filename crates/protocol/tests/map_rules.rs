@@ -299,7 +299,7 @@ fn the_only_copy_is_given_up_only_when_an_operator_accepts_that() {
         lose(&mut state, action);
         let after = entry(&state);
         assert_eq!(after.primary, Some(Member { incarnation: NOBODY, ..heir }));
-        assert_eq!((after.term, after.loss_accepted_below), (Term(2), Term(2)));
+        assert_eq!((after.term, after.loss_accepted_below), (Term(2), after.start));
         assert_eq!(swap(&mut state, heir, None).unwrap().term, Term(3));
     }
 }

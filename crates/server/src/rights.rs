@@ -13,6 +13,7 @@ use onecopy_wire::{LogicalTime, Version, VolumeId};
 use crate::network::Remote;
 
 /// What becomes of a message.
+#[expect(clippy::large_enum_variant, reason = "a box would let refusals make the server allocate")]
 pub enum Ruling {
     /// The machine gets it, perhaps with less in it.
     Pass,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::node::NodeSettings;
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::block::STRIPE_BLOCKS;
-use onecopy_wire::{BlockAddr, ServerId, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
 
 use crate::dice::{Dice, ms, us};
 use crate::timeline::Host;
@@ -23,6 +23,8 @@ pub struct Config {
     pub engines: usize,
     /// Each shard's two servers.
     pub homes: Vec<[ServerId; 2]>,
+    /// Every shard's versions are past this.
+    pub first_version: Version,
     /// For each volume, whether its victim cache is on.
     pub volumes: Vec<bool>,
     /// Frames in each node.
@@ -63,6 +65,7 @@ impl Default for Config {
             nodes: 3,
             engines: 0,
             homes: vec![[ServerId(0), ServerId(1)]],
+            first_version: Version::ZERO,
             volumes: vec![true],
             cache_blocks: 4,
             ram_blocks: 8,
@@ -111,6 +114,7 @@ impl Config {
             nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),
             engines: 0,
             homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| home(dice)).collect(),
+            first_version: Version::ZERO,
             volumes: dice.pick(&[&[true][..], &[true], &[true, false], &[false]]).to_vec(),
             cache_blocks: dice.pick(&[0, 1, 1, 2, 2, 4, 16, 64]),
             ram_blocks: dice.pick(&[0, 1, 2, 4, 4, 16, 64]),

@@ -48,6 +48,9 @@ pub enum Failure {
     /// The node's credential does not name the volume.
     #[error("this node's credential does not name the volume; see `onecopy credential issue`")]
     Forbidden,
+    /// The shard has no version left for a write.
+    #[error("the block's shard has used every 64-bit version; copy the volumes to a new cluster")]
+    OutOfVersions,
     /// The node's credential lets it read only.
     #[error("this node's credential is read-only; see `onecopy credential issue`")]
     ReadOnly,

@@ -46,11 +46,11 @@ id!(
 );
 id!(
     /// Counts a shard's primaries. Zero until the shard has had one.
-    Term(u32), "{}"
+    Term(u64), "{}"
 );
 id!(
     /// One node's leased hold on one shard. Unique within a server's incarnation.
-    SessionId(u32), "{}"
+    SessionId(u64), "{}"
 );
 id!(
     /// Names one cached copy: a grant to a node, or a stay in storage RAM. Never reused.
@@ -67,11 +67,6 @@ impl VolumeId {
     pub const MAX: Self = Self((1 << 24) - 1);
 }
 
-impl Term {
-    /// The highest term that fits a version.
-    pub const MAX: Self = Self((1 << (64 - Version::SEQUENCE_BITS)) - 1);
-}
-
 /// A server's process, as the in-sync set names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
@@ -81,41 +76,25 @@ pub struct Member {
     pub incarnation: Incarnation,
 }
 
-/// A place in a shard's history: the term, then the sequence within it. Never reused.
+/// A place in a shard's history. It rises by one with each write and by more with each term, and is
+/// never reused.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
 impl Version {
-    const SEQUENCE_BITS: u32 = 44;
-
     /// The version of a block that was never written.
     pub const ZERO: Self = Self(0);
-
-    /// Where a term starts. Its first write follows this.
-    pub const fn start_of(term: Term) -> Self {
-        Self((term.0 as u64) << Self::SEQUENCE_BITS)
-    }
-
-    /// The term of the primary that ordered this write.
-    pub const fn term(self) -> Term {
-        Term((self.0 >> Self::SEQUENCE_BITS) as u32)
-    }
-
-    /// The write's number within its term.
-    pub const fn sequence(self) -> u64 {
-        self.0 & ((1 << Self::SEQUENCE_BITS) - 1)
-    }
 
     /// The following version.
     #[must_use]
     pub const fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.checked_add(1).expect("a primary orders no write near the end"))
     }
 }
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.term(), self.sequence())
+        self.0.fmt(f)
     }
 }
 

@@ -19,6 +19,9 @@ pub struct ShardEntry {
     pub revision: u64,
     /// Rises when another process becomes primary.
     pub term: Term,
+    /// The term's versions are past this, and those of earlier terms are not. Its primary may start
+    /// later still.
+    pub start: Version,
     /// The servers that store it. The first leads when both are well.
     pub home: [ServerId; 2],
     /// The server that is to take the place of `home[1]`, once `home[0]` has brought it in sync.
@@ -31,9 +34,9 @@ pub struct ShardEntry {
     pub mirror: Option<Member>,
     /// A committed position. A disk that is behind it has lost writes, and may not lead.
     pub floor: Version,
-    /// An operator accepted the loss of writes from terms below this. While it equals `term`, the
-    /// primary's server may lead with whatever its disk holds.
-    pub loss_accepted_below: Term,
+    /// An operator accepted the loss of writes below this. While it equals `start`, the primary's
+    /// server may lead with whatever its disk holds.
+    pub loss_accepted_below: Version,
     /// The cluster's newest attachment when the entry was made. A new primary answers nothing until
     /// it knows that revision of the volumes.
     pub generation: u64,
@@ -48,6 +51,7 @@ impl ShardEntry {
             shard,
             revision: 0,
             term: Term(0),
+            start: Version::ZERO,
             home,
             newcomer: None,
             former: Former::default(),
@@ -55,7 +59,7 @@ impl ShardEntry {
             primary: None,
             mirror: None,
             floor: Version::ZERO,
-            loss_accepted_below: Term(0),
+            loss_accepted_below: Version::ZERO,
             unprotected_since: None,
         }
     }

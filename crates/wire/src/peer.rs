@@ -143,6 +143,8 @@ pub enum Record<'a> {
     Mark {
         /// The new position, even if lower.
         position: Version,
+        /// The term in which it was set.
+        term: Term,
         /// Whether the disk holds every write up to the position.
         complete: bool,
         /// Replaces the receipts, if given.

@@ -55,16 +55,27 @@ fn shard(old: &old::ShardEntry) -> ShardEntry {
     ShardEntry {
         shard: ShardId(old.shard),
         revision: old.revision,
-        term: Term(old.term),
+        term: Term(old.term.into()),
+        start: start_of(old.term),
         home: old.home.map(ServerId),
         newcomer: old.newcomer.map(ServerId),
         former: Default::default(),
         primary: old.primary.map(member),
         mirror: old.mirror.map(member),
         floor: Version(old.floor),
-        loss_accepted_below: Term(old.loss_accepted_below),
+        loss_accepted_below: start_of(old.loss_accepted_below),
         generation: old.generation,
         unprotected_since: old.unprotected_since,
+    }
+}
+
+/// A version had its term in the top 20 bits. An accepted loss could still raise the last term that
+/// fits, and the next versions must then be past whatever that one had ordered.
+fn start_of(term: u32) -> Version {
+    const LAST: u64 = (1 << 20) - 1;
+    match u64::from(term) {
+        term @ ..=LAST => Version(term << 44),
+        term => Version((LAST << 44) + (1 << 36) + term),
     }
 }
 

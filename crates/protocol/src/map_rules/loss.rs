@@ -5,6 +5,7 @@ use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{MapState, Refusal, set_members};
+use crate::versions;
 
 /// An incarnation that no process has. It stands in the map for whichever run leads next.
 pub const NOBODY: Incarnation = Incarnation(u64::MAX);
@@ -51,7 +52,7 @@ impl MapState {
             self.lost.extend(entry.in_sync().filter(|member| member.server == server));
             let survivor = entry.in_sync().find(|member| member.server != server);
             match survivor {
-                Some(survivor) => set_members(entry, survivor, None, unix_seconds),
+                Some(survivor) => set_members(entry, survivor, None, Version::ZERO, unix_seconds),
                 None if accept_loss => start_over(entry, entry.partner_of(server), unix_seconds),
                 None => continue,
             }
@@ -80,7 +81,8 @@ impl MapState {
 fn start_over(entry: &mut ShardEntry, server: ServerId, unix_seconds: u64) {
     // The term must rise even if the same placeholder is already there.
     entry.primary = None;
-    set_members(entry, Member { server, incarnation: NOBODY }, None, unix_seconds);
+    let lost = versions::past_loss(entry.start.max(entry.floor));
+    set_members(entry, Member { server, incarnation: NOBODY }, None, lost, unix_seconds);
     entry.floor = Version::ZERO;
-    entry.loss_accepted_below = entry.term;
+    entry.loss_accepted_below = entry.start;
 }

@@ -127,7 +127,8 @@ impl<F: Frames + ?Sized> Node<F> {
         let session = shard.session.take()?;
         let key = shard.lease_key();
         shard.ended = Some(session.id);
-        shard.epoch += 1;
+        // It comes round long after the frames that it hid were freed.
+        shard.epoch = shard.epoch.wrapping_add(1);
         self.frames.set_lease(shard.lease_key(), Time::ZERO);
         io.net.observe(CopyEvent::Lease(key, Time::ZERO));
         self.sweep.hide(&mut shard.hidden, std::mem::take(&mut shard.held), io.now);

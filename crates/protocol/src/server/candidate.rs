@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
+use onecopy_wire::Member;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::Stance;
-use onecopy_wire::{Member, Term};
 
 use super::Server;
 use super::fence::Witnesses;
@@ -14,6 +14,7 @@ use super::torn;
 use crate::disk::Ticket;
 use crate::guard::Guard;
 use crate::timing::SUSPECT;
+use crate::versions;
 
 /// How long a new shard waits for the server that should lead it.
 const FORMING_PATIENCE: Duration = Duration::from_secs(3);
@@ -47,10 +48,12 @@ impl Candidate {
         if state.is_ahead_of(entry) {
             return None;
         }
-        if !state.complete && entry.loss_accepted_below == entry.term {
+        if !state.complete && entry.loss_accepted_below == entry.start {
             self.mark = cx.mark_complete(entry.shard);
         }
-        let seen = witnesses.seen_past(position, entry.loss_accepted_below..Term::MAX);
+        // A wilder claim would become the floor, and use the shard's versions up.
+        let possible = entry.loss_accepted_below..versions::past_loss(entry.start.max(position));
+        let seen = witnesses.seen_past(position, possible);
         self.is_behind = Guard::BehindDiskRefuses.holds()
             && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
         if self.is_behind {

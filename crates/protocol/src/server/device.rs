@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::failed_reads::FailedReads;
 use super::host::Cx;
-use crate::disk::Ticket;
+use crate::disk::{ShardState, Ticket};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
 use crate::timing::{DISK_PATIENCE, Stalls};
@@ -207,8 +207,8 @@ impl Cx<'_> {
 
     /// Records that the disk holds all of a shard, up to its present position.
     pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
-        let position = self.disk.state(shard).position;
-        self.stage(shard, &Record::Mark { position, complete: true, receipts: None })
+        let &ShardState { position, term, .. } = self.disk.state(shard);
+        self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
     }
 
     pub fn is_durable(&self, ticket: Ticket) -> bool {

@@ -1,5 +1,6 @@
 //! What a new primary must wait for, so that nothing of the old term can be read any more.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use onecopy_wire::{NodeId, Term, Time, Version};
@@ -100,10 +101,15 @@ impl Witnesses {
         }
     }
 
-    /// A committed version past `position`, from a term in `terms`, if a node has seen one.
-    pub fn seen_past(&self, position: Version, terms: std::ops::Range<Term>) -> Option<Version> {
+    /// The highest version that was seen, unless that may have been in a later term than `term`.
+    pub fn seen_by(&self, term: Term) -> Version {
+        if self.term <= term { self.highest_seen } else { Version::ZERO }
+    }
+
+    /// A committed version past `position`, and `among` these, if a node has seen one.
+    pub fn seen_past(&self, position: Version, among: Range<Version>) -> Option<Version> {
         let seen = self.highest_seen;
-        let counts = Guard::BehindDiskRefuses.holds() && terms.contains(&seen.term());
+        let counts = Guard::BehindDiskRefuses.holds() && among.contains(&seen);
         (counts && seen > position).then_some(seen)
     }
 }

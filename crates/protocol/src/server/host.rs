@@ -96,7 +96,7 @@ impl Host {
     }
 
     pub fn next_session(&mut self) -> SessionId {
-        self.last_session.0 = self.last_session.0.wrapping_add(1);
+        self.last_session.0 += 1;
         self.last_session
     }
 

@@ -34,8 +34,11 @@ impl Leftovers {
             return;
         }
         if state.complete {
-            let mark = Record::Mark { position: state.position, complete: false, receipts: None };
-            cx.stage(entry.shard, &mark);
+            let &ShardState { position, term, .. } = state;
+            cx.stage(
+                entry.shard,
+                &Record::Mark { position, term, complete: false, receipts: None },
+            );
         }
         if entry.former.is_empty() {
             self.regions.entry(entry.shard).or_default();
@@ -68,7 +71,8 @@ impl Leftovers {
         if room > 0 {
             // The state goes last, as it is what shows a restart that there is work left.
             let receipts = Some(Receipts::default());
-            cx.stage(shard, &Record::Mark { position: Version::ZERO, complete: false, receipts });
+            let (position, term) = Default::default();
+            cx.stage(shard, &Record::Mark { position, term, complete: false, receipts });
             first.remove();
             tracing::info!(shard = shard.0, "freed the space of a shard that has moved");
         }

@@ -112,8 +112,8 @@ impl Mirror {
             }
             ToMirror::SyncBegin { attempt, position, receipts, .. } => {
                 self.attempt = attempt;
-                let receipts = Some(receipts);
-                cx.stage(self.shard, &Record::Mark { position, complete: false, receipts });
+                let (term, receipts) = (self.term, Some(receipts));
+                cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
                 self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
             }
             ToMirror::SyncList { region, from } => {

@@ -163,7 +163,7 @@ impl Ledger {
     /// The fast fence leaves a deposed primary its lease, so its RAM may grow old, but only once
     /// every node that it serves refuses its term. The callers' history shows if it serves a new one.
     fn is_shunned(&self, copy: &Copy) -> bool {
-        let (shard, term) = (copy.lease.shard, Term(copy.lease.epoch));
+        let (shard, term) = (copy.lease.shard, Term(copy.lease.epoch.into()));
         let accepted = |holder: &Holder| holder.accepts.get(&shard).copied();
         let served = self.holders[&copy.host].served.values().flatten();
         let mut nodes = served.filter(|it| it.1 == shard).filter_map(|it| self.holders.get(&it.0));

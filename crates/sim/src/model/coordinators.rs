@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Seat, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, VolumeId};
 
 use crate::config::Config;
 use crate::dice::ms;
@@ -44,7 +44,12 @@ pub struct Coordinators {
 
 impl Coordinators {
     pub fn new(config: &Config) -> Self {
-        let unformed = |(shard, &home)| ShardEntry::unformed(ShardId(shard), home);
+        let unformed = |(shard, &home)| ShardEntry {
+            term: Term(config.first_version.0 >> 44),
+            start: config.first_version,
+            loss_accepted_below: config.first_version,
+            ..ShardEntry::unformed(ShardId(shard), home)
+        };
         let shards = (0..).zip(&config.homes).map(unformed).collect();
         let seat =
             |id: usize| (ServerId(id as u32), Seat { address: id.to_string(), ..Seat::default() });

@@ -213,9 +213,9 @@ impl Disk for SimDisk {
                 let cell = Cell::of(version, content);
                 (Record::Copy { addr, version, content: None }, Some((addr, cell)))
             }
-            Record::Mark { position, complete, receipts } => {
+            Record::Mark { position, term, complete, receipts } => {
                 self.applied.retain(|&(of, _), _| complete || of != shard);
-                (Record::Mark { position, complete, receipts }, None)
+                (Record::Mark { position, term, complete, receipts }, None)
             }
         };
         self.stage_cell(shard, record, block)

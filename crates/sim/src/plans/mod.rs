@@ -15,12 +15,15 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use onecopy_wire::session::Placement;
-use onecopy_wire::{BlockAddr, Time};
+use onecopy_wire::{BlockAddr, Time, Version};
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::{Dice, ms};
 use crate::model::coordinators::Coordinators;
 use crate::{Config, Load, Op, Sim};
+
+/// Where release 0.2.0 ran out of terms.
+const LAST_TERM_OF_FORMAT_1: Version = Version(1_048_575 << 44);
 
 /// The kinds of run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +115,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
     }
     if seed >= Plan::FIRST_WITH_MOVES {
         config = config.with_upkeep(dice);
+    }
+    if (seed / 20) % 4 == 3 {
+        config.first_version = LAST_TERM_OF_FORMAT_1;
     }
     let load = Load::draw(dice, &config);
     if trace {

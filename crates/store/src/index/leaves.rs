@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_wire::{Term, Version};
+use onecopy_wire::Version;
 
 use crate::device::Slot;
 use crate::format::{Body, Location, Place, STRIPE};
 
-/// A version packs into 48 bits if its sequence fits this many, and its term the rest.
-const SEQUENCE_BITS: u32 = 36;
 /// Stands for a version that does not pack.
 const WIDE: u64 = (1 << 48) - 1;
 // No block is in a head's slot.
@@ -100,10 +98,7 @@ impl Leaves {
         let packed = self.leaf(leaf)[at];
         let version = match packed.version() {
             WIDE => self.wide[&(leaf, at)],
-            bits => {
-                let start = Version::start_of(Term((bits >> SEQUENCE_BITS) as u32));
-                Version(start.0 + bits % (1 << SEQUENCE_BITS))
-            }
+            bits => Version(bits),
         };
         let body = match packed.slot {
             ZEROS => Body::Zeros,
@@ -137,8 +132,5 @@ impl Leaves {
 }
 
 fn pack(version: Version) -> u64 {
-    if version.sequence() >> SEQUENCE_BITS != 0 {
-        return WIDE;
-    }
-    (u64::from(version.term().0) << SEQUENCE_BITS | version.sequence()).min(WIDE)
+    version.0.min(WIDE)
 }

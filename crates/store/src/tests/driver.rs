@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_protocol::disk::{Disk, Loaded, Ticket};
-use onecopy_wire::{BlockAddr, Term, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::Rng;
 
 use super::medium::Medium;
@@ -181,7 +181,7 @@ impl Driver {
         let addr = BlockAddr::new(VolumeId(volume as u32), rng.random_range(0..blocks) * stride);
         let number = self.fresh_number();
         // Two of these are too wide for the index to pack.
-        let starts = [1, 1, 2, 4095, Term::MAX.0].map(|term| Version::start_of(Term(term)).0);
+        let starts = [1, 1, 2, 4095, 1_048_575].map(|term: u64| term << 44);
         let start = *[&starts[..], &[1 << 40]].concat().get(rng.random_range(0..6)).unwrap();
         let value = (Version(start + number), rng.random_bool(0.9).then_some(number));
         match rng.random_range(0..1000) {

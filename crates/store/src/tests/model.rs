@@ -51,7 +51,10 @@ impl Change {
             }
             Self::Mark(shard, position, complete) => {
                 let receipts = position.0.is_multiple_of(4).then(Default::default);
-                Some(then(shard, &Record::Mark { position, complete, receipts }))
+                Some(then(
+                    shard,
+                    &Record::Mark { position, term: <_>::default(), complete, receipts },
+                ))
             }
             Self::Drop(_) => None,
         }

@@ -30,7 +30,12 @@ impl Stamp {
     fn write(self, store: &mut Store, place: ShardId) -> Ticket {
         store.stage(
             place,
-            &Record::Mark { position: Version(self.0), complete: true, receipts: None },
+            &Record::Mark {
+                position: Version(self.0),
+                term: <_>::default(),
+                complete: true,
+                receipts: None,
+            },
         )
     }
 
@@ -81,7 +86,10 @@ pub fn reconcile(flash: &mut Store, disk: &Store) -> bool {
     tracing::warn!("the flash tier is empty or older than the disk; resyncing from the mirrors");
     for shard in flash.shards().into_iter().filter(|&shard| shard < ROUND) {
         let position = flash.state(shard).position;
-        flash.stage(shard, &Record::Mark { position, complete: false, receipts: None });
+        flash.stage(
+            shard,
+            &Record::Mark { position, term: <_>::default(), complete: false, receipts: None },
+        );
     }
     found.write(flash, REACHED);
     found.write(flash, ROUND);

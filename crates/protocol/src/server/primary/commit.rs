@@ -20,7 +20,7 @@ impl Primary {
             self.tell_witness(cx, position);
         }
         if let Phase::Marking(ticket) = self.phase
-            && self.is_safe(cx, ticket, Version::start_of(self.term))
+            && self.is_safe(cx, ticket, self.start)
         {
             self.phase = Phase::Open;
             self.arrivals.note_opening(cx.host.nodes.advance_time());
@@ -49,13 +49,16 @@ impl Primary {
     }
 
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
-        self.is_stored(cx, ticket, version) && self.is_witnessed(version) && self.is_leased(cx.now)
+        !matches!(self.phase, Phase::Behind(_))
+            && self.is_stored(cx, ticket, version)
+            && self.is_witnessed(version)
+            && self.is_leased(cx.now)
     }
 
     /// The last record that waits for no disk.
     fn last_stored(&self, cx: &Cx<'_>) -> Option<Version> {
         let mark = match self.phase {
-            Phase::Marking(ticket) => Some((ticket, Version::start_of(self.term))),
+            Phase::Marking(ticket) => Some((ticket, self.start)),
             _ => None,
         };
         let records = mark.into_iter().chain(self.log.pending().map(|it| (it.ticket, it.version)));

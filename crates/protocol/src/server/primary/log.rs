@@ -12,9 +12,11 @@ use onecopy_wire::{Block, Bytes, Checksum, Content, LogicalTime, Version};
 
 use crate::disk::Ticket;
 use crate::server::nodes::Caller;
+use crate::versions;
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;
+const _: () = assert!((MAX_PENDING as u64) < versions::LEAST_STEP);
 
 pub(super) struct Pending {
     pub version: Version,

@@ -56,6 +56,7 @@ use super::shard::Stances;
 use crate::copies::LeaseKey;
 use crate::disk::Ticket;
 use crate::guard::Guard;
+use crate::versions;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -76,6 +77,8 @@ pub(super) struct Primary {
     legacy: Legacy,
     /// The disk's position when the term began.
     inherited: Version,
+    /// The version of the term's mark, which its writes follow.
+    start: Version,
     /// Until when it may answer.
     leased_until: Time,
     /// It takes no lease until it knows this revision of the volumes.
@@ -113,13 +116,16 @@ impl Primary {
         warm: Vec<(BlockAddr, u8)>,
     ) -> Self {
         let mirror = |member| Follower::new(member, Version::ZERO, Standing::InSync);
+        let inherited = cx.disk.state(entry.shard).position;
+        let start = versions::first_of(entry, inherited);
         let mut primary = Self {
             shard: entry.shard,
             term: entry.term,
             partner: entry.partner_of(cx.host.me.server),
             phase: Phase::Fenced,
             legacy,
-            inherited: cx.disk.state(entry.shard).position,
+            inherited,
+            start,
             leased_until: Time::ZERO,
             generation: entry.generation,
             vouched: 0,
@@ -130,13 +136,13 @@ impl Primary {
             sessions: FxHashMap::default(),
             holdings: Holdings::default(),
             transits: Transits::default(),
-            log: Log::after(Version::start_of(entry.term)),
+            log: Log::after(start),
             arrivals: Arrivals::default(),
             held: HeldWrites::default(),
             settles: Settles::default(),
             hand_over: HandOver::default(),
             check: Check::new(entry),
-            scrub: Scrub::new(cx, entry.term.0.into()),
+            scrub: Scrub::new(cx, entry.term.0),
             warm,
             floor_reported: None,
             witnessing: Witnessing::default(),
@@ -254,10 +260,11 @@ impl Primary {
         stances: &Stances,
         witnesses: &mut Witnesses,
     ) -> Option<Change> {
-        let earlier_terms = entry.loss_accepted_below..self.term;
+        let earlier_terms = entry.loss_accepted_below..self.start;
         if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
             self.phase = Phase::Behind(seen);
         }
+        self.check_not_set_back(witnesses.seen_by(self.term).max(entry.floor));
         self.resend(cx);
         if self.phase != Phase::Fenced {
             witnesses.dismiss(self.term);
@@ -301,7 +308,7 @@ impl Primary {
 
     /// The record that starts the term.
     fn mark(&self) -> Record<'static> {
-        Record::Mark { position: Version::start_of(self.term), complete: true, receipts: None }
+        Record::Mark { position: self.start, term: self.term, complete: true, receipts: None }
     }
 
     /// A position up to which every write has committed.
@@ -320,7 +327,7 @@ impl Primary {
     }
 
     fn lease_key(&self) -> LeaseKey {
-        LeaseKey { shard: self.shard, epoch: self.term.0 }
+        LeaseKey { shard: self.shard, epoch: self.term.0 as u32 }
     }
 }
 

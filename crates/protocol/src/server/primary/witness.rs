@@ -9,10 +9,11 @@ use std::time::Duration;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{ServerId, Time, Version};
 
-use super::Primary;
+use super::{Phase, Primary};
 use crate::guard::Guard;
 use crate::server::host::Cx;
 use crate::timing::TICK;
+use crate::versions;
 
 /// How long a commit waits for a witness.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -67,6 +68,9 @@ impl Primary {
 
     /// A partner, or else the coordinators, have heard of `position`.
     pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Option<ServerId>, position: Version) {
+        if self.check_not_set_back(position) {
+            return;
+        }
         let it = &mut self.witnessing;
         if position <= it.heard {
             return;
@@ -76,6 +80,17 @@ impl Primary {
         it.waiting_since = (position < it.told).then_some(cx.now);
         cx.host.review_due |= it.needs_coordinators;
         self.commit_durable(cx);
+    }
+
+    /// Stops serving if this term has `reached` a write that this process never ordered: its
+    /// machine was set back together with its memory. Says whether it was.
+    pub(super) fn check_not_set_back(&mut self, reached: Version) -> bool {
+        let unordered = self.log.next_version()..versions::past_loss(self.log.committed());
+        let is_set_back = unordered.contains(&reached) && Guard::SetBackPrimaryRefuses.holds();
+        if is_set_back {
+            self.phase = Phase::Behind(reached);
+        }
+        is_set_back
     }
 
     /// Looks further afield while an answer is owed, and in the end goes on without one.

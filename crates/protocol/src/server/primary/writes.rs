@@ -10,6 +10,7 @@ use crate::disk::Ticket;
 use crate::guard::Guard;
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
+use crate::versions;
 
 impl Primary {
     /// `refusal` is the answer if the block is in no volume.
@@ -69,6 +70,9 @@ impl Primary {
         match write.content {
             // Trimming a thin volume must not fill it with tombstones.
             None if last == Version::ZERO => return Some(Reply::Written(last)),
+            _ if self.log.next_version() > versions::LAST => {
+                return Some(Reply::Failed(Failure::OutOfVersions));
+            }
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
             Some(it) if !it.is_intact() => return Some(Reply::Failed(Failure::DamagedInTransit)),
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
