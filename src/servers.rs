@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{Control, Role, ServerEntry, replace_file};
 use onecopy_inspect::{count, name_some};
 use onecopy_wire::ServerId;
@@ -99,18 +99,30 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
     let (control, (ids, names)) = (Control::new(&global.cluster_file()?), servers.named());
     let moving = control.change_servers(None, &ids)?;
-    let mut text = format!("draining {names}, with {} to move", count(moving.len(), "shard"));
-    if wait {
-        remark(&text);
-        while !control.map().map(|map| ids.iter().all(|&id| map.has_retired(id)))? {
-            thread::sleep(POLL);
-        }
-        text = format!(
-            "drained {names}; the cluster no longer needs any process or disk there\n\
-             next: stop the process, erase its directory and revoke its credential"
+    let text = format!("draining {names}, with {} to move", count(moving.len(), "shard"));
+    if !wait {
+        return global.print(&json!({ "moving": moving, "drained": false }), text);
+    }
+    remark(text);
+    let mut map = control.map()?;
+    while !ids.iter().all(|&id| map.has_retired(id)) {
+        thread::sleep(POLL);
+        map = control.map()?;
+    }
+    let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.former.contains(id)));
+    if let Some(shards) = name_some("shard", kept.map(|entry| entry.shard)) {
+        let text = format!("every shard has moved off {names}");
+        global.print(&json!({ "moving": moving, "drained": false }), text)?;
+        bail!(
+            "erase no directory yet: what is left there of {shards} may be needed for lost blocks; \
+             see `onecopy lost-blocks`, and then run this again"
         );
     }
-    global.print(&json!({ "moving": moving, "drained": wait }), text)
+    let text = format!(
+        "drained {names}; the cluster no longer needs any process or disk there\n\
+         next: stop the process, erase its directory and revoke its credential"
+    );
+    global.print(&json!({ "moving": moving, "drained": true }), text)
 }
 
 pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {

@@ -116,12 +116,6 @@ impl Census {
         status.zip(self.account(Some(member), shard)).is_some_and(|(it, copy)| is_sound(it, copy))
     }
 
-    /// Whether `server` answered, and has any of `shard` on its disk, current or not.
-    pub fn stores(&self, server: ServerId, shard: ShardId) -> bool {
-        let status = self.servers.get(&server).and_then(|it| it.as_ref().ok());
-        status.is_some_and(|status| status.shards.iter().any(|it| it.entry.shard == shard))
-    }
-
     /// The primary and the mirror of a shard, if it has both and both answered.
     pub fn pair(&self, entry: &ShardEntry) -> Option<[ServerId; 2]> {
         let answered = |member| self.account(member, entry.shard).and(member);

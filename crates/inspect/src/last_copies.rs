@@ -25,7 +25,9 @@ pub fn last_copies(
             census.account(Some(it), entry.shard).is_some() && !census.is_sound(it, entry.shard)
         };
         let may_mend = entry.in_sync().any(is_damaged)
-            && stopping.iter().any(|&server| census.stores(server, entry.shard));
+            && stopping
+                .iter()
+                .any(|&server| entry.involves(server) || entry.former.contains(server));
         (entry.in_sync().any(is_stopping) || may_mend) && !entry.in_sync().any(remains)
     };
     Ok(census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect())
