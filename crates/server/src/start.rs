@@ -98,12 +98,14 @@ fn tier_options(file: &ClusterFile) -> TierOptions {
         flash: StoreOptions {
             read_latency: file.flash_latency,
             poll: file.poll,
+            scrub_period: file.scrub_period,
             ..StoreOptions::default()
         },
         disk: StoreOptions {
             read_latency: file.disk_latency,
             queue_depth: DISK_QUEUE,
             poll: Duration::ZERO,
+            scrub_period: file.scrub_period,
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     }

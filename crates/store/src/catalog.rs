@@ -1,15 +1,15 @@
 //! What the store holds: published blocks, blocks that are only staged, and the shards' states.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_protocol::disk::{ShardState, Ticket};
+use onecopy_protocol::disk::{ShardState, Ticket, Torn};
 use onecopy_wire::block::STRIPE_BLOCKS;
-use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
-use crate::format::{Entry, Place};
-use crate::index::{Index, addresses};
+use crate::device::Slot;
+use crate::format::{Entry, Place, STRIPE, Stamp, StampKind};
+use crate::index::{Cursor, Index, addresses};
 
 /// A block that is staged but not published.
 #[derive(Clone, Copy)]
@@ -17,6 +17,8 @@ pub struct Staged {
     pub shard: ShardId,
     pub addr: BlockAddr,
     pub place: Place,
+    /// Its slot, unless that is still the one of the version before.
+    pub own_slot: Option<Slot>,
     /// The commit that makes it durable.
     pub commit: u64,
 }
@@ -25,27 +27,39 @@ pub struct Staged {
 pub struct Catalog {
     pub index: Index,
     pub states: BTreeMap<ShardId, ShardState>,
+    pub stamps: BTreeMap<StampKind, Stamp>,
+    /// See [`Entry::Salvaged`].
+    pub is_salvaged: bool,
+    /// As found at the start.
+    pub torn: Vec<(ShardId, Torn)>,
     staged: FxHashMap<Ticket, Staged>,
     last_staged: FxHashMap<(ShardId, BlockAddr), Ticket>,
 }
 
 impl Catalog {
-    pub fn replay(&mut self, entry: Entry<'_>) {
+    /// The writes in `unreadable` are noted as torn.
+    pub fn replay(&mut self, entry: Entry, unreadable: &[(BlockAddr, Version)]) {
         match entry {
-            Entry::Block { shard, addr, place, id } => {
-                self.index.replace(shard, addr, place);
-                if let Some(id) = id {
-                    self.states.entry(shard).or_default().note_write(id, place.version);
+            Entry::Block { shard, addr, place, write } => {
+                let (shard, addr, version) = (shard.id(), BlockAddr(addr), place.version);
+                let replaced = self.index.replace(shard, addr, place).version;
+                if let Some(write) = write {
+                    self.states.entry(shard).or_default().note_write(write.into(), version);
+                    if unreadable.contains(&(addr, version)) {
+                        self.torn.push((shard, Torn { addr, version, replaced }));
+                    }
                 }
             }
-            Entry::State { shard, state } => drop(self.states.insert(shard, state.into_owned())),
+            Entry::State { shard, state } => drop(self.states.insert(shard.id(), (*state).into())),
             Entry::Stripe { shard, first, mut places } => {
-                self.index.swap(shard, first, places.to_mut());
+                self.index.swap(shard.id(), BlockAddr(first), &mut places);
             }
-            Entry::Dropped(volume) => {
-                self.index.drop_volume(volume);
+            Entry::Dropped { volume } => {
+                self.index.drop_volume(VolumeId(volume));
                 while self.index.reap().is_some() {}
             }
+            Entry::Stamp(kind, stamp) => drop(self.stamps.insert(kind, stamp)),
+            Entry::Salvaged(is_salvaged) => self.is_salvaged = is_salvaged,
         }
     }
 
@@ -63,37 +77,60 @@ impl Catalog {
         Some(block)
     }
 
+    /// The block's last place that is still to be published.
+    pub fn staged_place(&self, shard: ShardId, addr: BlockAddr) -> Option<Place> {
+        self.last_staged.get(&(shard, addr)).map(|ticket| self.staged[ticket].place)
+    }
+
     pub fn volumes(&self) -> BTreeSet<VolumeId> {
         self.index.volumes().chain(self.staged.values().map(|block| block.addr.volume())).collect()
     }
 
-    /// Returns the places of the volume's blocks that were only staged.
-    pub fn drop_volume(&mut self, volume: VolumeId) -> impl Iterator<Item = Place> {
+    /// Returns the slots of the volume's blocks that were only staged.
+    pub fn drop_volume(&mut self, volume: VolumeId) -> impl Iterator<Item = Slot> {
         self.index.drop_volume(volume);
         self.last_staged.retain(|(_, addr), _| addr.volume() != volume);
         let dropped = self.staged.extract_if(move |_, block| block.addr.volume() == volume);
-        dropped.map(|(_, block)| block.place)
+        dropped.filter_map(|(_, block)| block.own_slot)
     }
 
-    /// The entry that repeats a stripe, given its published places. The journal is ahead of the
-    /// index, so a staged block takes the place of the published one.
-    pub fn repeat<'a>(
+    /// The entries that repeat all that [`Self::repeat_stripes`] may miss.
+    pub fn preamble(&self) -> impl Iterator<Item = Entry> {
+        let stamps = self.stamps.iter().map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
+        let states = (self.states.iter()).map(|(&shard, state)| Entry::State {
+            shard: shard.into(),
+            state: Box::new(state.into()),
+        });
+        let first_of = |addr: BlockAddr| BlockAddr(addr.stripe() * STRIPE_BLOCKS);
+        let staged = self.last_staged.keys().map(|&(shard, addr)| (shard, first_of(addr)));
+        let staged = BTreeSet::from_iter(staged).into_iter().filter_map(|(shard, first)| {
+            let place = |at| self.index.get(shard, BlockAddr(first.0 + at as u64));
+            self.repeat(shard, first, std::array::from_fn(place))
+        });
+        let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
+        salvaged.into_iter().chain(stamps).chain(states).chain(staged)
+    }
+
+    /// The entries that repeat the index's stripes, from the one at `from` on.
+    pub fn repeat_stripes(&self, from: Cursor) -> impl Iterator<Item = (Cursor, Entry)> {
+        let stripes = self.index.stripes(from);
+        stripes.filter_map(|(at, places)| Some((at, self.repeat(at.shard, at.addr, places)?)))
+    }
+
+    /// The journal is ahead of the index, so a staged block takes the place of the published one.
+    /// Unwritten blocks at either end are left out: whatever unwrote one has its own entry.
+    fn repeat(
         &self,
         shard: ShardId,
         first: BlockAddr,
-        places: &'a mut [Place],
-    ) -> Entry<'a> {
-        for (addr, place) in addresses(first).zip(places.iter_mut()) {
-            if let Some(ticket) = self.last_staged.get(&(shard, addr)) {
-                *place = self.staged[ticket].place;
-            }
+        mut places: [Place; STRIPE],
+    ) -> Option<Entry> {
+        for (addr, place) in addresses(first).zip(&mut places) {
+            *place = self.staged_place(shard, addr).unwrap_or(*place);
         }
-        Entry::Stripe { shard, first, places: Cow::Borrowed(places) }
-    }
-
-    /// The first address of each stripe with a staged block. The index may not have it yet.
-    pub fn staged_stripes(&self) -> BTreeSet<(ShardId, BlockAddr)> {
-        let blocks = self.last_staged.keys();
-        blocks.map(|&(shard, addr)| (shard, BlockAddr(addr.stripe() * STRIPE_BLOCKS))).collect()
+        let from = places.iter().position(|place| !place.is_unwritten())?;
+        let to = places.iter().rposition(|place| !place.is_unwritten())?;
+        let (first, places) = (first.0 + from as u64, places[from..=to].to_vec());
+        Some(Entry::Stripe { shard: shard.into(), first, places })
     }
 }

@@ -5,6 +5,11 @@ use std::path::{Path, PathBuf};
 
 use crate::format::FORMAT_VERSION;
 
+/// The way on from a store that is beyond use. It may still hold the only copy of some blocks.
+const SET_ASIDE: &str = "leave it as it is until `onecopy status` shows every shard served \
+     without this server, since it may hold their last copy; then start the server on an empty \
+     directory, and it copies its shards from their mirrors";
+
 /// Why a store cannot open or go on.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -14,18 +19,25 @@ pub enum StoreError {
     #[error("{path} is already in use by another process; stop that one, or check --data")]
     InUse { path: PathBuf },
     #[error(
-        "{path} has disk format {found}, and this build reads format {FORMAT_VERSION}; \
+        "{path} has disk format {found}, and this build reads formats up to {FORMAT_VERSION}; \
          run the release of onecopy that wrote it"
     )]
     OtherFormat { path: PathBuf, found: u32 },
-    #[error(
-        "{path} is damaged ({what}); move it away and start again, and the server will copy \
-         its shards from their mirrors"
-    )]
+    #[error("{path} is damaged ({what}); {SET_ASIDE}")]
     Damaged { path: PathBuf, what: &'static str },
     #[error(
-        "{path} is empty or older than the flash tier in front of it; mount the right disk there, \
-         or empty the whole data directory, and the server will copy its shards from their mirrors"
+        "reads of {path} keep failing, so nothing in it was changed; check the disk and its \
+         connection, and start again"
+    )]
+    Unsteady { path: PathBuf },
+    #[error(
+        "{path} needs its journal written anew, and its file system has no room for that; \
+         no block has changed, so free {mebibytes} MiB there and start again"
+    )]
+    NoRoom { path: PathBuf, mebibytes: u64 },
+    #[error(
+        "{path} is empty or older than the flash tier in front of it; mount the right disk there. \
+         If that is gone for good, the flash tier is of no use alone, but {SET_ASIDE}"
     )]
     DiskBehindFlash { path: PathBuf },
     #[error("cannot write or sync {path}: {cause}; check the disk before starting again")]
@@ -39,10 +51,16 @@ pub enum Unusable {
     InUse,
     OtherFormat(u32),
     Damaged(&'static str),
+    /// So many reads fail that a failure says nothing of its slot.
+    Unsteady,
+    NoRoom {
+        mebibytes: u64,
+    },
 }
 
 impl Unusable {
-    pub const CUT_SHORT: Self = Self::Damaged("the file is cut short");
+    pub const BROKEN_CHAIN: Self = Self::Damaged("a page of its journal is not what was written");
+    pub const MALFORMED: Self = Self::Damaged("its journal holds an entry that is not understood");
 
     pub fn at(self, path: &Path) -> StoreError {
         let path = path.to_owned();
@@ -51,15 +69,14 @@ impl Unusable {
             Self::InUse => StoreError::InUse { path },
             Self::OtherFormat(found) => StoreError::OtherFormat { path, found },
             Self::Damaged(what) => StoreError::Damaged { path, what },
+            Self::Unsteady => StoreError::Unsteady { path },
+            Self::NoRoom { mebibytes } => StoreError::NoRoom { path, mebibytes },
         }
     }
 }
 
 impl From<io::Error> for Unusable {
     fn from(cause: io::Error) -> Self {
-        match cause.kind() {
-            io::ErrorKind::UnexpectedEof => Self::CUT_SHORT,
-            _ => Self::Io(cause),
-        }
+        Self::Io(cause)
     }
 }

@@ -1,6 +1,8 @@
 //! Faults for tests to inject. A release build has none.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use onecopy_auth::random;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[cfg_attr(not(debug_assertions), allow(dead_code, reason = "only a debug build makes one"))]
@@ -11,6 +13,17 @@ pub enum Fault {
     FailSync,
     /// The store says that it is full.
     Full,
+    /// This many reads in a hundred give an error.
+    FailReads(u64),
+}
+
+/// The file that names the faults of the store at `path`.
+pub fn file_beside(path: &Path) -> PathBuf {
+    path.with_file_name("fault")
+}
+
+pub fn fails_read(file: &Path) -> bool {
+    matches!(injected(file), Some(Fault::FailReads(percent)) if random::number() % 100 < percent)
 }
 
 /// The fault that `file` names now.
@@ -20,7 +33,7 @@ pub fn injected(file: &Path) -> Option<Fault> {
         "hang" => Some(Fault::Hang),
         "fail-sync" => Some(Fault::FailSync),
         "full" => Some(Fault::Full),
-        _ => None,
+        other => other.strip_prefix("fail-reads ")?.parse().ok().map(Fault::FailReads),
     }
 }
 

@@ -3,10 +3,11 @@
 //! One file holds slots of 8 KiB. A block goes to a free slot, a journal says which, and an index
 //! in memory is the journal replayed. `docs/disk-format.md` has the layout. It keeps these true:
 //!
-//! - Nothing that either of the last two commits refers to is overwritten, so a torn commit leaves
-//!   the one before it whole.
-//! - Only the very last commit can be taken for torn. Any other damage is reported: a block reads
-//!   as damaged, and a store with a damaged journal does not open.
+//! - Nothing that a restart may need is overwritten, so a torn commit leaves the one before it whole.
+//! - Only a commit that is not known to be durable can be taken for torn. Any other damage to a block
+//!   makes it read as damaged.
+//! - Every head and journal page has two copies. A store that has lost both opens with what is left,
+//!   and none of its shards is complete.
 //! - After [`Store::open`], the caller's thread never waits for a device, and no call does work
 //!   in proportion to the data stored.
 //! - After a failed write or flush, nothing more is written or reported durable.
@@ -19,11 +20,12 @@ mod device;
 mod error;
 mod fault;
 mod format;
+mod format1;
 mod index;
 mod journal;
 mod reads;
 mod recovery;
-mod replay;
+mod scrub;
 mod slot_set;
 mod space;
 mod store;
@@ -32,7 +34,9 @@ mod tests;
 mod tiers;
 mod workers;
 
-pub use damage::{damage_block, damage_one_in};
+pub use damage::{
+    Findings, Target, damage, damage_block, damage_blocks, damage_one_in, find_damage, offsets_of,
+};
 pub use error::StoreError;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};

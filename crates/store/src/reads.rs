@@ -4,43 +4,100 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use onecopy_protocol::disk::Loaded;
-use onecopy_wire::{Content, Time, crc32c};
+use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time};
 
 use crate::device::{Buffer, Device, Slot};
-use crate::format::Body;
+use crate::format::{Location, Place, Sum};
+use crate::store::Filling;
+
+/// Who asked for a read, and so what its tag means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Owner {
+    Caller,
+    /// A round that moves blocks from flash to the disk.
+    Demotion,
+}
+
+/// What a read is of.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub owner: Owner,
+    pub shard: ShardId,
+    pub addr: BlockAddr,
+    /// As published when it began.
+    pub place: Place,
+}
+
+#[derive(Clone, Copy)]
+enum Failure {
+    Mismatch,
+    Error,
+}
 
 /// A finished read. It owns its bytes, so the store can be used while they are.
 pub struct FinishedRead {
     /// The tag given to [`onecopy_protocol::disk::Disk::read`].
     pub tag: u64,
-    body: Body,
-    /// `None` if there are no bytes, or none intact.
+    pub(crate) request: Request,
     buffer: Option<Box<Buffer>>,
+    failure: Option<Failure>,
     /// The slot that it keeps from being reused, if it goes to the device.
     pub(crate) pinned: Option<Slot>,
     due: Time,
 }
 
 impl FinishedRead {
+    fn new(tag: u64, request: Request) -> Self {
+        Self { tag, request, buffer: None, failure: None, pinned: None, due: Time::NEVER }
+    }
+
     /// What was read.
     pub fn loaded(&self) -> Loaded<'_> {
-        match (self.body, &self.buffer) {
-            (Body::Zeros, _) => Loaded::Zeros,
-            (Body::At(_), Some(buffer)) => Loaded::Data(Content::of(&buffer.0)),
-            (Body::At(_), None) | (Body::Spoiled, _) => Loaded::Damaged,
+        match (self.filling(), self.failure) {
+            (Some(Filling::Bytes(bytes, Sum::Checksum(sum))), _) => {
+                Loaded::Data(Content { checksum: Checksum(sum), bytes: Bytes(bytes) })
+            }
+            (Some(Filling::Bytes(bytes, Sum::Crc(_))), _) => Loaded::Data(Content::of(bytes)),
+            (Some(Filling::Nothing | Filling::Erased), _) => Loaded::Zeros,
+            (None, Some(Failure::Error)) => Loaded::Unreadable,
+            (Some(Filling::Hole { .. }) | None, _) => Loaded::Damaged,
         }
+    }
+
+    /// What would make the same block in another tier. `None` if it has bytes that were not to be had.
+    pub(crate) fn filling(&self) -> Option<Filling<'_>> {
+        let place = self.request.place;
+        match (place.location(), place.flaw) {
+            (None, None) => Some(Filling::Nothing),
+            (None, Some(flaw)) => Some(Filling::Hole { is_lost: flaw.is_lost }),
+            (Some(Location { sum, .. }), _) => {
+                let bytes = self.buffer.as_ref().filter(|_| self.failure.is_none())?;
+                Some(Filling::Bytes(&bytes.0, sum))
+            }
+        }
+    }
+
+    /// Whether the device did not give the bytes that it should have.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failure.is_some()
     }
 
     /// Blocks to fill the buffer.
     pub(crate) fn load(mut self, device: &dyn Device) -> Self {
-        if let (Body::At(location), Some(buffer)) = (self.body, &mut self.buffer) {
-            match device.read(location.slot, buffer) {
-                Ok(()) if crc32c(&buffer.0) == location.checksum => return self,
-                Ok(()) => tracing::warn!(location.slot, "a stored block fails its checksum"),
-                Err(cause) => tracing::warn!(location.slot, %cause, "cannot read a stored block"),
+        let Location { slot, sum } = self.request.place.location().expect("it has bytes");
+        let buffer = self.buffer.as_mut().expect("it was admitted");
+        self.failure = match device.read(slot, buffer) {
+            Ok(()) if sum.matches(&buffer.0) => None,
+            Ok(()) => {
+                tracing::warn!(slot, "a stored block fails its checksum");
+                Some(Failure::Mismatch)
             }
-        }
-        Self { buffer: None, ..self }
+            Err(cause) => {
+                tracing::warn!(slot, %cause, "cannot read a stored block");
+                Some(Failure::Error)
+            }
+        };
+        self
     }
 }
 
@@ -63,20 +120,20 @@ impl Reads {
         Self { floor, depth: depth.max(1), waiting, in_service: 0, loaded, spare: Vec::new() }
     }
 
-    /// Queues a read that needs no device. `bytes` are those of a body that has any.
-    pub fn add_known(&mut self, tag: u64, body: Body, bytes: Option<&Buffer>) {
+    /// Queues a read that needs no device. `bytes` are those of a block that has any.
+    pub fn add_known(&mut self, tag: u64, request: Request, bytes: Option<&Buffer>) {
         let buffer = bytes.map(|bytes| {
             let mut buffer = self.buffer();
             buffer.0 = bytes.0;
             buffer
         });
-        self.waiting.push_back(FinishedRead { tag, body, buffer, pinned: None, due: Time::NEVER });
+        self.waiting.push_back(FinishedRead { buffer, ..FinishedRead::new(tag, request) });
     }
 
     /// Queues a read of `slot`, which the caller has pinned.
-    pub fn add_stored(&mut self, tag: u64, body: Body, slot: Slot) {
-        let pinned = Some(slot);
-        self.waiting.push_back(FinishedRead { tag, body, buffer: None, pinned, due: Time::NEVER });
+    pub fn add_stored(&mut self, tag: u64, request: Request, slot: Slot) {
+        self.waiting
+            .push_back(FinishedRead { pinned: Some(slot), ..FinishedRead::new(tag, request) });
     }
 
     /// Takes waiting reads into service while there is room, up to one that needs the device.

@@ -1,14 +1,57 @@
-//! A set of slots, which takes little memory whether it is dense or sparse.
+//! Sets of slots.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use crate::device::Slot;
+use crate::format::{RING, head_slots};
 
-pub const WORD: Slot = u64::BITS;
+const WORD: Slot = u64::BITS;
 
-/// The words of a bitmap that are not zero.
+/// The slots that a start finds in use, as a plain bitmap. The heads' always are.
+pub struct Used(Vec<u64>);
+
+impl Used {
+    pub fn heads() -> Self {
+        let mut used = Self(Vec::new());
+        (0..RING as u64).flat_map(head_slots).for_each(|slot| _ = used.insert(slot));
+        used
+    }
+
+    /// Says whether it is the slot's first use.
+    pub fn insert(&mut self, slot: Slot) -> bool {
+        let (at, bit) = ((slot / WORD) as usize, 1 << (slot % WORD));
+        if at >= self.0.len() {
+            self.0.resize(at + 1, 0);
+        }
+        let is_first = self.0[at] & bit == 0;
+        self.0[at] |= bit;
+        is_first
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0.get((slot / WORD) as usize).is_some_and(|word| word >> (slot % WORD) & 1 == 1)
+    }
+
+    /// The slot after the highest.
+    pub fn end(&self) -> Slot {
+        let last = self.0.last().expect("the heads are in use");
+        (self.0.len() as Slot - 1) * WORD + (WORD - last.leading_zeros())
+    }
+
+    /// The slots that are not in use, below an `end` that is not before its own.
+    pub fn others_below(mut self, end: Slot) -> SlotSet {
+        self.0.resize(end.div_ceil(WORD) as usize, 0);
+        if let (Some(last), 1..) = (self.0.last_mut(), end % WORD) {
+            *last |= u64::MAX << (end % WORD);
+        }
+        let words = (0..).zip(self.0.iter().map(|word| !word)).filter(|&(_, word)| word != 0);
+        SlotSet { words: words.collect(), len: self.0.iter().map(|word| word.count_zeros()).sum() }
+    }
+}
+
+/// The words of a bitmap that are not zero, which take little memory if it is dense or sparse.
 #[derive(Default)]
 pub struct SlotSet {
     words: BTreeMap<Slot, u64>,
@@ -16,11 +59,6 @@ pub struct SlotSet {
 }
 
 impl SlotSet {
-    pub fn of(bitmap: Vec<u64>) -> Self {
-        let len = bitmap.iter().map(|word| word.count_ones()).sum();
-        Self { words: (0..).zip(bitmap).filter(|&(_, word)| word != 0).collect(), len }
-    }
-
     pub fn len(&self) -> Slot {
         self.len
     }

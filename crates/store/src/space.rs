@@ -7,14 +7,15 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use crate::device::{Buffer, Device, Slot};
-use crate::error::Unusable;
-use crate::format::{HEADS, PAGES_AHEAD};
-use crate::slot_set::{SlotSet, WORD};
+use crate::format::Copies;
+use crate::slot_set::{SlotSet, Used};
 
 /// Free slots that the file keeps for writes on their way.
 pub const RESERVE: u64 = 2048;
 /// The part of it that no block takes, so that the journal can record what frees space.
 const JOURNAL_RESERVE: i64 = 128;
+/// Slots for this many pages are taken at once, which keeps a page's copies as many slots apart.
+const PAGES_AT_ONCE: i64 = 32;
 /// And one more for this many in use, so that the journal can always be rewritten.
 const USED_PER_RESERVED: i64 = 128;
 const GROWTH: Slot = 256;
@@ -59,31 +60,12 @@ pub struct Space {
 }
 
 impl Space {
-    /// The slot that is taken for the journal's next page may lie a little past the file's end.
-    pub fn new(
-        size: Slot,
-        mut holes: Vec<Range<Slot>>,
-        used: impl Iterator<Item = Slot>,
-    ) -> Result<Self, Unusable> {
+    /// The slots that are taken for the journal's next page may lie a little past the file's end.
+    pub fn of(device: &dyn Device, used: Used) -> io::Result<Self> {
+        let (size, mut holes) = (device.slots()?, device.holes()?);
         let capacity = holes.pop_if(|last| last.end == size).map_or(size, |last| last.start);
-        let mut frontier = capacity.min(MAX_SLOTS);
-        let mut bitmap = Vec::new();
-        for slot in (0..HEADS).chain(used) {
-            if slot > size.min(MAX_SLOTS) + PAGES_AHEAD as Slot {
-                return Err(Unusable::CUT_SHORT);
-            }
-            frontier = frontier.max(slot + 1);
-            bitmap.resize(frontier.div_ceil(WORD) as usize, u64::MAX);
-            let (word, bit) = (&mut bitmap[(slot / WORD) as usize], 1 << (slot % WORD));
-            if *word & bit == 0 {
-                return Err(Unusable::Damaged("its journal gives one slot two uses"));
-            }
-            *word ^= bit;
-        }
-        if let (Some(last), 1..) = (bitmap.last_mut(), frontier % WORD) {
-            *last &= (1 << (frontier % WORD)) - 1;
-        }
-        let (mut free, mut hollow) = (SlotSet::of(bitmap), SlotSet::default());
+        let frontier = capacity.min(MAX_SLOTS).max(used.end());
+        let (mut free, mut hollow) = (used.others_below(frontier), SlotSet::default());
         for run in holes {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
@@ -97,6 +79,13 @@ impl Space {
             self.frontier += 1;
             self.frontier - 1
         })
+    }
+
+    /// The slots for one or more pages. Fewer are held back when space is about to run out.
+    pub fn take_for_pages(&mut self) -> Vec<Copies> {
+        let count = (self.unused() / 8).clamp(1, PAGES_AT_ONCE) as usize;
+        let slots = Vec::from_iter(std::iter::repeat_with(|| self.take()).take(2 * count));
+        (0..count).map(|page| [slots[page], slots[count + page]]).collect()
     }
 
     /// If slots that were never written have been taken, the next ones to fill with zeros.
@@ -117,7 +106,7 @@ impl Space {
         self.retired.len()
     }
 
-    /// Whether a retired slot is out of reach of both heads, given the last durable commit.
+    /// Whether a retired slot is out of a restart's reach, given the last durable commit.
     pub fn can_release(&self, durable: u64) -> bool {
         self.retired.front().is_some_and(|&(commit, _)| commit < durable)
     }
@@ -148,11 +137,15 @@ impl Space {
         self.capacity
     }
 
-    /// The free slots that the file has, less those kept for rewriting the journal.
+    /// The free slots that the file has.
+    fn unused(&self) -> i64 {
+        i64::from(self.capacity) - i64::from(self.frontier) + i64::from(self.free.len())
+    }
+
+    /// Those, less the ones kept for rewriting the journal.
     fn spare(&self) -> i64 {
         let used = i64::from(self.frontier - self.free.len() - self.holes.len());
-        let unused = i64::from(self.capacity) - i64::from(self.frontier);
-        unused + i64::from(self.free.len()) - used / USED_PER_RESERVED
+        self.unused() - used / USED_PER_RESERVED
     }
 
     pub fn is_short(&self) -> bool {
@@ -161,6 +154,11 @@ impl Space {
 
     pub fn has_room(&self) -> bool {
         self.spare() > JOURNAL_RESERVE
+    }
+
+    /// Whether the journal may take entries that could wait.
+    pub fn has_room_for_upkeep(&self) -> bool {
+        self.unused() > JOURNAL_RESERVE / 4
     }
 
     pub fn can_give_back(&self) -> bool {
@@ -178,6 +176,20 @@ impl Space {
         // Always to the same ends, since after a restart it asks again for the unwritten space.
         let end = (self.capacity + wanted).next_multiple_of(step);
         (end <= MAX_SLOTS).then_some(Resize::Extend(self.capacity..end))
+    }
+
+    /// Blocks to restore the reserve, as far as the file system allows.
+    pub fn grow_now(&mut self, device: &dyn Device) -> io::Result<()> {
+        while self.is_short()
+            && let Some(resize) = self.next_growth(true, device.is_memory())
+        {
+            match resize.apply(device) {
+                Ok(()) => self.resized(resize),
+                Err(cause) if is_no_space(&cause) => break,
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(())
     }
 
     /// The highest free slots, which count as holes from now on, whatever becomes of the job.
@@ -215,6 +227,11 @@ impl Resize {
             }
         }
     }
+}
+
+pub fn is_no_space(cause: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }
 
 /// The runs of neighbours among slots in rising order.

@@ -12,6 +12,7 @@ use onecopy_net::{Bell, spin};
 use crate::device::Device;
 use crate::journal::Group;
 use crate::reads::FinishedRead;
+use crate::scrub::Check;
 use crate::space::Resize;
 
 /// How many reads can be at a real device at once.
@@ -19,12 +20,14 @@ const READERS: usize = 16;
 
 pub enum Job {
     Read(FinishedRead),
+    Check(Check),
     Commit(Arc<Group>),
     Resize(Resize),
 }
 
 pub enum Done {
     Read(FinishedRead),
+    Check(Check),
     Commit(io::Result<()>),
     Resize(io::Result<()>, Resize),
 }
@@ -33,6 +36,7 @@ impl Job {
     fn run(self, device: &dyn Device) -> Done {
         match self {
             Self::Read(read) => Done::Read(read.load(device)),
+            Self::Check(check) => Done::Check(check.run(device)),
             Self::Commit(group) => Done::Commit(group.commit_to(device)),
             Self::Resize(resize) => Done::Resize(resize.apply(device), resize),
         }
@@ -44,8 +48,8 @@ struct Queues {
     writes: Sender<Job>,
 }
 
-/// The channels need no bound of their own: the store has out at most one commit, one resize and
-/// its queue depth of reads.
+/// The channels need no bound of their own: the store has out at most one commit, one resize, one
+/// check and its queue depth of reads.
 pub struct Workers {
     device: Arc<dyn Device>,
     /// `None` if jobs run at once.
@@ -94,7 +98,7 @@ impl Workers {
     pub fn submit(&self, job: Job) {
         let sent = match (&self.queues, &job) {
             (None, _) => self.finish.send(job.run(&*self.device)).is_ok(),
-            (Some(queues), Job::Read(_)) => queues.reads.send(job).is_ok(),
+            (Some(queues), Job::Read(_) | Job::Check(_)) => queues.reads.send(job).is_ok(),
             (Some(queues), _) => queues.writes.send(job).is_ok(),
         };
         assert!(sent, "the store's threads have died");

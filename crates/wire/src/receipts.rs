@@ -28,11 +28,15 @@ pub enum Attempt {
     Unknown,
 }
 
+/// One node's part of [`Receipts`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Writer {
-    confirmed_below: u64,
-    unconfirmed: Vec<(u64, Version)>,
-    latest: Version,
+pub struct Writer {
+    /// See [`WriteId::confirmed_below`].
+    pub confirmed_below: u64,
+    /// The number and the version of each write from there on.
+    pub unconfirmed: Vec<(u64, Version)>,
+    /// The version of its last write.
+    pub latest: Version,
 }
 
 /// One shard's receipts. Bounded: the writer that has been silent longest is forgotten first.
@@ -50,6 +54,16 @@ impl Receipts {
     const MAX_TOTAL: usize = 32_768;
     /// The total is counted only when a writer has this many more, so each may add as many to it.
     const COUNTED_EVERY: usize = 16;
+
+    /// The writers, and the highest version among forgotten receipts, for a store to keep.
+    pub fn parts(&self) -> (&BTreeMap<NodeId, Writer>, Version) {
+        (&self.writers, self.forgotten)
+    }
+
+    /// The reverse of [`Self::parts`].
+    pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
+        Self { writers, forgotten }
+    }
 
     /// Records that `id` was ordered at `version`.
     pub fn record(&mut self, id: WriteId, version: Version) {

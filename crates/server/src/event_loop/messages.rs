@@ -118,6 +118,7 @@ impl EventLoop {
             status.cpu_micros = clock::cpu_used().as_micros() as u64;
             status.device = self.machine.store.device_kind().to_owned();
             status.counters.disk_reads = self.machine.store.disk_reads();
+            status.counters.bookkeeping_repairs = self.machine.store.bookkeeping_repairs();
         }
         self.machine.net.links.send(tool, &answer);
     }

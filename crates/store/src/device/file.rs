@@ -4,7 +4,7 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use onecopy_auth::durable;
@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use super::aio::Aio;
 use super::{Buffer, Device, Slot, byte_offset};
 use crate::error::Unusable;
+use crate::fault;
 
 /// The file's name in the data directory.
 pub const FILE_NAME: &str = "blocks";
@@ -30,6 +31,7 @@ pub struct FileDevice {
     kind: &'static str,
     /// `None` on tmpfs.
     aio: Option<Mutex<Aio>>,
+    fault_file: PathBuf,
 }
 
 impl FileDevice {
@@ -46,7 +48,8 @@ impl FileDevice {
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        Ok(Self { file, kind, aio: direct.then(|| Aio::new(poll)).transpose()?.map(Mutex::new) })
+        let aio = direct.then(|| Aio::new(poll)).transpose()?.map(Mutex::new);
+        Ok(Self { file, kind, aio, fault_file: fault::file_beside(path) })
     }
 
     fn allocate(&self, how: FallocateFlags, slots: Range<Slot>) -> io::Result<()> {
@@ -109,6 +112,9 @@ impl Device for FileDevice {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
+        if fault::fails_read(&self.fault_file) {
+            return Err(Errno::IO.into());
+        }
         self.file.read_exact_at(&mut into.0, byte_offset(slot))
     }
 

@@ -3,11 +3,15 @@
 mod aio;
 mod file;
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
 pub use file::{FILE_NAME, FileDevice};
 use onecopy_wire::{BLOCK_SIZE, Block};
+
+/// How often a start tries a slot that gives errors.
+pub const READ_ATTEMPTS: usize = 16;
 
 /// The number of an 8 KiB piece of the device.
 pub type Slot = u32;
@@ -49,6 +53,32 @@ pub trait Device: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
-fn byte_offset(slot: Slot) -> u64 {
+pub fn load(device: &dyn Device, slot: Slot) -> io::Result<Box<Buffer>> {
+    let mut buffer = Box::new(Buffer::ZERO);
+    device.read(slot, &mut buffer)?;
+    Ok(buffer)
+}
+
+/// What `accept` makes of the first of `slots` that it takes. For a start, which acts on a failure
+/// for good, so a slot that gives an error is tried again.
+pub fn read_any<T>(
+    device: &dyn Device,
+    slots: &[Slot],
+    mut accept: impl FnMut(Box<Buffer>) -> Option<T>,
+) -> Option<T> {
+    let mut untried = VecDeque::from_iter(slots.iter().map(|&slot| (slot, READ_ATTEMPTS)));
+    while let Some((slot, attempts)) = untried.pop_front() {
+        match load(device, slot).map(&mut accept) {
+            Ok(Some(found)) => return Some(found),
+            Err(cause) if attempts > 1 && cause.kind() != io::ErrorKind::UnexpectedEof => {
+                untried.push_back((slot, attempts - 1));
+            }
+            Ok(None) | Err(_) => {}
+        }
+    }
+    None
+}
+
+pub fn byte_offset(slot: Slot) -> u64 {
     u64::from(slot) * BLOCK_SIZE as u64
 }

@@ -1,38 +1,42 @@
-//! The places of blocks, a stripe at a time, in 14 bytes each.
+//! The places of blocks, a stripe at a time, in 20.5 bytes each whatever their versions are.
 
-use std::collections::BTreeMap;
-
+use onecopy_protocol::disk::{Cause, Flaw};
 use onecopy_wire::Version;
 
 use crate::device::Slot;
-use crate::format::{Body, Location, Place, STRIPE};
+use crate::format::{Body, Location, Place, STRIPE, Sum};
 
-/// Stands for a version that does not pack.
-const WIDE: u64 = (1 << 48) - 1;
-// No block is in a head's slot.
-const ZEROS: Slot = 0;
-const SPOILED: Slot = 1;
+// No block is in the first heads' slots, in any format.
+const EMPTY: Slot = 0;
+const ERASED: Slot = 1;
+
+// A block's four bits in `Leaf::notes`.
+const CAUSE: u64 = 0b0011;
+const IS_LOST: u64 = 0b0100;
+const HAS_CRC: u64 = 0b1000;
+const CAUSES: [Option<Cause>; 4] =
+    [None, Some(Cause::Unreadable), Some(Cause::Disputed), Some(Cause::Missing)];
 
 /// Large enough to be mapped apart from the heap, so that only the part in use takes memory.
 const CHUNK: usize = 1 << 14;
 
 pub type LeafId = u32;
-type Leaf = [Packed; STRIPE];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-#[repr(C, packed(2))]
+#[repr(C, packed(4))]
 struct Packed {
-    version_low: u32,
-    version_high: u16,
+    version: u64,
+    sum: u64,
     slot: Slot,
-    checksum: u32,
 }
 
-impl Packed {
-    fn version(self) -> u64 {
-        u64::from(self.version_high) << 32 | u64::from(self.version_low)
-    }
+#[derive(Default, PartialEq, Eq)]
+struct Leaf {
+    blocks: [Packed; STRIPE],
+    notes: u64,
 }
+
+const _: () = assert!(size_of::<Leaf>() == 328);
 
 /// Leaves, each with the places of one stripe.
 #[derive(Default)]
@@ -42,7 +46,8 @@ pub struct Leaves {
     /// Of the leaves ever used.
     count: usize,
     unused: Vec<LeafId>,
-    wide: BTreeMap<(LeafId, usize), Version>,
+    /// Of those that are not unwritten.
+    pub block_count: usize,
 }
 
 impl Leaves {
@@ -68,9 +73,9 @@ impl Leaves {
     pub fn append(&mut self, mut other: Self) -> LeafId {
         let first = (self.chunks.len() * CHUNK) as LeafId;
         self.unused.extend(other.unused.iter().map(|leaf| first + leaf));
-        self.wide.extend(other.wide.iter().map(|(&(leaf, at), &it)| ((first + leaf, at), it)));
         self.chunks.append(&mut other.chunks);
         self.count += other.count;
+        self.block_count += other.block_count;
         first
     }
 
@@ -84,10 +89,14 @@ impl Leaves {
         *self.leaf(leaf) == Leaf::default()
     }
 
+    pub fn has_flaw(&self, leaf: LeafId) -> bool {
+        self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
+    }
+
     /// Every slot that a leaf names.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        let packed = self.chunks.iter().flat_map(|chunk| chunk.as_flattened());
-        packed.map(|it| it.slot).filter(|slot| ![ZEROS, SPOILED].contains(slot))
+        let blocks = self.chunks.iter().flatten().flat_map(|leaf| &leaf.blocks);
+        blocks.map(|it| it.slot).filter(|slot| ![EMPTY, ERASED].contains(slot))
     }
 
     pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
@@ -95,42 +104,40 @@ impl Leaves {
     }
 
     pub fn get(&self, leaf: LeafId, at: usize) -> Place {
-        let packed = self.leaf(leaf)[at];
-        let version = match packed.version() {
-            WIDE => self.wide[&(leaf, at)],
-            bits => Version(bits),
+        let leaf = self.leaf(leaf);
+        let (Packed { version, sum, slot }, notes) = (leaf.blocks[at], leaf.notes >> (4 * at));
+        let sum = if notes & HAS_CRC == 0 { Sum::Checksum(sum) } else { Sum::Crc(sum as u32) };
+        let body = match slot {
+            EMPTY => Body::Empty,
+            ERASED => Body::Erased,
+            slot => Body::At(Location { slot, sum }),
         };
-        let body = match packed.slot {
-            ZEROS => Body::Zeros,
-            SPOILED => Body::Spoiled,
-            slot => Body::At(Location { slot, checksum: packed.checksum }),
-        };
-        Place { version, body }
+        let is_lost = notes & IS_LOST != 0;
+        let flaw = CAUSES[(notes & CAUSE) as usize].map(|cause| Flaw { cause, is_lost });
+        Place { version: Version(version), body, flaw }
     }
 
     pub fn replace(&mut self, leaf: LeafId, at: usize, place: Place) -> Place {
         let old = self.get(leaf, at);
-        let bits = pack(place.version);
-        if bits == WIDE {
-            self.wide.insert((leaf, at), place.version);
-        } else if pack(old.version) == WIDE {
-            self.wide.remove(&(leaf, at));
-        }
-        let (slot, checksum) = match place.body {
-            Body::Zeros => (ZEROS, 0),
-            Body::Spoiled => (SPOILED, 0),
-            Body::At(Location { slot, checksum }) => (slot, checksum),
+        self.block_count += usize::from(!place.is_unwritten());
+        self.block_count -= usize::from(!old.is_unwritten());
+        let (slot, sum, mut notes) = match place.body {
+            Body::Empty => (EMPTY, 0, 0),
+            Body::Erased => (ERASED, 0, 0),
+            Body::At(Location { slot, sum: Sum::Checksum(sum) }) => (slot, sum, 0),
+            Body::At(Location { slot, sum: Sum::Crc(sum) }) => (slot, sum.into(), HAS_CRC),
         };
-        self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK][at] =
-            Packed { version_low: bits as u32, version_high: (bits >> 32) as u16, slot, checksum };
+        if let Some(Flaw { cause, is_lost }) = place.flaw {
+            notes |= CAUSES.iter().position(|&it| it == Some(cause)).expect("all are there") as u64;
+            notes |= if is_lost { IS_LOST } else { 0 };
+        }
+        let leaf = &mut self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK];
+        leaf.blocks[at] = Packed { version: place.version.0, sum, slot };
+        leaf.notes = leaf.notes & !(15 << (4 * at)) | notes << (4 * at);
         old
     }
 
     fn leaf(&self, leaf: LeafId) -> &Leaf {
         &self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK]
     }
-}
-
-fn pack(version: Version) -> u64 {
-    version.0.min(WIDE)
 }

@@ -4,12 +4,14 @@
 //! is ever rehashed, and a volume is dropped by unhooking its lists.
 
 mod leaves;
+mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaves::{LeafId, Leaves};
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
-use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+pub use tally::Tally;
 
 use crate::device::Slot;
 use crate::format::{Place, STRIPE};
@@ -31,6 +33,7 @@ impl RunKey {
 #[derive(Default)]
 struct Run {
     digest: u64,
+    tally: Tally,
     /// In address order.
     stripes: Vec<StripeRef>,
 }
@@ -45,6 +48,15 @@ struct StripeRef {
 impl Run {
     fn find(&self, addr: BlockAddr) -> Result<usize, usize> {
         self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
+    }
+
+    /// Its stripes from the one at `from` on, which is in this run or an earlier one.
+    fn leaves(&self, key: RunKey, from: Cursor) -> impl Iterator<Item = (Cursor, LeafId)> {
+        let skip = if key == from.run() { self.find(from.addr).unwrap_or_else(|at| at) } else { 0 };
+        self.stripes[skip..].iter().map(move |entry| {
+            let addr = BlockAddr(entry.stripe * STRIPE_BLOCKS);
+            (Cursor { shard: key.shard, region: key.region.into(), addr }, entry.leaf)
+        })
     }
 
     fn insert(&mut self, at: usize, entry: StripeRef) {
@@ -64,11 +76,19 @@ pub struct Cursor {
     pub addr: BlockAddr,
 }
 
+impl Cursor {
+    fn run(self) -> RunKey {
+        RunKey::new(self.shard, self.region, self.addr)
+    }
+}
+
 #[derive(Default)]
 pub struct Index {
     runs: BTreeMap<RunKey, Run>,
     leaves: Leaves,
     volumes: BTreeSet<VolumeId>,
+    /// The sums of the runs' own.
+    tallies: BTreeMap<ShardId, Tally>,
     /// Of dropped volumes. Their leaves and slots are given back bit by bit.
     dropped: Vec<Run>,
 }
@@ -78,6 +98,14 @@ impl Index {
         self.leaves.len()
     }
 
+    pub fn block_count(&self) -> usize {
+        self.leaves.block_count
+    }
+
+    pub fn tally(&self, shard: ShardId) -> Tally {
+        self.tallies.get(&shard).copied().unwrap_or_default()
+    }
+
     /// Takes in an index of other shards, which has no dropped volume left to reap.
     pub fn absorb(&mut self, mut other: Self) {
         let first_leaf = self.leaves.append(other.leaves);
@@ -85,6 +113,7 @@ impl Index {
         stripes.for_each(|entry| entry.leaf += first_leaf);
         self.runs.append(&mut other.runs);
         self.volumes.append(&mut other.volumes);
+        self.tallies.append(&mut other.tallies);
     }
 
     /// The slots of all blocks, in no order, with those that are still to be reaped.
@@ -119,11 +148,16 @@ impl Index {
             run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
             at
         });
-        let leaf = run.stripes[at].leaf;
+        let (leaf, mut change) = (run.stripes[at].leaf, Tally::default());
         for (addr, place) in addresses(first).zip(places) {
             let old = self.leaves.replace(leaf, within_stripe(addr), *place);
             run.digest ^= addr.digest(old.version) ^ addr.digest(place.version);
+            change += Tally::of(*place) - Tally::of(old);
             *place = old;
+        }
+        if change != Tally::default() {
+            run.tally += change;
+            *self.tallies.entry(shard).or_default() += change;
         }
         if self.leaves.is_unwritten(leaf) {
             self.leaves.remove(run.stripes.remove(at).leaf);
@@ -141,31 +175,54 @@ impl Index {
 
     /// Every stripe from the one at `from` on, with a cursor at its first block.
     pub fn stripes(&self, from: Cursor) -> impl Iterator<Item = (Cursor, [Place; STRIPE])> {
-        let first_key = RunKey::new(from.shard, from.region, from.addr);
-        self.runs.range(first_key..).flat_map(move |(&key, run)| {
-            let skip =
-                if key == first_key { run.find(from.addr).unwrap_or_else(|at| at) } else { 0 };
-            run.stripes[skip..].iter().map(move |entry| {
-                let addr = BlockAddr(entry.stripe * STRIPE_BLOCKS);
-                let cursor = Cursor { shard: key.shard, region: key.region.into(), addr };
-                (cursor, self.leaves.places(entry.leaf))
-            })
-        })
+        let runs = self.runs.range(from.run()..);
+        runs.flat_map(move |(&key, run)| run.leaves(key, from))
+            .map(|(at, leaf)| (at, self.leaves.places(leaf)))
     }
 
-    /// The written and discarded blocks of a region, at or above `from.addr`.
+    /// Every block that is not unwritten.
+    pub fn blocks(&self) -> impl Iterator<Item = (ShardId, BlockAddr, Place)> {
+        let blocks = self.stripes(Cursor::default()).flat_map(|(at, places)| {
+            addresses(at.addr).zip(places).map(move |(addr, place)| (at.shard, addr, place))
+        });
+        blocks.filter(|(_, _, place)| !place.is_unwritten())
+    }
+
+    /// The blocks of a region that are not unwritten, at or above `from.addr`.
     pub fn region(&self, from: Cursor) -> impl Iterator<Item = (BlockAddr, Place)> {
         self.stripes(from)
             .take_while(move |(at, _)| (at.shard, at.region) == (from.shard, from.region))
             .flat_map(|(at, places)| addresses(at.addr).zip(places))
-            .filter(move |&(addr, place)| addr >= from.addr && place.version != Version::ZERO)
+            .filter(move |&(addr, place)| addr >= from.addr && !place.is_unwritten())
+    }
+
+    /// The shard's blocks with a flaw that lie past `after` in [`order`].
+    pub fn owed(
+        &self,
+        shard: ShardId,
+        after: Option<BlockAddr>,
+    ) -> impl Iterator<Item = BlockAddr> {
+        let (region, addr) = after.map(order).unwrap_or_default();
+        let (from, has_any) = (Cursor { shard, region, addr }, self.tally(shard).owed > 0);
+        let runs = self.runs.range(from.run()..);
+        runs.take_while(move |(key, _)| has_any && key.shard == shard)
+            .filter(|(_, run)| run.tally.owed > 0)
+            .flat_map(move |(&key, run)| run.leaves(key, from))
+            .filter(|&(_, leaf)| self.leaves.has_flaw(leaf))
+            .flat_map(|(at, leaf)| addresses(at.addr).zip(self.leaves.places(leaf)))
+            .filter(move |&(addr, place)| {
+                place.flaw.is_some() && Some(order(addr)) > after.map(order)
+            })
+            .map(|(addr, _)| addr)
     }
 
     /// Hides the volume's blocks at once. [`Self::reap`] gives up their places.
     pub fn drop_volume(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
-        let runs = self.runs.extract_if(.., |key, _| key.volume == volume);
-        self.dropped.extend(runs.map(|(_, run)| run));
+        for (key, run) in self.runs.extract_if(.., |key, _| key.volume == volume) {
+            self.tallies.entry(key.shard).and_modify(|tally| *tally = *tally - run.tally);
+            self.dropped.push(run);
+        }
     }
 
     pub fn has_dropped(&self) -> bool {
@@ -181,6 +238,11 @@ impl Index {
             };
         }
     }
+}
+
+/// A block's place in the order of its shard.
+pub fn order(addr: BlockAddr) -> (usize, BlockAddr) {
+    (addr.region(), addr)
 }
 
 /// From `first` to the end of its stripe.

@@ -1,5 +1,6 @@
 //! The journal: a stream of entries in a chain of pages, written a group at a time.
 
+mod chain;
 mod group;
 mod read_ahead;
 mod reader;
@@ -7,17 +8,20 @@ mod sweep;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
+pub use chain::Chain;
 pub use group::Group;
 use onecopy_protocol::disk::Ticket;
 use onecopy_wire::Block;
-pub use reader::{Reader, decode};
+pub use read_ahead::ReadAhead;
+pub use reader::{Reader, Visit};
 use rustc_hash::FxHashMap;
 pub use sweep::Sweep;
 
 use crate::device::{Buffer, Slot};
-use crate::format::{Entry, Head, PAGE_BYTES, PAGES_AHEAD, Page, Position};
+use crate::format::{Entry, PageRef, Position, RING};
 use crate::space::Space;
 
 /// A group is closed at this many blocks or bytes of entries, which bounds a commit's time.
@@ -28,18 +32,17 @@ const PREPARE_BELOW_BLOCKS: usize = 16;
 
 /// One group is open. Closed ones wait their turn, and the first of them may be at the device.
 pub struct Journal {
-    /// As of the last closed group.
-    head: Head,
-    /// The slots of the full pages from the start on.
-    pages: VecDeque<Slot>,
-    /// Slots taken for the pages after the one that is filling.
-    planned: VecDeque<Slot>,
+    chain: Chain,
+    /// Where the open group's entries begin.
+    closed_end: Position,
     open: Group,
-    /// The open group's entries.
-    entries: Vec<u8>,
     closed: VecDeque<Arc<Group>>,
     /// Kept for its memory.
     spare: Option<Group>,
+    /// The last closed groups' heads, by their turn.
+    heads: [PageRef; RING],
+    /// The full pages as of the last durable commit.
+    durable_pages: Range<u64>,
     /// Each block that is not durable yet: its commit, and its place in that group.
     unwritten: FxHashMap<Slot, (u64, usize)>,
     /// Whether to fill space with zeros ahead of small commits.
@@ -47,16 +50,17 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Goes on after `head`, which is durable.
-    pub fn new(head: Head, pages: VecDeque<Slot>, prepares: bool) -> Self {
+    /// Goes on after the chain's head, which is durable.
+    pub fn new(chain: Chain, heads: [PageRef; RING], prepares: bool) -> Self {
+        let head = &chain.head;
         Self {
             open: Group { commit: head.commit + 1, ..Group::default() },
-            head,
-            pages,
-            planned: VecDeque::new(),
-            entries: Vec::new(),
+            closed_end: head.end,
+            durable_pages: head.start.page()..head.end.page(),
+            chain,
             closed: VecDeque::new(),
             spare: None,
+            heads,
             unwritten: FxHashMap::default(),
             prepares,
         }
@@ -67,29 +71,44 @@ impl Journal {
     }
 
     pub fn durable_commit(&self) -> u64 {
-        self.head.commit - self.closed.len() as u64
+        self.open.commit - 1 - self.closed.len() as u64
     }
 
-    /// Where the open group's entries will begin.
-    pub fn end(&self) -> Position {
-        self.head.end
+    pub fn durable_pages(&self) -> Range<u64> {
+        self.durable_pages.clone()
+    }
+
+    /// A page that is durable, and that the next commit still needs.
+    pub fn settled_page(&self, number: u64) -> Option<PageRef> {
+        self.chain.page(number).filter(|_| number < self.durable_pages.end)
+    }
+
+    /// A head that is durable, and that no closed group will overwrite.
+    pub fn settled_head(&self, turn: usize) -> Option<PageRef> {
+        let mut waiting = self.closed.iter().map(|group| group.commit as usize % RING);
+        waiting.all(|other| other != turn).then_some(self.heads[turn])
+    }
+
+    /// Where the open group's entries begin.
+    pub fn closed_end(&self) -> Position {
+        self.closed_end
     }
 
     /// What a restart would replay.
     pub fn closed_bytes(&self) -> u64 {
-        self.head.end.offset - self.head.start.offset
+        self.closed_end.offset - self.chain.head.start.offset
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.entries.len()
+        (self.chain.head.end.offset - self.closed_end.offset) as usize
     }
 
     pub fn is_open_group_full(&self) -> bool {
-        self.open.slots.len() >= GROUP_BLOCKS || self.entries.len() >= GROUP_ENTRY_BYTES
+        self.open.slots.len() >= GROUP_BLOCKS || self.open_bytes() >= GROUP_ENTRY_BYTES
     }
 
-    pub fn add_entry(&mut self, entry: &Entry<'_>) {
-        postcard::to_io(entry, &mut self.entries).expect("a vector takes any entry");
+    pub fn add_entry(&mut self, entry: &Entry, space: &mut Space) {
+        self.chain.append(entry, space, &mut self.open);
     }
 
     pub fn add_block(&mut self, slot: Slot, block: &Block) {
@@ -106,49 +125,27 @@ impl Journal {
 
     /// From the open group on, a restart replays only what follows `start`.
     pub fn trim(&mut self, start: Position, space: &mut Space) {
-        for slot in self.pages.drain(..(start.page() - self.head.start.page()) as usize) {
+        for slot in self.chain.trim(start).flat_map(|page| page.slots) {
             space.retire(slot, self.open.commit);
         }
-        self.head.start = start;
     }
 
     /// Closes the open group, whose last record is `ticket`. It may be empty.
     pub fn close_group(&mut self, ticket: Ticket, space: &mut Space) {
-        let is_small = self.open.slots.len() < PREPARE_BELOW_BLOCKS;
-        self.append_entries(space);
-        if self.prepares && is_small {
+        if self.prepares && self.open.slots.len() < PREPARE_BELOW_BLOCKS {
             for slot in space.prepare() {
                 self.open.add(slot);
             }
         }
-        self.head.commit = self.open.commit;
-        self.head.encode(self.open.add(self.head.slot()));
-        self.open.ticket = ticket;
+        let head = &mut self.chain.head;
+        // The group goes to the device only once the one before is durable.
+        (head.commit, head.durable, head.in_flight) = (self.open.commit, self.closed_end.offset, 1);
+        self.heads[head.commit as usize % RING] =
+            self.open.add_twice(head.slots(), |into| head.encode(into));
+        (self.open.ticket, self.open.pages) = (ticket, head.start.page()..head.end.page());
+        self.closed_end = head.end;
         let next = Group { commit: self.open.commit + 1, ..self.spare.take().unwrap_or_default() };
         self.closed.push_back(Arc::new(mem::replace(&mut self.open, next)));
-    }
-
-    /// Moves the entries to the stream, after their length, and adds the pages that they fill.
-    fn append_entries(&mut self, space: &mut Space) {
-        if self.entries.is_empty() {
-            return;
-        }
-        let Head { end, tail, .. } = &mut self.head;
-        let length = u32::try_from(self.entries.len()).expect("groups are small").to_le_bytes();
-        end.offset += (length.len() + self.entries.len()) as u64;
-        tail.extend(length);
-        tail.append(&mut self.entries);
-        for bytes in tail.chunks_exact(PAGE_BYTES) {
-            // A short journal is read quickly anyway, and holds fewer slots back.
-            let depth = (self.pages.len() / 4).clamp(self.planned.len() + 1, PAGES_AHEAD);
-            self.planned.resize_with(depth, || space.take());
-            let (next, ahead) = (self.planned[0], self.planned[depth - 1]);
-            self.planned.pop_front();
-            let page = Page { link: end.link, next, ahead, bytes };
-            end.link = page.encode(self.open.add(end.slot));
-            self.pages.push_back(mem::replace(&mut end.slot, page.next));
-        }
-        tail.drain(..tail.len() - end.within_page());
     }
 
     /// The group to commit next.
@@ -167,6 +164,7 @@ impl Journal {
             }
         }
         group.buffers.clear();
+        self.durable_pages = group.pages.clone();
         self.spare.insert(group).ticket
     }
 }

@@ -5,11 +5,11 @@ use std::thread::Scope;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 
-use crate::device::{Buffer, Device, Slot};
+use crate::device::{Buffer, Device, Slot, load};
 use crate::format::PAGES_AHEAD;
 
 /// A thread that fetches every [`PAGES_AHEAD`]th page.
-struct Lane {
+struct Fetcher {
     ask: Sender<Slot>,
     answers: Receiver<(Slot, io::Result<Box<Buffer>>)>,
 }
@@ -17,36 +17,30 @@ struct Lane {
 pub struct ReadAhead<'scope, 'env> {
     scope: &'scope Scope<'scope, 'env>,
     device: &'env dyn Device,
-    lanes: [Option<Lane>; PAGES_AHEAD],
+    fetchers: [Option<Fetcher>; PAGES_AHEAD],
 }
 
 impl<'scope, 'env> ReadAhead<'scope, 'env> {
     pub fn new(scope: &'scope Scope<'scope, 'env>, device: &'env dyn Device) -> Self {
-        Self { scope, device, lanes: Default::default() }
+        Self { scope, device, fetchers: Default::default() }
     }
 
     /// Starts to fetch the slot where `page` is likely to be. Once pages are guessed, every one
-    /// must be, and each is then read before the next of its lane is guessed.
+    /// must be, and each is then taken before the next of its fetcher is guessed.
     pub fn guess(&mut self, page: u64, slot: Slot) {
-        let lane = self.lanes[page as usize % PAGES_AHEAD].get_or_insert_with(|| {
+        let fetcher = self.fetchers[page as usize % PAGES_AHEAD].get_or_insert_with(|| {
             let ((ask, asked), (answer, answers), device) = (bounded(1), bounded(1), self.device);
             self.scope
                 .spawn(move || asked.iter().all(|s| answer.send((s, load(device, s))).is_ok()));
-            Lane { ask, answers }
+            Fetcher { ask, answers }
         });
-        lane.ask.send(slot).expect("a lane lasts until it is dropped");
+        fetcher.ask.send(slot).expect("a fetcher lasts until it is dropped");
     }
 
-    pub fn read(&self, page: u64, slot: Slot) -> io::Result<Box<Buffer>> {
-        match self.lanes[page as usize % PAGES_AHEAD].as_ref().map(|lane| lane.answers.recv()) {
-            Some(Ok((guess, buffer))) if guess == slot => buffer,
-            _ => load(self.device, slot),
-        }
+    /// The slot's bytes, if it was guessed for `page` and could be read.
+    pub fn take(&self, page: u64, slot: Slot) -> Option<Box<Buffer>> {
+        let (guess, bytes) =
+            self.fetchers[page as usize % PAGES_AHEAD].as_ref()?.answers.recv().ok()?;
+        bytes.ok().filter(|_| guess == slot)
     }
-}
-
-fn load(device: &dyn Device, slot: Slot) -> io::Result<Box<Buffer>> {
-    let mut buffer = Box::new(Buffer::ZERO);
-    device.read(slot, &mut buffer)?;
-    Ok(buffer)
 }

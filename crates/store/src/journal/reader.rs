@@ -1,15 +1,25 @@
-//! Reads the journal back, checking every page against the one before and the last against the head.
+//! Reads the journal back: quickly from its start, or with care from its end if that fails.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::thread;
 
 use super::read_ahead::ReadAhead;
-use crate::device::{Device, Slot};
+use crate::device::{Buffer, Device, read_any};
 use crate::error::Unusable;
-use crate::format::{Entry, Head, PAGE_BYTES, PAGES_AHEAD, Page, Position};
+use crate::format::{
+    EARLIER, Head, Lead, PAGE_BYTES, PAGES_AHEAD, Page, PageRef, payload, whole_entries,
+};
 
-const BROKEN_CHAIN: Unusable = Unusable::Damaged("a page of its journal is not what was written");
-const MALFORMED: Unusable = Unusable::Damaged("its journal holds a malformed entry");
+/// Takes the bytes of some whole entries.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Unusable>;
+
+/// The pages that were read.
+#[derive(Default)]
+pub struct Pages {
+    pub found: VecDeque<PageRef>,
+    /// How many others have no good copy.
+    pub lost: u64,
+}
 
 pub struct Reader<'a> {
     pub device: &'a dyn Device,
@@ -17,69 +27,116 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Visits each group's bytes from `at`, where one begins. Returns the slots of the pages read.
-    /// After an error, what was visited is not to be trusted.
-    pub fn read(
-        &self,
-        at: Position,
-        visit: impl FnMut(&[u8]) -> Result<(), Unusable>,
-    ) -> Result<VecDeque<Slot>, Unusable> {
-        thread::scope(|scope| self.read_with(ReadAhead::new(scope, self.device), at, visit))
-    }
-
-    fn read_with(
-        &self,
-        mut source: ReadAhead<'_, '_>,
-        mut at: Position,
-        mut visit: impl FnMut(&[u8]) -> Result<(), Unusable>,
-    ) -> Result<VecDeque<Slot>, Unusable> {
-        let mut pages = VecDeque::new();
-        let mut stream = Vec::new();
-        while at.page() < self.head.end.page() {
-            let buffer = source.read(at.page(), at.slot)?;
-            let page = Page::decode(&buffer).filter(|(page, _)| page.link == at.link);
-            let (page, link) = page.ok_or(BROKEN_CHAIN)?;
-            let later = at.page() + PAGES_AHEAD as u64;
-            if later < self.head.end.page() {
-                source.guess(later, page.ahead);
+    /// Follows the chain from the start, checking every page against the one before and the last
+    /// against the head. After an error, what was visited is not to be trusted.
+    pub fn read_all(&self, visit: Visit<'_>) -> Result<Pages, Unusable> {
+        let Head { start, end, .. } = *self.head;
+        let (mut stream, mut found) = (Stream::new(start.offset, visit), VecDeque::new());
+        let follows = |found: &VecDeque<PageRef>, lead: &Lead| {
+            found.back().is_none_or(|&last| lead.earlier[0] == Some(last))
+        };
+        thread::scope(|scope| {
+            let (mut ahead, mut slots) = (ReadAhead::new(scope, self.device), start.slots);
+            for number in start.page()..end.page() {
+                let accept = |bytes: Box<Buffer>| {
+                    let (page, checksum) = Page::decode(&bytes)?;
+                    (page.number == number && follows(&found, &page.lead))
+                        .then_some((page, checksum, bytes))
+                };
+                let (page, checksum, bytes) = (ahead.take(number, slots[0]).and_then(accept))
+                    .or_else(|| read_any(self.device, &slots, accept))
+                    .ok_or(Unusable::BROKEN_CHAIN)?;
+                let later = number + PAGES_AHEAD as u64;
+                if later < end.page() {
+                    ahead.guess(later, page.ahead);
+                }
+                stream.add(number, &page.lead, payload(&bytes))?;
+                found.push_back(PageRef { slots, checksum });
+                slots = page.next;
             }
-            stream.extend(&page.bytes[at.within_page()..]);
-            visit_whole_groups(&mut stream, &mut visit)?;
-            pages.push_back(at.slot);
-            at = Position { offset: (at.page() + 1) * PAGE_BYTES as u64, slot: page.next, link };
+            Ok::<_, Unusable>(())
+        })?;
+        if !follows(&found, &self.head.lead) {
+            return Err(Unusable::BROKEN_CHAIN);
         }
-        let end = self.head.end;
-        if (at.slot, at.link) != (end.slot, end.link) || at.offset > end.offset {
-            return Err(BROKEN_CHAIN);
+        stream.finish(self.head)?;
+        Ok(Pages { found, lost: 0 })
+    }
+
+    /// Visits what is left of the entries from the one at `offset` on. Every page that it uses is
+    /// vouched for by the head, or by a page that is.
+    pub fn read_surviving(&self, offset: u64, visit: Visit<'_>) -> Result<Pages, Unusable> {
+        let first = offset / PAGE_BYTES as u64;
+        let (mut stream, mut found) = (Stream::new(offset, visit), VecDeque::new());
+        for (number, reference) in self.locate(first).into_iter().rev() {
+            let (page, bytes) = self.fetch(reference).ok_or(Unusable::Unsteady)?;
+            stream.add(number, &page.lead, payload(&bytes))?;
+            found.push_back(reference);
         }
-        stream.extend(&self.head.tail[at.within_page()..]);
-        visit_whole_groups(&mut stream, &mut visit)?;
-        if stream.is_empty() { Ok(pages) } else { Err(MALFORMED) }
+        stream.finish(self.head)?;
+        Ok(Pages { lost: self.head.end.page() - first - found.len() as u64, found })
+    }
+
+    /// The pages from `first` on that have a good copy, the last first.
+    fn locate(&self, first: u64) -> Vec<(u64, PageRef)> {
+        let named_by = |number: u64, lead: Lead| {
+            EARLIER.into_iter().zip(lead.earlier).filter_map(move |(distance, reference)| {
+                Some((number.checked_sub(distance).filter(|&it| it >= first)?, reference?))
+            })
+        };
+        let mut named = BTreeMap::from_iter(named_by(self.head.end.page(), self.head.lead));
+        let mut good = Vec::new();
+        while let Some((number, reference)) = named.pop_last() {
+            if let Some((page, _)) = self.fetch(reference) {
+                named.extend(named_by(number, page.lead));
+                good.push((number, reference));
+            }
+        }
+        good
+    }
+
+    fn fetch(&self, reference: PageRef) -> Option<(Page, Box<Buffer>)> {
+        read_any(self.device, &reference.slots, |bytes| {
+            let (page, checksum) = Page::decode(&bytes)?;
+            (checksum == reference.checksum).then_some((page, bytes))
+        })
     }
 }
 
-/// Leaves in `stream` the part of a group whose end has not been read yet.
-fn visit_whole_groups(
-    stream: &mut Vec<u8>,
-    visit: &mut impl FnMut(&[u8]) -> Result<(), Unusable>,
-) -> Result<(), Unusable> {
-    let mut unread = &stream[..];
-    while let Some((&length, rest)) = unread.split_first_chunk()
-        && let Some((entries, rest)) = rest.split_at_checked(u32::from_le_bytes(length) as usize)
-    {
-        visit(entries)?;
-        unread = rest;
-    }
-    stream.drain(..stream.len() - unread.len());
-    Ok(())
+/// Joins pages into whole entries. One with a part in a page that is left out is dropped.
+struct Stream<'a> {
+    visit: Visit<'a>,
+    /// The offset of the next byte to come, unless pages are left out.
+    offset: u64,
+    /// The bytes since an entry began. `None` while no beginning is known.
+    pending: Option<Vec<u8>>,
 }
 
-/// Visits the entries of one or more groups.
-pub fn decode(mut entries: &[u8], mut visit: impl FnMut(Entry<'static>)) -> Result<(), Unusable> {
-    while !entries.is_empty() {
-        let entry;
-        (entry, entries) = postcard::take_from_bytes(entries).map_err(|_| MALFORMED)?;
-        visit(entry);
+impl<'a> Stream<'a> {
+    fn new(offset: u64, visit: Visit<'a>) -> Self {
+        Self { visit, offset, pending: Some(Vec::new()) }
     }
-    Ok(())
+
+    fn add(&mut self, number: u64, lead: &Lead, bytes: &[u8]) -> Result<(), Unusable> {
+        let (begins, first_entry) = (number * PAGE_BYTES as u64, usize::from(lead.first_entry));
+        if self.offset < begins {
+            (self.visit)(whole_entries(&self.pending.take().unwrap_or_default()))?;
+        }
+        let mut unread = &bytes[self.offset.saturating_sub(begins) as usize..];
+        if unread.len() == bytes.len() {
+            let end_of_last = unread.split_off(..first_entry).expect("it is inside the page");
+            self.pending.iter_mut().for_each(|pending| pending.extend(end_of_last));
+            if first_entry < PAGE_BYTES {
+                (self.visit)(&self.pending.replace(Vec::new()).unwrap_or_default())?;
+            }
+        }
+        self.pending.iter_mut().for_each(|pending| pending.extend(unread));
+        self.offset = begins + bytes.len() as u64;
+        Ok(())
+    }
+
+    fn finish(mut self, head: &Head) -> Result<(), Unusable> {
+        self.add(head.end.page(), &head.lead, &head.tail)?;
+        (self.visit)(&self.pending.unwrap_or_default())
+    }
 }

@@ -1,69 +1,100 @@
 //! Keeps the journal in proportion to the data, with no pause for a checkpoint.
 //!
 //! A sweep repeats the whole catalog in the journal, a little with each commit. Once it is through,
-//! nothing before its beginning is needed.
-
-use std::borrow::Cow;
+//! nothing before its beginning is needed. That is also how a damaged page is mended.
 
 use super::{GROUP_ENTRY_BYTES, Journal};
 use crate::catalog::Catalog;
-use crate::format::{Entry, Position};
-use crate::index::{Cursor, addresses};
+use crate::format::Position;
+use crate::index::Cursor;
 use crate::space::Space;
 
-/// A shorter journal is not worth a sweep. Tests sweep sooner and in more steps.
-const SHORT_BYTES: u64 = if cfg!(test) { 8 << 10 } else { 256 << 10 };
-/// The most that repeating a stripe takes.
-const STRIPE_BYTES: u64 = 340;
+/// A shorter journal is not worth a sweep.
+const SHORT_BYTES: u64 = 256 << 10;
+/// The most that repeating a stripe takes, and each of its blocks.
+const STRIPE_BYTES: u64 = 36;
+const BLOCK_BYTES: u64 = 28;
 /// A step writes this many times what its group holds, so that a sweep is mostly itself,
-const PACE: usize = if cfg!(test) { 1 } else { 8 };
-/// and this much more.
-const STEP_BYTES: usize = if cfg!(test) { 128 } else { 8 << 10 };
+const PACE: usize = 8;
+/// and this much more,
+const STEP_BYTES: usize = 8 << 10;
+/// or this much while a page has only one good copy.
+const MENDING_STEP_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Resting,
+    /// Where it began, and its next stripe.
+    Repeating(Position, Cursor),
+    /// The start moves only with the next commit. So a restart can always replay the state before
+    /// the commits that are in doubt.
+    Through(Position),
+}
 
 #[derive(Default)]
 pub struct Sweep {
-    /// Where the running sweep began, and its next stripe.
-    running: Option<(Position, Cursor)>,
+    stage: Stage,
     /// What the last sweep took to repeat the shards' states and the staged blocks.
     preamble_bytes: u64,
+    /// The journal must come to start past this page, which is damaged.
+    damaged: Option<u64>,
 }
 
 impl Sweep {
-    pub fn is_due(&self, catalog: &Catalog, journal: &Journal) -> bool {
-        let needed = self.preamble_bytes + catalog.index.stripe_count() as u64 * STRIPE_BYTES;
-        self.running.is_some() || journal.closed_bytes() > SHORT_BYTES + needed
+    pub fn replace_page(&mut self, number: u64) {
+        self.damaged = self.damaged.max(Some(number));
+    }
+
+    /// Without space it waits, so that the entries which free some can still be written.
+    pub fn is_due(&self, catalog: &Catalog, journal: &Journal, space: &Space) -> bool {
+        let needed = self.preamble_bytes
+            + catalog.index.stripe_count() as u64 * STRIPE_BYTES
+            + catalog.index.block_count() as u64 * BLOCK_BYTES;
+        let is_wanted = self.damaged.is_some() || journal.closed_bytes() > SHORT_BYTES + needed;
+        match self.stage {
+            Stage::Resting => is_wanted && space.has_room_for_upkeep(),
+            Stage::Repeating(..) => space.has_room_for_upkeep(),
+            Stage::Through(_) => true,
+        }
     }
 
     /// Adds the next step, if one is due, to a group that is about to be closed.
     pub fn step(&mut self, catalog: &Catalog, journal: &mut Journal, space: &mut Space) {
-        if !self.is_due(catalog, journal) {
+        if !self.is_due(catalog, journal, space) {
             return;
         }
-        let step_bytes = PACE * journal.open_bytes().min(GROUP_ENTRY_BYTES) + STEP_BYTES;
-        let (start, from) = self.running.take().unwrap_or_else(|| self.begin(catalog, journal));
+        let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
+        let step_bytes = PACE * journal.open_bytes().min(GROUP_ENTRY_BYTES) + least;
+        let (start, from) = match self.stage {
+            Stage::Resting => self.begin(catalog, journal, space),
+            Stage::Repeating(start, from) => (start, from),
+            Stage::Through(start) => {
+                self.stage = Stage::Resting;
+                self.damaged.take_if(|page| *page < start.page());
+                return journal.trim(start, space);
+            }
+        };
         let enough = journal.open_bytes() + step_bytes;
-        for (at, mut places) in catalog.index.stripes(from) {
-            if journal.open_bytes() >= enough {
-                self.running = Some((start, at));
+        for (at, entry) in catalog.repeat_stripes(from) {
+            if journal.open_bytes() >= enough || !space.has_room_for_upkeep() {
+                self.stage = Stage::Repeating(start, at);
                 return;
             }
-            journal.add_entry(&catalog.repeat(at.shard, at.addr, &mut places));
+            journal.add_entry(&entry, space);
         }
-        journal.trim(start, space);
+        self.stage = Stage::Through(start);
     }
 
-    /// Repeats what a walk of the index would miss.
-    fn begin(&mut self, catalog: &Catalog, journal: &mut Journal) -> (Position, Cursor) {
+    fn begin(
+        &mut self,
+        catalog: &Catalog,
+        journal: &mut Journal,
+        space: &mut Space,
+    ) -> (Position, Cursor) {
         let before = journal.open_bytes();
-        for (&shard, state) in &catalog.states {
-            journal.add_entry(&Entry::State { shard, state: Cow::Borrowed(state) });
-        }
-        for (shard, first) in catalog.staged_stripes() {
-            let mut places: Vec<_> =
-                addresses(first).map(|a| catalog.index.get(shard, a)).collect();
-            journal.add_entry(&catalog.repeat(shard, first, &mut places));
-        }
+        catalog.preamble().for_each(|entry| journal.add_entry(&entry, space));
         self.preamble_bytes = (journal.open_bytes() - before) as u64;
-        (journal.end(), Cursor::default())
+        (journal.closed_end(), Cursor::default())
     }
 }

@@ -1,83 +1,65 @@
 //! The store as the protocol sees it. These calls only touch memory.
 
-use std::borrow::Cow;
-
-use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
+use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
-use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{BlockAddr, Content, ShardId, Version, VolumeId, crc32c};
+use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
 
-use super::Store;
-use crate::catalog::Staged;
+use super::{Amendment, Filling, Store};
 use crate::fault::Fault;
-use crate::format::{Body, Entry, Location, Place};
+use crate::format::{Body, Entry, Place};
 use crate::index::Cursor;
+use crate::reads::Owner;
 
 impl Store {
-    fn stage_block(
-        &mut self,
+    /// The published blocks of a region at or above `from`, erased ones included.
+    pub(crate) fn region(
+        &self,
         shard: ShardId,
-        (addr, version): (BlockAddr, Version),
-        content: Option<Content<'_>>,
-        id: Option<WriteId>,
-    ) {
-        let body = match content.filter(|_| version != Version::ZERO) {
-            None => Body::Zeros,
-            // If it were stored, recovery would take its whole commit for torn.
-            Some(content) if !content.is_intact() => Body::Spoiled,
-            Some(Content { bytes, .. }) => {
-                let slot = self.space.take();
-                self.journal.add_block(slot, bytes.0);
-                Body::At(Location { slot, checksum: crc32c(bytes.0) })
-            }
-        };
-        let (place, commit) = (Place { version, body }, self.journal.open_commit());
-        self.journal.add_entry(&Entry::Block { shard, addr, place, id });
-        self.catalog.stage(self.staged, Staged { shard, addr, place, commit });
+        region: usize,
+        from: BlockAddr,
+    ) -> impl Iterator<Item = (BlockAddr, Place)> {
+        self.catalog.index.region(Cursor { shard, region: region.min(REGIONS), addr: from })
     }
+}
+
+/// How a block shows in a listing, if it does.
+pub fn listed((addr, place): (BlockAddr, Place)) -> Option<Stored> {
+    let discarded = place.body == Body::Empty && place.flaw.is_none();
+    (place.version != Version::ZERO).then_some(Stored { addr, version: place.version, discarded })
 }
 
 impl Disk for Store {
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        self.staged.0 += 1;
         let state = self.catalog.states.entry(shard).or_default();
         state.note(record);
         match *record {
             Record::Write { addr, version, id, content } => {
-                self.stage_block(shard, (addr, version), content, Some(id));
+                self.stage_block(shard, (addr, version), Filling::of(version, content), Some(id))
             }
             Record::Copy { addr, version, content } => {
-                self.stage_block(shard, (addr, version), content, None);
+                self.stage_block(shard, (addr, version), Filling::of(version, content), None)
             }
             Record::Mark { .. } => {
-                self.journal.add_entry(&Entry::State { shard, state: Cow::Borrowed(state) });
+                let state = Box::new((&*state).into());
+                self.stage_entry(&Entry::State { shard: shard.into(), state })
             }
         }
-        if self.journal.is_open_group_full() {
-            self.close_group();
-        }
-        self.staged
     }
 
     fn publish(&mut self, ticket: Ticket) {
         if let Some(block) = self.catalog.unstage(ticket)
             && let Some(old) =
                 self.catalog.index.replace(block.shard, block.addr, block.place).slot()
+            && block.place.slot() != Some(old)
         {
             self.space.retire(old, block.commit);
         }
     }
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        let place = self.catalog.index.get(shard, addr);
-        match (place.slot(), place.slot().and_then(|slot| self.journal.unwritten(slot))) {
-            (Some(slot), None) => {
-                self.space.pin(slot);
-                self.reads.add_stored(tag, place.body, slot);
-            }
-            (_, bytes) => self.reads.add_known(tag, place.body, bytes),
-        }
+        self.read_for(Owner::Caller, shard, addr, tag);
     }
 
     fn state(&self, shard: ShardId) -> &ShardState {
@@ -85,7 +67,7 @@ impl Disk for Store {
     }
 
     fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
-        self.catalog.index.get(shard, addr).version
+        self.place(shard, addr).version
     }
 
     fn digests(&self, shard: ShardId) -> Vec<u64> {
@@ -93,22 +75,44 @@ impl Disk for Store {
     }
 
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
-        let from = Cursor { shard, region: region.min(REGIONS), addr: from };
-        let stored = |(addr, Place { version, body })| Stored {
-            addr,
-            version,
-            discarded: body == Body::Zeros,
-        };
-        self.catalog.index.region(from).map(stored).take(limit).collect()
+        self.region(shard, region, from).filter_map(listed).take(limit).collect()
+    }
+
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None)
+    }
+
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
+        self.place(shard, addr).condition()
+    }
+
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
+        self.amend(shard, addr, Amendment::Flaw(flaw));
+    }
+
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
+        self.amend(shard, addr, Amendment::Confirm(checksum));
+    }
+
+    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        self.catalog.index.owed(shard, after).take(limit).collect()
+    }
+
+    fn damage(&self, shard: ShardId) -> Damage {
+        self.catalog.index.tally(shard).into()
+    }
+
+    fn torn(&self, shard: ShardId) -> Vec<Torn> {
+        self.catalog.torn.iter().filter(|(of, _)| *of == shard).map(|&(_, torn)| torn).collect()
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         for volume in self.catalog.volumes().into_iter().filter(|&volume| is_deleted(volume)) {
-            // Without this entry, a restart would find two blocks in a slot that was reused.
-            self.journal.add_entry(&Entry::Dropped(volume));
-            for slot in self.catalog.drop_volume(volume).filter_map(Place::slot) {
+            for slot in self.catalog.drop_volume(volume) {
                 self.space.retire(slot, self.journal.open_commit());
             }
+            // Without this entry, a restart would find two blocks in a slot that was reused.
+            self.add_entry(&Entry::Dropped { volume: volume.0 });
         }
     }
 

@@ -1,6 +1,8 @@
 //! The store as its server sees it: opened, asked for results, and closed.
 
+mod blocks;
 mod disk;
+mod pairing;
 mod turn;
 
 use std::collections::BTreeSet;
@@ -9,20 +11,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use blocks::{Amendment, Filling};
+pub use disk::listed;
+use onecopy_auth::random;
 use onecopy_protocol::disk::{ShardState, Ticket};
-use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
+use onecopy_wire::{Time, VolumeId};
 use turn::Growth;
 pub use turn::SEAL_DELAY;
 
 use crate::catalog::Catalog;
-use crate::device::{Buffer, Device, FILE_NAME, FileDevice};
+use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
 use crate::error::{StoreError, Unusable};
 use crate::fault::{self, Fault};
-use crate::format::Head;
-use crate::index::{Cursor, addresses};
+use crate::format::{Entry, Head, Position, RING, SMALLEST_FILE};
 use crate::journal::{Journal, Sweep};
 use crate::reads::{FinishedRead, Reads};
-use crate::recovery::Recovered;
+use crate::recovery::{self, Opened};
+use crate::scrub::Scrub;
 use crate::space::Space;
 use crate::workers::Workers;
 
@@ -35,11 +40,14 @@ pub struct StoreOptions {
     pub queue_depth: usize,
     /// How long the writer polls, for the device or its next commit, before it sleeps.
     pub poll: Duration,
+    /// Every head and journal page is read at least this often. Zero is never.
+    pub scrub_period: Duration,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { read_latency: Duration::ZERO, queue_depth: 128, poll: Duration::ZERO }
+        let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
+        Self { read_latency, queue_depth: 128, poll, scrub_period }
     }
 }
 
@@ -49,6 +57,7 @@ pub struct Store {
     catalog: Catalog,
     journal: Journal,
     sweep: Sweep,
+    scrub: Scrub,
     space: Space,
     reads: Reads,
     workers: Workers,
@@ -74,7 +83,7 @@ impl Store {
         let path = dir.join(FILE_NAME);
         let open = || {
             if !path.try_exists()? {
-                FileDevice::create(&path, &empty_heads())?;
+                FileDevice::create(&path, &empty_file(random::number()))?;
             }
             let device = FileDevice::open(&path, options.poll)?;
             device.lock()?;
@@ -88,19 +97,16 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let mut found = Recovered::read(&*device)?;
-        found.settle(&*device)?;
-        let Recovered { head, pages, catalog } = found;
-        let used = catalog.index.slots().chain(pages.iter().copied());
-        let space = Space::new(device.slots()?, device.holes()?, used.chain([head.end.slot]))?;
-        let fault_file = path.with_file_name("fault");
+        let Opened { catalog, journal, space, mended } = recovery::open(&*device)?;
+        let fault_file = fault::file_beside(&path);
         let mut store = Self {
             fault: fault::injected(&fault_file),
             fault_file,
             path,
             catalog,
-            journal: Journal::new(head, pages, !device.is_memory()),
+            journal,
             sweep: Sweep::default(),
+            scrub: Scrub::new(options.scrub_period, mended),
             space,
             reads: Reads::new(options.read_latency, options.queue_depth),
             workers: Workers::start(device, options.poll)?,
@@ -142,19 +148,14 @@ impl Store {
         self.workers.device().kind()
     }
 
+    /// How many damaged copies of heads and journal pages it has replaced since it opened.
+    pub fn bookkeeping_repairs(&self) -> u64 {
+        self.scrub.mended
+    }
+
     /// Gives no space back from now on. A cache would only take it again.
     pub(crate) fn keep_space(&mut self) {
         self.growth.give_back_at = Time::NEVER;
-    }
-
-    /// The shards that have a state.
-    pub(crate) fn shards(&self) -> Vec<ShardId> {
-        self.catalog.states.keys().copied().collect()
-    }
-
-    /// Whether the block's published version takes up a slot.
-    pub(crate) fn has_bytes(&self, shard: ShardId, addr: BlockAddr) -> bool {
-        self.catalog.index.get(shard, addr).slot().is_some()
     }
 
     /// The volumes that have blocks here, staged or published.
@@ -165,15 +166,6 @@ impl Store {
     /// The highest volume that it has blocks of.
     pub(crate) fn last_volume(&self) -> Option<VolumeId> {
         self.catalog.volumes().pop_last()
-    }
-
-    /// Every published block.
-    pub(crate) fn blocks(&self) -> impl Iterator<Item = (ShardId, BlockAddr)> {
-        self.catalog.index.stripes(Cursor::default()).flat_map(|(at, places)| {
-            let written =
-                addresses(at.addr).zip(places).filter(|(_, it)| it.version != Version::ZERO);
-            written.map(move |(addr, _)| (at.shard, addr))
-        })
     }
 
     /// Makes all that is staged durable. Blocks.
@@ -188,6 +180,20 @@ impl Store {
             self.failure.get_or_insert_with(|| "no space is left for the last writes".to_owned());
         }
         self.check()
+    }
+
+    /// Adds an entry that has a ticket. The catalog must show its effect already.
+    fn stage_entry(&mut self, entry: &Entry) -> Ticket {
+        self.staged.0 += 1;
+        self.add_entry(entry);
+        self.staged
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        self.journal.add_entry(entry, &mut self.space);
+        if self.journal.is_open_group_full() {
+            self.close_group();
+        }
     }
 
     fn check(&self) -> Result<(), StoreError> {
@@ -207,11 +213,13 @@ impl AsFd for Store {
     }
 }
 
-/// The first slots of a new store.
-pub(crate) fn empty_heads() -> [Buffer; 2] {
-    [0, 1].map(|commit| {
-        let mut buffer = Buffer::ZERO;
-        Head::of_empty_store(commit).encode(&mut buffer);
-        buffer
-    })
+/// The slots of a new store with the id `store`.
+pub(crate) fn empty_file(store: u64) -> Vec<Buffer> {
+    let start = Position { offset: 0, slots: [RING as Slot, SMALLEST_FILE / 2] };
+    let mut file = vec![Buffer::ZERO; SMALLEST_FILE as usize];
+    for commit in 0..RING as u64 {
+        let head = Head { commit, ..Head::empty(store, start) };
+        head.slots().into_iter().for_each(|slot| _ = head.encode(&mut file[slot as usize]));
+    }
+    file
 }

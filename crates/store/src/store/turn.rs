@@ -9,7 +9,8 @@ use super::Store;
 use crate::error::StoreError;
 use crate::fault::{self, Fault};
 use crate::format::Place;
-use crate::space::Resize;
+use crate::scrub::Part;
+use crate::space::{Resize, is_no_space};
 use crate::workers::{Done, Job};
 
 /// After this long without a commit, an empty one follows if it would do any good.
@@ -47,6 +48,9 @@ impl Store {
         while let Some(read) = self.reads.admit(now) {
             self.workers.submit(Job::Read(read));
         }
+        if let Some(check) = self.scrub.begin(now, &self.journal) {
+            self.workers.submit(Job::Check(check));
+        }
         self.reclaim();
         if self.close_deadline().is_some_and(|deadline| deadline <= now) {
             self.close_group();
@@ -71,7 +75,8 @@ impl Store {
             || self.space.can_release(self.journal.durable_commit());
         let work = can_work.then_some(Time::ZERO);
         let resize = self.grow_deadline().or(self.give_back_deadline());
-        let deadlines = [work, self.reads.deadline(), self.close_deadline(), resize];
+        let (reads, scrub) = (self.reads.deadline(), self.scrub.deadline());
+        let deadlines = [work, reads, self.close_deadline(), resize, scrub];
         deadlines.into_iter().flatten().min()
     }
 
@@ -102,7 +107,8 @@ impl Store {
         }
         let is_useful = self.unsealed
             || self.space.retired_count() > 0
-            || self.sweep.is_due(&self.catalog, &self.journal);
+            || self.scrub.has_damaged_head()
+            || self.sweep.is_due(&self.catalog, &self.journal, &self.space);
         is_useful.then(|| self.last_commit + SEAL_DELAY)
     }
 
@@ -162,11 +168,17 @@ impl Store {
                 read.pinned.into_iter().for_each(|slot| self.space.unpin(slot));
                 self.reads.hold(read);
             }
+            Done::Check(check) => {
+                if let Some(Part::Page(number)) = self.scrub.finish(now, &self.journal, check) {
+                    self.sweep.replace_page(number);
+                }
+            }
             Done::Commit(Ok(())) if self.fault == Some(Fault::FailSync) => {
                 self.failure = Some("fsync failed, as the fault file asked".to_owned());
             }
             Done::Commit(Ok(())) => {
                 self.durable = self.journal.committed();
+                self.scrub.note_commit(&self.journal);
                 (self.committing, self.last_commit) = (false, now);
             }
             Done::Commit(Err(cause)) => self.failure = Some(cause.to_string()),
@@ -182,7 +194,6 @@ impl Store {
     }
 
     fn grown(&mut self, result: io::Result<Resize>, now: Time) {
-        use io::ErrorKind::{FileTooLarge, Interrupted, QuotaExceeded, StorageFull};
         self.growth.running = false;
         match result {
             Ok(resize) => {
@@ -190,7 +201,7 @@ impl Store {
                 self.growth.in_steps &= self.space.is_short();
                 (self.growth.refused, self.growth.retry_at) = (false, Time::ZERO);
             }
-            Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+            Err(cause) if is_no_space(&cause) => {
                 if !std::mem::replace(&mut self.growth.in_steps, true) {
                     return;
                 }
@@ -199,7 +210,7 @@ impl Store {
                 }
                 (self.growth.refused, self.growth.retry_at) = (true, now + GROWTH_RETRY);
             }
-            Err(cause) if cause.kind() == Interrupted => {}
+            Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
             Err(cause) => self.failure = Some(format!("fallocate: {cause}")),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_protocol::disk::Disk;
+use onecopy_protocol::disk::{Disk, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{Content, Version};
 use rand::rngs::SmallRng;
@@ -11,12 +11,12 @@ use rand::{Rng, RngCore, SeedableRng};
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::{Model, SHARDS, bytes};
-use crate::StoreError;
-use crate::device::Buffer;
-use crate::format::Head;
+use crate::Target;
+use crate::device::{Buffer, Slot};
+use crate::format::{RING, head_slots};
 
 /// A store with overwritten blocks and several journal pages, which crashed after a quiet moment.
-fn used_store() -> (Image, Model) {
+pub fn used_store() -> (Image, Model) {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);
     (0..1500).for_each(|number| driver.write([number % 100 * 16]));
@@ -25,42 +25,65 @@ fn used_store() -> (Image, Model) {
 }
 
 /// How many blocks read as damaged, after checking that all others are current.
-fn damaged_blocks(image: Image, model: &Model) -> Result<usize, StoreError> {
-    let mut driver = Driver::new(Medium::of(image).open()?, model.clone());
-    assert!(model.resembles(&driver.store), "a version changed");
-    let (damaged, intact): (Vec<_>, _) = model.blocks.keys().partition(|&&a| driver.is_damaged(a));
-    intact.into_iter().for_each(|&addr| driver.read(addr));
-    driver.wait();
-    Ok(damaged.len())
+fn damaged_blocks(image: Image, model: &Model) -> usize {
+    Driver::new(Medium::of(image).open().unwrap(), model.clone()).damaged_blocks().len()
 }
 
+/// The ways in which a slot goes bad.
+pub const SPOILS: [fn(&mut Image, Slot, &mut SmallRng); 5] = [
+    |image, slot, rng| image.bytes(slot).0[rng.random_range(16..8192)] ^= 1,
+    |image, slot, rng| image.bytes(slot).0[rng.random_range(0..16)] ^= 1 << rng.random_range(0..8),
+    |image, slot, rng| rng.fill_bytes(&mut image.bytes(slot).0),
+    |image, slot, _| image.bytes(slot).0.fill(0),
+    |image, slot, _| _ = image.unreadable.insert(slot),
+];
+
 #[test]
-fn damage_to_any_one_slot_is_harmless_or_reported() {
+fn damage_to_any_one_slot_costs_at_most_the_block_in_it() {
     let (image, model) = used_store();
+    assert!(image.pages().len() >= 2);
     let mut rng = SmallRng::seed_from_u64(1);
-    let ways: [fn(&mut Buffer, &mut SmallRng); 3] = [
-        |buffer, rng| buffer.0[rng.random_range(16..8192)] ^= 1,
-        |buffer, rng| rng.fill_bytes(&mut buffer.0),
-        |buffer, _| buffer.0.fill(0),
-    ];
-    for spoil in ways {
-        let (mut refusals, mut damaged) = (0, 0);
-        for slot in image.durable.keys() {
+    for spoil in SPOILS {
+        let mut damaged = 0;
+        for &slot in image.durable.keys() {
             let mut image = image.clone();
-            spoil(Arc::make_mut(image.durable.get_mut(slot).unwrap()), &mut rng);
-            match damaged_blocks(image, &model) {
-                Ok(count) => damaged += count,
-                Err(StoreError::Damaged { .. }) => refusals += 1,
-                Err(other) => panic!("{other}"),
-            }
+            spoil(&mut image, slot, &mut rng);
+            damaged += damaged_blocks(image, &model);
         }
         assert_eq!(damaged, model.blocks.len());
-        assert!(refusals >= 2, "the journal had {refusals} pages");
     }
 }
 
 #[test]
-fn a_misdirected_write_is_harmless_or_reported() {
+fn one_bad_copy_of_the_last_commits_head_or_page_does_not_undo_it() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let mut driver = Driver::on(&medium);
+    driver.write(0..200);
+    let image = medium.image();
+    let slots = [image.slots_of(Target::Head(0)), image.pages().concat()].concat();
+    assert_eq!(slots.len(), 4);
+    for (slot, spoil) in slots.into_iter().flat_map(|slot| SPOILS.map(|spoil| (slot, spoil))) {
+        let mut image = image.clone();
+        spoil(&mut image, slot, &mut rng);
+        assert_eq!(damaged_blocks(image, &driver.model), 0);
+    }
+}
+
+#[test]
+fn a_bad_stretch_of_a_quarter_megabyte_costs_only_its_blocks() {
+    let (image, model) = used_store();
+    let blocks: Vec<_> =
+        model.blocks.keys().map(|&it| image.slots_of(Target::Block(it))[0]).collect();
+    for first in 0..=*image.durable.keys().last().unwrap() {
+        let mut image = image.clone();
+        image.unreadable.extend(first..first + 32);
+        let inside = blocks.iter().filter(|slot| image.unreadable.contains(slot)).count();
+        assert_eq!(damaged_blocks(image, &model), inside);
+    }
+}
+
+#[test]
+fn a_misdirected_write_costs_at_most_the_block_that_it_lands_on() {
     let (image, model) = used_store();
     let slots: Vec<_> = image.durable.keys().copied().collect();
     let mut rng = SmallRng::seed_from_u64(2);
@@ -69,9 +92,62 @@ fn a_misdirected_write_is_harmless_or_reported() {
         let mut image = image.clone();
         let from = slots[rng.random_range(0..slots.len())];
         image.durable.insert(to, image.durable[&from].clone());
-        noticed += damaged_blocks(image, &model).unwrap_or(1);
+        noticed += damaged_blocks(image, &model);
     }
-    assert!(noticed > model.blocks.len() / 2);
+    assert!((model.blocks.len() - 5..=model.blocks.len()).contains(&noticed), "{noticed}");
+}
+
+#[test]
+fn a_head_that_was_meant_for_another_store_does_not_count() {
+    let (image, model) = used_store();
+    for slot in (0..RING as u64).flat_map(head_slots) {
+        let (mut image, mut head) = (image.clone(), image.newest_head());
+        (head.store, head.commit) = (head.store + 1, 80_000 + u64::from(slot));
+        head.lead.earlier = Default::default();
+        *image.bytes(slot) = Buffer::ZERO;
+        head.encode(image.bytes(slot));
+        assert_eq!(damaged_blocks(image, &model), 0);
+    }
+}
+
+/// Each write in turn, be it of a block, a page or a head. Freed slots hold blocks with the same CRC.
+#[test]
+fn a_disk_that_loses_or_misdirects_a_write_never_gives_other_bytes() {
+    let (mut rng, mut damaged) = (SmallRng::seed_from_u64(1), 0);
+    for (nth, is_lost) in (0..330).flat_map(|nth| [(nth, true), (nth, false)]) {
+        let medium = Medium::of(Image::default());
+        let mut driver = Driver::on(&medium);
+        (0..5).for_each(|_| driver.write(0..20));
+        medium.state.lock().lie = Some((nth, (!is_lost).then(|| rng.random_range(0..130))));
+        (0..15).for_each(|round| driver.write(round * 5..round * 5 + 20));
+        driver.idle();
+        assert!(medium.state.lock().lie.is_none());
+        let running = driver.damaged_blocks().len();
+        assert!(running <= 2 - usize::from(is_lost));
+        assert_eq!(damaged_blocks(medium.image(), &driver.model), running);
+        damaged += running;
+    }
+    assert!(damaged > 150, "{damaged}");
+}
+
+#[test]
+fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed() {
+    for is_sealed in [false, true] {
+        let medium = Medium::of(Image::default());
+        let mut driver = Driver::on(&medium);
+        driver.write(0..2);
+        let replaced = driver.model.blocks[&block(1)].0;
+        driver.write(0..2);
+        if is_sealed {
+            driver.idle();
+        }
+        let (mut image, addr) = (medium.image(), block(1));
+        image.unreadable.extend(image.slots_of(Target::Block(addr)));
+        let torn = Torn { addr, version: driver.model.blocks[&addr].0, replaced };
+        let store = Medium::of(image).open().unwrap();
+        assert_eq!(store.torn(addr.shard(SHARDS)), Vec::from_iter((!is_sealed).then_some(torn)));
+        assert_eq!(Driver::new(store, driver.model).damaged_blocks(), [addr]);
+    }
 }
 
 #[test]
@@ -86,7 +162,7 @@ fn damage_is_no_torn_tail_once_another_commit_or_a_quiet_moment_has_followed() {
         let seed = driver.model.blocks[&block(0)].1.unwrap();
         let stored = image.durable.values_mut().find(|buffer| buffer.0 == bytes(seed)).unwrap();
         Arc::make_mut(stored).0[0] ^= 1;
-        assert_eq!(damaged_blocks(image, &driver.model).unwrap(), 1);
+        assert_eq!(damaged_blocks(image, &driver.model), 1);
     }
 }
 
@@ -99,18 +175,20 @@ fn garbage_under_a_valid_checksum_does_not_panic() {
     driver.idle();
     let (image, mut refusals) = (medium.image(), 0);
     for _ in 0..2000 {
-        let mut head = Head::decode(&image.durable[&0]).unwrap();
+        let mut head = image.newest_head();
         let at = rng.random_range(0..head.tail.len());
         match rng.random_range(0..20) {
             0 => head.commit = u64::MAX,
             1 => head.start.offset = rng.random::<u64>() >> rng.random_range(0..64),
             2 => head.end.offset = rng.random::<u64>() >> rng.random_range(0..64),
-            3 => (head.start.slot, head.end.slot) = (u32::MAX, u32::MAX),
+            3 => (head.start.slots, head.end.slots) = ([u32::MAX; 2], [u32::MAX; 2]),
+            4 => head.durable = rng.random_range(0..=head.end.offset),
+            5 => (head.lead.first_entry, head.in_flight) = (at as u16, rng.random()),
             _ => head.tail[at] = rng.random(),
         }
         let (mut image, mut buffer) = (image.clone(), Buffer::ZERO);
         head.encode(&mut buffer);
-        image.durable.extend([(0, Arc::new(buffer)), (1, Arc::new(Buffer::ZERO))]);
+        image.durable.extend(head.slots().map(|slot| (slot, Arc::new(buffer.clone()))));
         refusals += usize::from(Medium::of(image).open().is_err());
     }
     assert!(refusals > 0);
@@ -130,5 +208,5 @@ fn bytes_staged_with_a_wrong_checksum_do_not_take_their_commit_with_them() {
     store.poll(Default::default()).unwrap();
     let mut model = Model::default();
     model.blocks.extend([0, 1].map(|number| (block(number), (Version(1), Some(1)))));
-    assert_eq!(damaged_blocks(medium.image(), &model).unwrap(), 1);
+    assert_eq!(damaged_blocks(medium.image(), &model), 1);
 }

@@ -118,10 +118,21 @@ impl Driver {
         loop {
             self.store.poll(self.now).unwrap();
             if let Some(read) = self.store.next_read(self.now) {
-                return matches!(read.loaded(), Loaded::Damaged);
+                return matches!(read.loaded(), Loaded::Damaged | Loaded::Unreadable);
             }
             std::thread::yield_now();
         }
+    }
+
+    /// The blocks that read as damaged, after checking that all others are current.
+    pub fn damaged_blocks(&mut self) -> Vec<BlockAddr> {
+        assert!(self.model.resembles(&self.store), "a version or a state changed");
+        let blocks = Vec::from_iter(self.model.blocks.keys().copied());
+        let (damaged, intact): (Vec<_>, _) =
+            blocks.into_iter().partition(|&it| self.is_damaged(it));
+        intact.into_iter().for_each(|addr| self.read(addr));
+        self.wait();
+        damaged
     }
 
     pub fn unfinished_reads(&self) -> usize {
@@ -180,9 +191,8 @@ impl Driver {
         let stride = [1, 7, BlockAddr::MAX_BLOCKS / blocks - 1][volume - 1];
         let addr = BlockAddr::new(VolumeId(volume as u32), rng.random_range(0..blocks) * stride);
         let number = self.fresh_number();
-        // Two of these are too wide for the index to pack.
-        let starts = [1, 1, 2, 4095, 1_048_575].map(|term: u64| term << 44);
-        let start = *[&starts[..], &[1 << 40]].concat().get(rng.random_range(0..6)).unwrap();
+        let start =
+            [1 << 44, 1 << 44, 2 << 44, 4095 << 44, !0 << 57, 1 << 40][rng.random_range(0..6)];
         let value = (Version(start + number), rng.random_bool(0.9).then_some(number));
         match rng.random_range(0..1000) {
             0..300 => self.change(Change::Write(addr, value)),

@@ -7,7 +7,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::directories;
 use super::driver::{Driver, block};
-use crate::{Store, StoreOptions, damage_block};
+use crate::{Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage};
 
 #[test]
 fn a_file_that_cannot_be_used_is_named_and_left_alone() {
@@ -26,13 +26,15 @@ fn a_file_that_cannot_be_used_is_named_and_left_alone() {
         let file = File::options().write(true).open(&path).unwrap();
         assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 
-        file.set_len(100 * 8192).unwrap();
-        assert!(refusal().contains("cut short"));
-        file.write_all_at(&[9], 12).unwrap();
-        assert!(refusal().contains("has disk format 9, and this build reads format 1"));
+        let mut head = fs::read(&path).unwrap()[..8192].to_vec();
+        head[12] = 9;
+        let sum = onecopy_wire::checksum(&head[..8184]).0;
+        head[8184..].copy_from_slice(&sum.to_le_bytes());
+        file.write_all_at(&head, 0).unwrap();
+        assert!(refusal().contains("has disk format 9, and this build reads formats up to 2"));
         for garbage in [&[][..], b"hello", &[0; 100_000], &[0xff; 100_000]] {
             fs::write(&path, garbage).unwrap();
-            assert!(refusal().contains("is damaged"));
+            assert!(refusal().contains("is damaged") && refusal().contains("leave it as it is"));
         }
     }
 }
@@ -54,6 +56,23 @@ fn a_block_can_be_damaged_while_its_store_runs_or_after_it_was_killed() {
         let store = Store::open(dir.path(), StoreOptions::default()).unwrap();
         assert!(driver.model.resembles(&store));
         assert!(Driver::new(store, driver.model).is_damaged(block(1)));
+    }
+}
+
+#[test]
+fn chosen_blocks_heads_and_pages_can_be_damaged_and_found() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..400);
+        driver.idle();
+        assert_eq!(find_damage(dir.path()).unwrap(), Default::default());
+        assert_eq!(damage_blocks(dir.path(), |addr| addr == block(7)).unwrap(), 1);
+        for (target, copies) in [(Target::Head(3), 2), (Target::Page(0), 1)] {
+            assert_eq!(damage(dir.path(), target, copies).unwrap(), copies);
+        }
+        assert_eq!(damage(dir.path(), Target::Page(99), 1).unwrap(), 0);
+        let found = find_damage(dir.path()).unwrap();
+        assert_eq!((found.blocks, found.bookkeeping), (vec![block(7)], 3));
     }
 }
 

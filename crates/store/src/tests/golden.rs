@@ -1,11 +1,17 @@
-//! The format does not change by accident, for instance with a type of another crate.
+//! The format does not change by accident, for instance with a type of another crate. The samples of
+//! format 1 are in `sample.rs`.
 
-use onecopy_wire::{ShardId, Version, VolumeId, crc32c};
+use onecopy_protocol::disk::{Cause, Disk, Flaw};
+use onecopy_wire::{ShardId, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
-use super::model::Change;
+use super::model::{Change, SHARDS, bytes};
+use crate::device::Buffer;
+use crate::format::{EARLIER, Entry, Head, Lead, PageRef, Position, Stamp, StampKind, Sum};
+use crate::store::Filling;
 
+/// With every kind of entry and of place, and several pages.
 #[test]
 fn a_known_history_gives_known_bytes() {
     let medium = Medium::of(Image::default());
@@ -15,8 +21,28 @@ fn a_known_history_gives_known_bytes() {
     (0..400).for_each(|number| driver.write([number % 3]));
     driver.set(block(1), false);
     driver.change(Change::Mark(ShardId(2), Version(5), true));
-    driver.store.close().unwrap();
+    let (mut store, shard) = (driver.store, block(0).shard(SHARDS));
+    store.set_flaw(shard, block(0), Some(Flaw { cause: Cause::Disputed, is_lost: true }));
+    store.set_flaw(shard, block(2), Some(Flaw { cause: Cause::Unreadable, is_lost: false }));
+    store.stage_hole(shard, block(2), Version(u64::MAX));
+    store.put(shard, (block(3), Version::ZERO), Filling::Erased);
+    store.put(shard, (block(3), Version::ZERO), Filling::Nothing);
+    let old = bytes(1);
+    store.put(shard, (block(4), Version(7)), Filling::Bytes(&old, Sum::Crc(0x4867_4bc7)));
+    store.set_stamp(StampKind::Round, Stamp { rounds: 3, salt: 4, has_ended: true });
+    store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(crc32c(&image), 0xe6761fe8, "{hint}");
+    assert_eq!(checksum(&image).0, 0x6e114a538b8f3c59, "{hint}");
+    assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
+}
+
+#[test]
+fn the_longest_head_fits() {
+    let end = Position { offset: u64::MAX, slots: [u32::MAX; 2] };
+    let earlier = EARLIER.map(|_| Some(PageRef { slots: end.slots, checksum: 0 }));
+    let lead = Lead { first_entry: u16::MAX, earlier };
+    let mut bytes = Buffer::ZERO;
+    Head { commit: u64::MAX, lead, ..Head::empty(0, end) }.encode(&mut bytes);
+    assert!(crate::format::verified_checksum(&bytes).is_some());
 }

@@ -7,10 +7,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use rand::rngs::SmallRng;
 
+use crate::damage::slots_of;
 use crate::device::{Buffer, Device, Slot};
-use crate::store::empty_heads;
-use crate::{Store, StoreError, StoreOptions};
+use crate::format::{Head, SMALLEST_FILE};
+use crate::recovery::{Found, read_heads};
+use crate::store::empty_file;
+use crate::{Store, StoreError, StoreOptions, Target};
 
 const SECTOR: usize = 512;
 
@@ -23,16 +27,45 @@ pub struct Image {
     pub slots: Slot,
     /// A power cut keeps these, which is the worst for whatever they held.
     pub holes: BTreeSet<Slot>,
+    /// Reads of these fail until they are written.
+    pub unreadable: BTreeSet<Slot>,
 }
 
 impl Default for Image {
     fn default() -> Self {
-        let durable = (0..).zip(empty_heads().map(Arc::new)).collect();
-        Self { durable, unsynced: Vec::new(), synced_slots: 2, slots: 2, holes: BTreeSet::new() }
+        Self::of(empty_file(1), SMALLEST_FILE)
     }
 }
 
 impl Image {
+    /// Of a file of `slots` that begins with `buffers`.
+    pub fn of(buffers: impl IntoIterator<Item = Buffer>, slots: Slot) -> Self {
+        let written = (0..).zip(buffers).filter(|(_, buffer)| buffer.0 != Buffer::ZERO.0);
+        let durable = written.map(|(slot, buffer)| (slot, Arc::new(buffer))).collect();
+        let (unsynced, holes, unreadable) = Default::default();
+        Self { durable, unsynced, synced_slots: slots, slots, holes, unreadable }
+    }
+
+    pub fn bytes(&mut self, slot: Slot) -> &mut Buffer {
+        Arc::make_mut(self.durable.entry(slot).or_insert_with(|| Arc::new(Buffer::ZERO)))
+    }
+
+    pub fn slots_of(&self, target: Target) -> Vec<Slot> {
+        slots_of(&*Medium::of(self.clone()), target).unwrap()
+    }
+
+    /// The slots of each of the journal's pages.
+    pub fn pages(&self) -> Vec<Vec<Slot>> {
+        (0..).map(|at| self.slots_of(Target::Page(at))).take_while(|it| !it.is_empty()).collect()
+    }
+
+    pub fn newest_head(&self) -> Head {
+        match read_heads(&*Medium::of(self.clone())) {
+            Ok(Found::Current(heads)) => heads.newest().clone(),
+            _ => panic!("it has no head"),
+        }
+    }
+
     /// After a power cut. Each unsynced write keeps each sector with the chance that `kept` gives.
     pub fn cut(&self, rng: &mut impl Rng, mut kept: impl FnMut(usize) -> f64) -> Self {
         let mut durable = self.durable.clone();
@@ -53,6 +86,7 @@ impl Image {
             synced_slots: slots,
             slots,
             holes: self.holes.range(..slots).copied().collect(),
+            unreadable: self.unreadable.clone(),
         }
     }
 }
@@ -64,6 +98,10 @@ pub struct State {
     steps: Option<Vec<Image>>,
     pub max_slots: Option<Slot>,
     pub unreadable: bool,
+    /// This share of reads fails, at random.
+    pub flaky: Option<(f64, SmallRng)>,
+    /// After this many more slots were written, the next lands in another or nowhere.
+    pub lie: Option<(usize, Option<Slot>)>,
     pub fail_sync: bool,
     /// Writes and syncs.
     pub calls: usize,
@@ -99,8 +137,12 @@ impl Medium {
     }
 
     pub fn open(self: &Arc<Self>) -> Result<Store, StoreError> {
+        self.open_with(StoreOptions::default())
+    }
+
+    pub fn open_with(self: &Arc<Self>, options: StoreOptions) -> Result<Store, StoreError> {
         let path = std::path::Path::new("/nonexistent/blocks");
-        Store::on(self.clone(), path.into(), StoreOptions::default()).map_err(|why| why.at(path))
+        Store::on(self.clone(), path.into(), options).map_err(|why| why.at(path))
     }
 }
 
@@ -148,8 +190,9 @@ impl Device for Medium {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        let State { image, unreadable, .. } = &*self.state.lock();
-        if *unreadable {
+        let State { image, unreadable, flaky, .. } = &mut *self.state.lock();
+        let is_unlucky = flaky.as_mut().is_some_and(|(share, rng)| rng.random_bool(*share));
+        if *unreadable || is_unlucky || image.unreadable.contains(&slot) {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         if slot >= image.slots {
@@ -165,10 +208,12 @@ impl Device for Medium {
         let has_space =
             |slot: &Slot| *slot < state.image.slots && !state.image.holes.contains(slot);
         assert!(slots.iter().all(has_space), "space was not set aside");
-        state
-            .image
-            .unsynced
-            .extend(slots.iter().copied().zip(buffers.iter().cloned().map(Arc::new)));
+        for (&meant, buffer) in slots.iter().zip(buffers) {
+            let slot = state.lie.take_if(|lie| lie.0 == 0).map_or(Some(meant), |lie| lie.1);
+            state.lie.iter_mut().for_each(|lie| lie.0 -= 1);
+            state.image.unreadable.retain(|&other| Some(other) != slot);
+            state.image.unsynced.extend(slot.map(|slot| (slot, Arc::new(buffer.clone()))));
+        }
         state.calls += 1;
         state.note_step();
         Ok(())

@@ -1,18 +1,25 @@
 //! The store against a plain map, on real files and on a device that can lose power.
 
+mod crash;
 mod driver;
 mod medium;
 mod model;
+mod sample;
 mod tier_rig;
 
+mod conditions;
 mod damage;
 mod faults;
 mod files;
 mod golden;
+mod migration;
 mod power;
 mod random;
+mod salvage;
+mod scrub;
 mod slow_tier;
 mod space;
+mod tier_damage;
 mod tiers;
 
 /// A directory on the build's disk, and one on tmpfs.

@@ -6,7 +6,9 @@ use onecopy_protocol::disk::{Disk, ShardState, Stored};
 use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Version, VolumeId};
+use onecopy_wire::{
+    BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Term, Version, VolumeId, crc32c,
+};
 
 pub const SHARDS: usize = 3;
 
@@ -14,11 +16,19 @@ pub fn shards() -> impl Iterator<Item = ShardId> {
     (0..SHARDS as u32).map(ShardId)
 }
 
-/// Bytes that differ in every sector from those of any other seed.
+/// Added to a seed whose bytes do not end in their CRC.
+pub const PLAIN: u64 = 1 << 60;
+
+/// Bytes that differ in every sector from those of any other seed. They end in their own CRC-32C, as
+/// some engines' pages do, so all have the same one.
 pub fn bytes(seed: u64) -> Block {
     let mut block = [0; BLOCK_SIZE];
     for (at, sector) in (0..).zip(block.chunks_mut(512)) {
         sector[..8].copy_from_slice(&mix(seed << 4 | at).to_le_bytes());
+    }
+    if seed & PLAIN == 0 {
+        let (body, trailer) = block.split_at_mut(BLOCK_SIZE - 4);
+        trailer.copy_from_slice(&crc32c(body).to_le_bytes());
     }
     block
 }
@@ -53,7 +63,7 @@ impl Change {
                 let receipts = position.0.is_multiple_of(4).then(Default::default);
                 Some(then(
                     shard,
-                    &Record::Mark { position, term: <_>::default(), complete, receipts },
+                    &Record::Mark { position, term: Term(position.0 / 3), complete, receipts },
                 ))
             }
             Self::Drop(_) => None,
@@ -86,6 +96,14 @@ impl Model {
     pub fn apply(&mut self, change: Change) {
         self.stage(change);
         self.publish(change);
+    }
+
+    /// A migration drops the receipts, and takes the term from the position.
+    pub fn migrated(mut self) -> Self {
+        for state in &mut self.states {
+            (state.receipts, state.term) = (Default::default(), Term(state.position.0 >> 44));
+        }
+        self
     }
 
     /// Compares the states and digests, which is quick.

@@ -1,58 +1,20 @@
 //! Power cuts after every write and sync, recovery's own included.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_protocol::disk::Disk;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::crash::Allowed;
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
-use super::model::{Change, Model};
-use crate::Store;
+use super::model::{Change, Model, SHARDS};
+use crate::device::Buffer;
 use crate::format::Head;
-
-/// What a crash may leave: `durable`, and a prefix of `in_doubt`.
-struct Allowed {
-    durable: Model,
-    in_doubt: Vec<Change>,
-}
-
-impl Allowed {
-    fn of(driver: &Driver) -> Self {
-        let in_doubt = driver.in_doubt.iter().map(|&(_, change)| change).collect();
-        Self { durable: driver.durable.clone(), in_doubt }
-    }
-
-    fn held_by(&self, store: &Store) -> Model {
-        let (mut model, mut changes) = (self.durable.clone(), self.in_doubt.iter());
-        while !model.resembles(store) {
-            model.apply(
-                *changes.next().expect("the store holds a prefix with all that was durable"),
-            );
-        }
-        model
-    }
-
-    /// Cuts power at `step` in each way: all writes lost, one lost or torn, many lost or torn.
-    fn check(&self, step: &Image, rng: &mut SmallRng) {
-        let count = step.unsynced.len();
-        let one = rng.random_range(0..count.max(1));
-        let mixed: Vec<f64> = (0..count).map(|_| [0.0, 0.5, 1.0][rng.random_range(0..3)]).collect();
-        let ways: [&dyn Fn(usize) -> f64; 5] = [
-            &|_| 0.0,
-            &|at| if at == one { 0.0 } else { 1.0 },
-            &|at| if at == one { 0.9 } else { 1.0 },
-            &|at| if at + 1 == count { 1.0 } else { 0.0 },
-            &|at| mixed[at],
-        ];
-        for kept in &ways[..if count == 0 { 1 } else { ways.len() }] {
-            let store = Medium::of(step.cut(rng, kept)).open().unwrap();
-            let model = self.held_by(&store);
-            Driver::new(store, model).assert_contents();
-        }
-    }
-}
 
 /// Runs a store for at least `steps`, and returns the device in the middle of a commit.
 fn live(
@@ -78,8 +40,7 @@ fn live(
     }
 }
 
-/// Returns the device as the last life left it.
-fn crash_again_and_again(seed: u64, blocks: u64, lives: usize, steps: usize) -> Image {
+fn crash_again_and_again(seed: u64, blocks: u64, lives: usize, steps: usize) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut allowed = Allowed { durable: Model::default(), in_doubt: Vec::new() };
     let (mut image, mut counter) = (Image::default(), 0);
@@ -101,7 +62,6 @@ fn crash_again_and_again(seed: u64, blocks: u64, lives: usize, steps: usize) -> 
             image.unsynced.retain(|_| rng.random_bool(0.9));
         }
     }
-    image
 }
 
 #[test]
@@ -112,21 +72,109 @@ fn a_power_cut_leaves_a_prefix_however_soon_the_next_follows() {
 }
 
 #[test]
+fn a_power_cut_leaves_a_prefix_in_a_long_life() {
+    crash_again_and_again(1, 50, 6, 2500);
+}
+
+/// Has a catalog that takes a sweep several commits, and a journal that is `short_by` writes from one.
+fn about_to_sweep(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
+    let limit = short_by.map_or(u64::MAX, |short_by| about_to_sweep(None).2 - short_by);
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Model::default());
+    (0..6000).for_each(|number| driver.set(BlockAddr::new(VolumeId(4), number), number % 200 == 0));
+    let mut end = 0;
+    for count in (0..limit).step_by(10) {
+        (0..10).for_each(|number| driver.set(block(number), false));
+        driver.wait();
+        let before = std::mem::replace(&mut end, medium.image().newest_head().end.offset);
+        if count > 0 && end - before > 4096 {
+            return (medium, driver, count);
+        }
+    }
+    (medium, driver, limit)
+}
+
+#[test]
 fn a_power_cut_leaves_a_prefix_while_the_journal_is_swept() {
-    let image = crash_again_and_again(1, 50, 6, 2500);
-    let mut heads = (0..2).filter_map(|slot| Head::decode(&image.durable[&slot]).ok());
-    assert!(heads.any(|head| head.start.offset > 0), "no sweep finished");
+    for seed in 0..4 {
+        let (medium, mut driver, _) = about_to_sweep(Some(30));
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut head, mut steps, mut commits_after) = (medium.image().newest_head(), 0, 0);
+        medium.take_steps();
+        // Goes on until the slots of the pages that the sweep dropped are in use again.
+        while commits_after < 5 {
+            let (image, allowed) = live(&mut driver, &medium, &mut rng, 50, 1);
+            allowed.check(&image, &mut rng);
+            Allowed::of(&driver).check(&medium.image(), &mut rng);
+            let before = std::mem::replace(&mut head, medium.image().newest_head());
+            steps += usize::from(head.end.offset - before.end.offset > 8192);
+            commits_after += usize::from(head.start.offset > 0);
+        }
+        assert!(steps >= 3, "the sweep took only {steps} steps");
+    }
 }
 
 #[test]
 fn a_block_that_is_never_published_outlives_a_sweep() {
+    let (medium, mut driver, _) = about_to_sweep(Some(30));
+    driver.change(Change::Copy(block(999), (Version(1), Some(0))));
+    (0..100).for_each(|_| driver.write([0]));
+    let image = medium.image();
+    assert!(image.newest_head().start.offset > 0, "no sweep finished");
+    Driver::new(Medium::of(image).open().unwrap(), driver.durable).assert_contents();
+}
+
+#[test]
+fn a_head_without_its_block_does_not_show_the_slots_last_tenant() {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);
-    driver.change(Change::Copy(block(999), (Version(1), Some(0))));
-    (0..1000).for_each(|_| driver.write([0]));
-    let image = medium.image();
-    assert!(Head::decode(&image.durable[&0]).unwrap().start.offset > 0, "no sweep finished");
-    Driver::new(Medium::of(image).open().unwrap(), driver.durable).assert_contents();
+    (0..10).for_each(|_| driver.write([0]));
+    medium.take_steps();
+    driver.write([1]);
+    let step = medium.take_steps().remove(0);
+    assert!(step.durable.contains_key(&step.unsynced[0].0), "the slot had no tenant");
+    let image = step.cut(&mut SmallRng::seed_from_u64(1), |at| if at == 0 { 0.0 } else { 1.0 });
+    let store = Medium::of(image).open().unwrap();
+    assert_eq!(store.version(block(1).shard(SHARDS), block(1)), Version::ZERO);
+}
+
+/// The store commits one group at a time, so this sends the writes of several together, and has
+/// their heads say so.
+#[test]
+fn a_power_cut_leaves_a_prefix_of_several_commits_in_flight() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let mut driver = Driver::on(&medium);
+    driver.write(0..10);
+    let (mut step, mut allowed) = (medium.image(), Allowed::of(&driver));
+    let durable = step.newest_head();
+    medium.take_steps();
+    for commit in 0..6 {
+        (0..100).for_each(|at| driver.set(block(100 + commit * 100 + at), at % 50 == 0));
+        allowed.in_doubt.extend(Allowed::of(&driver).in_doubt);
+        driver.wait();
+        step.unsynced.extend(medium.take_steps().remove(0).unsynced);
+    }
+    let last_head = durable.slots().map(|slot| (slot, step.durable[&slot].clone()));
+    for (slot, bytes) in last_head.into_iter().chain(std::mem::take(&mut step.unsynced)) {
+        let Some(head) = Head::decode(&bytes) else {
+            step.unsynced.push((slot, bytes));
+            continue;
+        };
+        let mut bytes = Buffer::ZERO;
+        Head { in_flight: 6, durable: durable.end.offset, ..head }.encode(&mut bytes);
+        match head.commit == durable.commit {
+            true => *step.bytes(slot) = bytes,
+            false => step.unsynced.push((slot, Arc::new(bytes))),
+        }
+    }
+    let mut lengths = BTreeSet::new();
+    for _ in 0..100 {
+        allowed.check(&step, &mut rng);
+        let kept = Vec::from_iter(step.unsynced.iter().map(|_| f64::from(rng.random_bool(0.85))));
+        let store = Medium::of(step.cut(&mut rng, |at| kept[at])).open().unwrap();
+        lengths.insert(allowed.held_by(&store).blocks.len());
+    }
+    assert_eq!(Vec::from_iter(lengths), [10, 110, 210, 310, 410, 510, 610]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use onecopy_wire::{BlockAddr, VolumeId};
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::Change;
-use crate::format::{Head, PAGES_AHEAD};
+use crate::format::PAGES_AHEAD;
 use crate::space::RESERVE;
 
 #[test]
@@ -27,9 +27,15 @@ fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
         driver.idle();
     }
     let image = medium.image();
-    assert!(image.durable.len() < 250, "{} slots were used for 200 blocks", image.durable.len());
-    let head = Head::decode(&image.durable[&0]).unwrap();
-    assert!(head.end.offset - head.start.offset < 16 << 10, "the journal follows the data");
+    // Two copies each of 36 pages, of 32 that are planned, and of 8 heads.
+    assert!(
+        image.durable.len() < 250 + 2 * (36 + 32 + 8),
+        "{} slots for 200 blocks",
+        image.durable.len()
+    );
+    let head = image.newest_head();
+    assert!(head.start.offset > 768 << 10, "too little was written to tell");
+    assert!(head.end.offset - head.start.offset < 264 << 10, "the journal follows the data");
 }
 
 /// Writes until the store is full. Returns how many blocks that took.
@@ -57,7 +63,7 @@ fn a_long_journal_is_read_ahead_even_where_restarts_spoiled_the_guesses() {
         driver = Driver::restarted(counter, medium.open().unwrap(), driver.model);
         driver.assert_contents();
     }
-    let head = Head::decode(&medium.image().durable[&0]).unwrap();
+    let head = medium.image().newest_head();
     assert!(head.end.page() - head.start.page() > 7 * PAGES_AHEAD as u64);
 }
 

@@ -71,7 +71,7 @@ fn flash_keeps_to_its_limit_and_keeps_the_blocks_in_use() {
     }
     rig.tiers.close().unwrap();
     let flash = crate::Store::open(dir.path(), StoreOptions::default()).unwrap();
-    assert!(flash.blocks().count() <= FLASH_BLOCKS);
+    assert!(flash.index().blocks().count() <= FLASH_BLOCKS);
 }
 
 #[test]
@@ -159,7 +159,8 @@ fn discards_of_blocks_on_flash_reach_a_full_disk_past_the_blocks_that_cannot() {
     rig.assert_contents();
     rig.tiers.close().unwrap();
     let disk = crate::Store::open(&dir.path().join(DISK_DIR), StoreOptions::default()).unwrap();
-    let takes_space = |number| disk.has_bytes(block(number).shard(SHARDS), block(number));
+    let takes_space =
+        |number| disk.place(block(number).shard(SHARDS), block(number)).slot().is_some();
     assert_eq!(discarded.map(takes_space), [false; 4]);
 }
 

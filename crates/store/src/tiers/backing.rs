@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use onecopy_protocol::disk::{Disk, Ticket};
+use onecopy_protocol::disk::{Disk, Ticket, Torn};
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
-use super::demotion::{DEMOTION_TAG, Round};
+use super::demotion::Round;
 use super::promotion::Promotions;
 use super::purge::Purge;
-use super::view::{ERASED, Shadows};
+use super::view::{Shadow, Shadows, View};
+use crate::reads::Owner;
+use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store, StoreError};
 
-/// A block on flash.
+/// A block on flash. One that is owed and has bytes there is not listed, as it must stay.
 pub struct Resident {
     pub shard: ShardId,
     /// Records that are staged for it. It stays until they are published.
@@ -34,6 +36,8 @@ pub struct Backing {
     /// Those that came as discards, and go before all others, the last first.
     pub discards: Vec<BlockAddr>,
     pub shadows: Shadows,
+    /// As flash found them, but a block that was new to flash replaced the disk's.
+    pub torn: BTreeMap<ShardId, Vec<Torn>>,
     pub round: Option<Round>,
     pub promotions: Promotions,
     pub purge: Purge,
@@ -54,6 +58,7 @@ impl Backing {
             clock: VecDeque::new(),
             discards: Vec::new(),
             shadows: Shadows::default(),
+            torn: BTreeMap::new(),
             round: None,
             promotions: Promotions::default(),
             purge: Purge::default(),
@@ -62,11 +67,35 @@ impl Backing {
             acknowledged: Ticket::default(),
             credit: 0,
         };
-        for (shard, addr) in flash.blocks() {
-            backing.admit(shard, addr, flash.has_bytes(shard, addr));
-            backing.shadows.toggle(flash, &backing.disk, shard, addr);
+        for (shard, addr, place) in flash.index().blocks() {
+            backing.admit(shard, addr, place.slot().is_some());
+            let shadow = Shadow::of(backing.view(flash), shard, addr);
+            backing.shadows.change(shard, addr, Shadow::default(), shadow);
+        }
+        for &(shard, mut torn) in flash.all_torn() {
+            if torn.replaced == Version::ZERO {
+                torn.replaced = backing.disk.version(shard, torn.addr);
+            }
+            backing.torn.entry(shard).or_default().push(torn);
         }
         backing
+    }
+
+    pub fn view<'a>(&'a self, flash: &'a Store) -> View<'a> {
+        View { flash, disk: &self.disk }
+    }
+
+    /// Lets `work` change one block on flash, on the disk, or both.
+    pub fn change(
+        &mut self,
+        flash: &mut Store,
+        (shard, addr): (ShardId, BlockAddr),
+        work: impl FnOnce(&mut Store, &mut Store),
+    ) {
+        let before = Shadow::of(self.view(flash), shard, addr);
+        work(flash, &mut self.disk);
+        let after = Shadow::of(self.view(flash), shard, addr);
+        self.shadows.change(shard, addr, before, after);
     }
 
     pub fn is_over_limit(&self) -> bool {
@@ -88,19 +117,30 @@ impl Backing {
     pub fn stage(&mut self, flash: &mut Store, shard: ShardId, record: &Record<'_>) -> Ticket {
         let ticket = match *record {
             Record::Copy { addr, version: Version::ZERO, .. } => {
-                flash.stage(shard, &Record::Copy { addr, version: ERASED, content: None })
+                flash.stage_block(shard, (addr, Version::ZERO), Filling::Erased, None)
             }
             _ => flash.stage(shard, record),
         };
-        if let Record::Write { addr, content, .. } | Record::Copy { addr, content, .. } = *record {
+        let block = match *record {
+            Record::Write { addr, content, .. } | Record::Copy { addr, content, .. } => {
+                Some((shard, addr, content.is_some()))
+            }
+            Record::Mark { .. } => None,
+        };
+        self.note_staged(ticket, block);
+        ticket
+    }
+
+    /// Notes a caller's record, with its block and whether that has bytes.
+    pub fn note_staged(&mut self, ticket: Ticket, block: Option<(ShardId, BlockAddr, bool)>) {
+        if let Some((shard, addr, has_bytes)) = block {
             let was_resident = self.residents.contains_key(&addr);
-            let resident = self.admit(shard, addr, content.is_some());
+            let resident = self.admit(shard, addr, has_bytes);
             (resident.is_clean, resident.is_referenced) = (false, was_resident);
             resident.unpublished += 1;
             self.unpublished.insert(ticket, addr);
         }
         self.unacknowledged.push_back(ticket);
-        ticket
     }
 
     pub fn publish(&mut self, flash: &mut Store, ticket: Ticket) {
@@ -108,10 +148,19 @@ impl Backing {
         let resident = self.residents.get_mut(&addr).expect("a staged block stays on flash");
         resident.unpublished -= 1;
         let shard = resident.shard;
-        self.shadows.toggle(flash, &self.disk, shard, addr);
-        flash.publish(ticket);
-        self.purge.may_find_discards |= !flash.has_bytes(shard, addr);
-        self.shadows.toggle(flash, &self.disk, shard, addr);
+        self.change(flash, (shard, addr), |flash, _| flash.publish(ticket));
+        self.purge.may_find_discards |= flash.place(shard, addr).slot().is_none();
+    }
+
+    pub fn amend(&mut self, flash: &mut Store, shard: ShardId, addr: BlockAddr, change: Amendment) {
+        let place = flash.place(shard, addr);
+        if place.is_unwritten() {
+            return self.disk.amend(shard, addr, change);
+        }
+        self.change(flash, (shard, addr), |flash, _| flash.amend(shard, addr, change));
+        if flash.place(shard, addr) != place {
+            self.admit(shard, addr, place.slot().is_some()).is_clean = false;
+        }
     }
 
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
@@ -137,10 +186,11 @@ impl Backing {
 
     pub fn next_read(&mut self, flash: &mut Store, now: Time) -> Option<FinishedRead> {
         while let Some(read) = flash.next_read(now) {
-            if read.tag < DEMOTION_TAG {
-                return Some(read);
+            match read.request.owner {
+                Owner::Caller if !self.falls_through(&read) => return Some(read),
+                Owner::Caller => {}
+                Owner::Demotion => self.copy_down(flash, &read),
             }
-            self.copy_down(flash, &read);
             flash.recycle(read);
         }
         while let Some(mut read) = self.disk.next_read(now) {
@@ -158,16 +208,4 @@ impl Backing {
         self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
             && (self.credit > 0 || !self.is_over_limit() || self.disk.is_full())
     }
-}
-
-/// Sets a block in one tier, at once.
-pub fn put(
-    tier: &mut Store,
-    shard: ShardId,
-    addr: BlockAddr,
-    version: Version,
-    content: Option<Content<'_>>,
-) {
-    let ticket = tier.stage(shard, &Record::Copy { addr, version, content });
-    tier.publish(ticket);
 }

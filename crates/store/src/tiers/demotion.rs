@@ -1,15 +1,14 @@
 //! Makes room on flash: copies the coldest blocks to the disk in a round, then drops them.
 
-use onecopy_protocol::disk::{Disk, Ticket};
+use onecopy_protocol::disk::{Cause, Disk, Flaw, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version};
 
-use super::backing::{Backing, put};
-use super::pairing::Stamp;
-use super::view::ERASED;
+use super::backing::Backing;
+use crate::format::Stamp;
+use crate::reads::{Owner, Request};
+use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store};
 
-/// Reads of flash with tags from here on are a round's own.
-pub const DEMOTION_TAG: u64 = 1 << 63;
 /// The most blocks in a round, and the most that are passed over for each.
 const ROUND_BLOCKS: usize = 256;
 const SECOND_CHANCES: usize = 16;
@@ -25,16 +24,10 @@ enum Step {
     Syncing(Ticket),
 }
 
-struct Victim {
-    addr: BlockAddr,
-    /// What flash held when it was read.
-    version: Version,
-}
-
 pub struct Round {
     stamp: Stamp,
     step: Step,
-    victims: Vec<Option<Victim>>,
+    victims: Vec<Option<BlockAddr>>,
 }
 
 impl Round {
@@ -43,7 +36,7 @@ impl Round {
         &mut self,
         chosen: impl Fn(BlockAddr) -> bool,
     ) -> impl Iterator<Item = BlockAddr> {
-        self.victims.iter_mut().filter_map(move |it| Some(it.take_if(|it| chosen(it.addr))?.addr))
+        self.victims.iter_mut().filter_map(move |it| it.take_if(|addr| chosen(*addr)))
     }
 }
 
@@ -92,20 +85,24 @@ impl Backing {
         self.round = Some(round);
     }
 
-    /// Passes a victim that has been read from flash on to the disk.
-    pub fn copy_down(&mut self, flash: &Store, read: &FinishedRead) {
+    /// Passes a victim that has been read from flash on to the disk. One that could not be read is
+    /// owed from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
+    pub fn copy_down(&mut self, flash: &mut Store, read: &FinishedRead) {
         let Some(Round { step: Step::Copying(reads), victims, .. }) = &mut self.round else {
             unreachable!("a round waits for its reads")
         };
         *reads -= 1;
-        let Some(Victim { addr, version }) = victims[(read.tag - DEMOTION_TAG) as usize] else {
+        if victims[read.tag as usize].is_none() {
             return;
-        };
-        let shard = self.residents[&addr].shard;
-        let version = if version == ERASED { Version::ZERO } else { version };
-        self.shadows.toggle(flash, &self.disk, shard, addr);
-        put(&mut self.disk, shard, addr, version, read.loaded().to_copy());
-        self.shadows.toggle(flash, &self.disk, shard, addr);
+        }
+        let Request { shard, addr, place, .. } = read.request;
+        if let Some(filling) = read.filling() {
+            let block = (addr, place.version);
+            self.change(flash, (shard, addr), |_, disk| disk.put(shard, block, filling));
+        } else if self.residents[&addr].is_clean {
+            let flaw = Flaw { cause: Cause::Unreadable, is_lost: false };
+            self.amend(flash, shard, addr, Amendment::Flaw(Some(flaw)));
+        }
     }
 
     fn is_discard_next(&self, flash: &Store) -> bool {
@@ -115,7 +112,7 @@ impl Backing {
 
     pub fn is_discard(&self, flash: &Store, addr: BlockAddr) -> bool {
         let resident = &self.residents[&addr];
-        resident.unpublished == 0 && !flash.has_bytes(resident.shard, addr)
+        resident.unpublished == 0 && flash.place(resident.shard, addr).slot().is_none()
     }
 
     fn take_next(&mut self) -> Option<BlockAddr> {
@@ -123,16 +120,13 @@ impl Backing {
     }
 
     /// They are all that a full disk can take.
-    fn choose_discards(&mut self, flash: &Store) -> Vec<Option<Victim>> {
+    fn choose_discards(&mut self, flash: &Store) -> Vec<Option<BlockAddr>> {
         let discards =
             std::iter::from_fn(|| self.is_discard_next(flash).then(|| self.take_next())?);
-        discards
-            .take(ROUND_BLOCKS)
-            .map(|addr| Some(Victim { addr, version: Version::ZERO }))
-            .collect()
+        discards.take(ROUND_BLOCKS).map(Some).collect()
     }
 
-    fn choose_victims(&mut self) -> Vec<Option<Victim>> {
+    fn choose_victims(&mut self) -> Vec<Option<BlockAddr>> {
         let wanted =
             (self.excess() + self.capacity / 16).min(ROUND_BLOCKS).min(self.residents.len());
         let mut victims = Vec::with_capacity(wanted);
@@ -146,37 +140,42 @@ impl Backing {
                 self.clock.push_back(addr);
                 self.promotions.note_favoured(addr);
             } else {
-                victims.push(Some(Victim { addr, version: Version::ZERO }));
+                victims.push(Some(addr));
             }
         }
         victims
     }
 
     /// Starts to read the dirty victims, and says how many there are.
-    fn read_victims(&mut self, flash: &mut Store, victims: &mut [Option<Victim>]) -> usize {
+    fn read_victims(&mut self, flash: &mut Store, victims: &mut [Option<BlockAddr>]) -> usize {
         let mut reads = 0;
-        for (tag, slot) in (DEMOTION_TAG..).zip(victims) {
-            let Some(victim) = slot else { continue };
-            let resident = self.residents.get_mut(&victim.addr).expect("a victim is resident");
+        for (tag, victim) in (0..).zip(victims) {
+            let Some(addr) = *victim else { continue };
+            let resident = self.residents.get_mut(&addr).expect("a victim is resident");
+            let place = flash.place(resident.shard, addr);
             if resident.unpublished > 0 {
-                self.clock.push_back(victim.addr);
-                *slot = None;
+                self.clock.extend(victim.take());
+            } else if place.flaw.is_some() && place.slot().is_some() {
+                *victim = None;
+                self.residents.remove(&addr);
             } else if !std::mem::replace(&mut resident.is_clean, true) {
-                victim.version = flash.version(resident.shard, victim.addr);
-                flash.read(resident.shard, victim.addr, tag);
+                flash.read_for(Owner::Demotion, resident.shard, addr, tag);
                 reads += 1;
             }
         }
         reads
     }
 
-    fn drop_victims(&mut self, flash: &mut Store, victims: Vec<Option<Victim>>) {
+    fn drop_victims(&mut self, flash: &mut Store, victims: Vec<Option<BlockAddr>>) {
         // Even a round that frees nothing shows that the disk works, and lets one write through.
         self.credit = 1;
-        for Victim { addr, .. } in victims.into_iter().flatten() {
+        for addr in victims.into_iter().flatten() {
             let resident = &self.residents[&addr];
             if resident.is_clean {
-                put(flash, resident.shard, addr, Version::ZERO, None);
+                let (shard, block) = (resident.shard, (addr, Version::ZERO));
+                self.change(flash, (shard, addr), |flash, _| {
+                    flash.put(shard, block, Filling::Nothing)
+                });
                 self.residents.remove(&addr);
                 self.credit += 1;
             } else {

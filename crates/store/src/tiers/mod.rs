@@ -13,12 +13,16 @@ mod view;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
-use onecopy_protocol::disk::{Disk, ShardState, Stored, Ticket};
+use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, ShardId, Time, Version, VolumeId};
 
 use self::backing::Backing;
+use crate::device::FILE_NAME;
+use crate::format::Place;
+use crate::store::Amendment;
 use crate::{FinishedRead, Store, StoreError, StoreOptions};
 
 /// The directory of the disk tier, inside a server's data directory.
@@ -45,14 +49,16 @@ impl Tiers {
     /// Opens or creates the tiers in the existing directory `dir`. Blocks.
     pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
         let mut flash = Store::open(dir, options.flash)?;
-        if options.flash_blocks.is_none() && !pairing::has_disk(&flash) {
+        let path = dir.join(DISK_DIR);
+        let may_have_forgotten = flash.is_salvaged() && path.join(FILE_NAME).exists();
+        if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
+            flash.clear_salvaged();
             return Ok(Self { flash, backing: None });
         }
-        let path = dir.join(DISK_DIR);
         std::fs::create_dir_all(&path)
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
-        let disk = Store::open(&path, options.disk)?;
-        if !pairing::reconcile(&mut flash, &disk) {
+        let mut disk = Store::open(&path, options.disk)?;
+        if !pairing::reconcile(&mut flash, &mut disk) {
             return Err(StoreError::DiskBehindFlash { path });
         }
         flash.keep_space();
@@ -113,10 +119,30 @@ impl Tiers {
         self.backing.as_ref().map_or(0, |backing| backing.promotions.misses)
     }
 
+    /// See [`Store::bookkeeping_repairs`].
+    pub fn bookkeeping_repairs(&self) -> u64 {
+        let below = self.backing.as_ref().map_or(0, |it| it.disk.bookkeeping_repairs());
+        self.flash.bookkeeping_repairs() + below
+    }
+
     /// See [`Store::close`].
     pub fn close(self) -> Result<(), StoreError> {
         self.flash.close()?;
         self.backing.map_or(Ok(()), |backing| backing.disk.close())
+    }
+
+    fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).place(shard, addr),
+            None => self.flash.place(shard, addr),
+        }
+    }
+
+    fn amend(&mut self, shard: ShardId, addr: BlockAddr, amendment: Amendment) {
+        match &mut self.backing {
+            Some(backing) => backing.amend(&mut self.flash, shard, addr, amendment),
+            None => self.flash.amend(shard, addr, amendment),
+        }
     }
 }
 
@@ -147,10 +173,7 @@ impl Disk for Tiers {
     }
 
     fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
-        match &self.backing {
-            Some(backing) => view::version(&self.flash, &backing.disk, shard, addr),
-            None => self.flash.version(shard, addr),
-        }
+        self.place(shard, addr).version
     }
 
     fn digests(&self, shard: ShardId) -> Vec<u64> {
@@ -162,8 +185,49 @@ impl Disk for Tiers {
 
     fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
         match &self.backing {
-            Some(backing) => view::list([&backing.disk, &self.flash], shard, region, from, limit),
+            Some(backing) => backing.view(&self.flash).list(shard, region, from, limit),
             None => self.flash.list(shard, region, from, limit),
+        }
+    }
+
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let ticket = self.flash.stage_hole(shard, addr, version);
+        if let Some(backing) = &mut self.backing {
+            backing.note_staged(ticket, Some((shard, addr, false)));
+        }
+        ticket
+    }
+
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
+        self.place(shard, addr).condition()
+    }
+
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
+        self.amend(shard, addr, Amendment::Flaw(flaw));
+    }
+
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
+        self.amend(shard, addr, Amendment::Confirm(checksum));
+    }
+
+    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).owed(shard, after, limit),
+            None => self.flash.owed(shard, after, limit),
+        }
+    }
+
+    fn damage(&self, shard: ShardId) -> Damage {
+        match &self.backing {
+            Some(backing) => backing.shadows.tally(&backing.disk, shard).into(),
+            None => self.flash.damage(shard),
+        }
+    }
+
+    fn torn(&self, shard: ShardId) -> Vec<Torn> {
+        match &self.backing {
+            Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
+            None => self.flash.torn(shard),
         }
     }
 

@@ -1,97 +1,84 @@
-//! Finds out when one tier has been lost or set back without the other.
+//! Finds out when one tier has been lost, set back or salvaged without the other.
 //!
-//! The disk changes only in rounds, and takes a new stamp as each begins and ends. Flash learns a
-//! round's stamps before the disk does, and forgets the earlier one before it drops any block.
+//! The disk's blocks change only in rounds, and it takes a new stamp as each begins and ends. Flash
+//! learns a round's stamps before the disk does, and forgets the earlier one before it drops any block.
 
-use onecopy_protocol::disk::{Disk, Ticket};
+use onecopy_protocol::disk::Ticket;
 use onecopy_wire::block::mix;
-use onecopy_wire::peer::Record;
-use onecopy_wire::{ShardId, Time, Version};
+use onecopy_wire::{Time, Version};
 
 use crate::Store;
-
-/// Stamps are kept as the positions of shards that no cluster has. On flash, this one is the stamp
-/// that the disk has at least reached.
-const REACHED: ShardId = ShardId(u32::MAX);
-/// On flash only: the round that may be under way.
-const ROUND: ShardId = ShardId(u32::MAX - 1);
-
-/// A count of rounds, some random bits that tell two histories apart, and whether the round ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp(u64);
+use crate::format::Stamp;
+use crate::format::StampKind::{Reached, Round};
+use crate::store::Filling;
 
 impl Stamp {
-    const COUNT_SHIFT: u32 = 28;
-
-    fn of(store: &Store, place: ShardId) -> Self {
-        Self(store.state(place).position.0)
-    }
-
-    fn write(self, store: &mut Store, place: ShardId) -> Ticket {
-        store.stage(
-            place,
-            &Record::Mark {
-                position: Version(self.0),
-                term: <_>::default(),
-                complete: true,
-                receipts: None,
-            },
-        )
-    }
-
     fn ended(self) -> Self {
-        Self(self.0 | 1)
+        Self { has_ended: true, ..self }
     }
 
     /// Tells flash of a new round.
     pub fn announce(flash: &mut Store, disk: &Store, now: Time) -> (Self, Ticket) {
-        let current = Self::of(disk, REACHED);
-        let count = (current.0 >> Self::COUNT_SHIFT) + 1;
-        let next = Self(count << Self::COUNT_SHIFT | mix(now.0) >> (64 - Self::COUNT_SHIFT) & !1);
-        current.write(flash, REACHED);
-        (next, next.write(flash, ROUND))
+        let current = disk.stamp(Reached);
+        let next = Self { rounds: current.rounds + 1, salt: mix(now.0) as u32, has_ended: false };
+        flash.set_stamp(Reached, current);
+        (next, flash.set_stamp(Round, next))
     }
 
     pub fn begin(self, disk: &mut Store) {
-        self.write(disk, REACHED);
+        disk.set_stamp(Reached, self);
     }
 
     pub fn end(self, disk: &mut Store) -> Ticket {
-        self.ended().write(disk, REACHED)
+        disk.set_stamp(Reached, self.ended())
     }
 
     /// From now flash takes no earlier disk.
     pub fn rely_on(self, flash: &mut Store) {
-        self.ended().write(flash, REACHED);
-        self.ended().write(flash, ROUND);
+        flash.set_stamp(Reached, self.ended());
+        flash.set_stamp(Round, self.ended());
     }
 }
 
-/// Whether flash has ever moved blocks to a disk.
+/// Whether flash has ever moved blocks to a disk, as far as it remembers.
 pub fn has_disk(flash: &Store) -> bool {
-    Stamp::of(flash, ROUND) != Stamp(0)
+    flash.stamp(Round) != Stamp::default()
 }
 
-/// Returns false if the disk lacks blocks that flash has dropped. If flash is the one that is
-/// behind, every shard is marked incomplete, so that none is served before a resync.
-pub fn reconcile(flash: &mut Store, disk: &Store) -> bool {
-    let found = Stamp::of(disk, REACHED);
-    let (reached, round) = (Stamp::of(flash, REACHED), Stamp::of(flash, ROUND));
-    if found == reached || [round, round.ended()].contains(&found) && round > reached {
-        return true;
-    }
-    if found < reached {
+/// Returns false if the disk is not the one that flash has dropped blocks for. If either has lost
+/// something else, every shard is marked incomplete, so that none is served before a resync.
+pub fn reconcile(flash: &mut Store, disk: &mut Store) -> bool {
+    let (found, reached, round) = (disk.stamp(Reached), flash.stamp(Reached), flash.stamp(Round));
+    let is_match = found == reached || [round, round.ended()].contains(&found) && round > reached;
+    if found < reached && !disk.is_salvaged() {
         return false;
     }
-    tracing::warn!("the flash tier is empty or older than the disk; resyncing from the mirrors");
-    for shard in flash.shards().into_iter().filter(|&shard| shard < ROUND) {
-        let position = flash.state(shard).position;
-        flash.stage(
-            shard,
-            &Record::Mark { position, term: <_>::default(), complete: false, receipts: None },
-        );
+    let is_flash_behind = flash.is_salvaged() || !is_match && found > reached;
+    if !is_flash_behind && !disk.is_salvaged() {
+        return true;
     }
-    found.write(flash, REACHED);
-    found.write(flash, ROUND);
+    tracing::warn!("one tier lacks something that the other relies on; resyncing from the mirrors");
+    flash.mark_all_incomplete();
+    if is_flash_behind {
+        drop_outdated(flash, disk);
+    }
+    flash.set_stamp(Reached, found);
+    flash.set_stamp(Round, found);
+    flash.clear_salvaged();
+    if flash.flush() {
+        disk.clear_salvaged();
+    }
     true
+}
+
+/// An old version on flash would be copied over the disk's newer one, and a block that had left flash
+/// may have lost its slot there.
+fn drop_outdated(flash: &mut Store, disk: &Store) {
+    let outdated = flash.index().blocks().filter(|&(shard, addr, place)| {
+        let below = disk.place(shard, addr);
+        place.version < below.version || place.version == below.version && below.flaw.is_none()
+    });
+    for (shard, addr, _) in Vec::from_iter(outdated) {
+        flash.put(shard, (addr, Version::ZERO), Filling::Nothing);
+    }
 }

@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use onecopy_protocol::disk::{Disk, Loaded};
+use onecopy_protocol::disk::Disk;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 use slab::Slab;
 
-use super::backing::{Backing, put};
+use super::backing::Backing;
+use crate::format::Place;
+use crate::reads::Request;
+use crate::store::Filling;
 use crate::{FinishedRead, Store};
 
 /// The most hints that wait, in either direction. Later ones are dropped.
@@ -15,9 +18,8 @@ const MAX_HINTS: usize = 4096;
 const HINT_BELOW: usize = 16;
 
 struct DiskRead {
-    shard: ShardId,
-    addr: BlockAddr,
-    version: Version,
+    /// What flash held: nothing, or a copy that could not be read.
+    above: Place,
     /// The caller's tag, unless it follows a hint.
     tag: Option<u64>,
 }
@@ -45,11 +47,23 @@ impl Backing {
         if let Some(resident) = self.residents.get_mut(&addr) {
             resident.is_referenced = true;
         }
-        if flash.version(shard, addr) != Version::ZERO || !self.read_disk(shard, addr, Some(tag)) {
+        let above = flash.place(shard, addr);
+        if !above.is_unwritten() || !self.read_disk(shard, addr, DiskRead { above, tag: Some(tag) })
+        {
             return flash.read(shard, addr, tag);
         }
         self.promotions.misses += 1;
         self.promotions.note_favoured(addr);
+    }
+
+    /// Passes a caller's read that flash has failed on to the disk, if that has the same bytes.
+    pub fn falls_through(&mut self, read: &FinishedRead) -> bool {
+        let Request { shard, addr, place: above, .. } = read.request;
+        let bytes = |place: Place| (place.version, place.location().map(|it| it.sum));
+        let is_same = |below: Place| !below.is_barred() && bytes(below) == bytes(above);
+        read.has_failed()
+            && is_same(self.disk.place(shard, addr))
+            && self.read_disk(shard, addr, DiskRead { above, tag: Some(read.tag) })
     }
 
     pub fn favour(&mut self, shard: ShardId, addr: BlockAddr) {
@@ -72,35 +86,40 @@ impl Backing {
             && let Some((shard, addr)) = self.promotions.hinted.pop_front()
         {
             if !self.residents.contains_key(&addr) {
-                self.read_disk(shard, addr, None);
+                self.read_disk(shard, addr, DiskRead { above: Place::default(), tag: None });
             }
         }
     }
 
     /// Copies a block from the disk to flash, if that is still right. Returns its caller's tag.
     pub fn promote(&mut self, flash: &mut Store, read: &FinishedRead) -> Option<u64> {
-        let DiskRead { shard, addr, version, tag } =
-            self.promotions.reads.remove(read.tag as usize);
-        if let Loaded::Data(content) = read.loaded()
-            && self.residents.len() < self.capacity
-            && !self.residents.contains_key(&addr)
-            && self.disk.version(shard, addr) == version
+        let DiskRead { above, tag } = self.promotions.reads.remove(read.tag as usize);
+        let Request { shard, addr, place, .. } = read.request;
+        let is_wanted = match self.residents.get(&addr) {
+            Some(resident) => !above.is_unwritten() && resident.unpublished == 0,
+            None => !above.is_unwritten() || self.residents.len() < self.capacity,
+        };
+        if let Some(filling @ Filling::Bytes(..)) = read.filling()
+            && is_wanted
+            && place.flaw.is_none()
+            && (flash.place(shard, addr), self.disk.place(shard, addr)) == (above, place)
             && !flash.is_full()
             && flash.has_room()
         {
-            put(flash, shard, addr, version, Some(content));
-            self.admit(shard, addr, true).is_clean = true;
+            let block = (addr, place.version);
+            self.change(flash, (shard, addr), |flash, _| flash.put(shard, block, filling));
+            // The disk's copy of a block that flash still had may not be durable yet.
+            self.admit(shard, addr, true).is_clean = above.is_unwritten();
         }
         tag
     }
 
     /// Says whether the disk has the block.
-    fn read_disk(&mut self, shard: ShardId, addr: BlockAddr, tag: Option<u64>) -> bool {
-        let version = self.disk.version(shard, addr);
-        if version != Version::ZERO {
-            let key = self.promotions.reads.insert(DiskRead { shard, addr, version, tag });
-            self.disk.read(shard, addr, key as u64);
+    fn read_disk(&mut self, shard: ShardId, addr: BlockAddr, read: DiskRead) -> bool {
+        let has_block = self.disk.version(shard, addr) != Version::ZERO;
+        if has_block {
+            self.disk.read(shard, addr, self.promotions.reads.insert(read) as u64);
         }
-        version != Version::ZERO
+        has_block
     }
 }

@@ -10,7 +10,7 @@ use super::backing::Backing;
 use crate::Store;
 
 /// How many blocks of the clock are looked at in a turn.
-const STEP: usize = if cfg!(test) { 4 } else { 256 };
+const STEP: usize = 256;
 
 /// A turn of the clock, in which these volumes' blocks leave it.
 #[derive(Default)]

@@ -1,69 +1,110 @@
 //! Two stores seen as one, in which flash shadows the disk.
 
 use std::collections::BTreeMap;
+use std::iter;
 
 use onecopy_protocol::disk::{Disk, Stored};
 use onecopy_wire::block::REGIONS;
-use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, VolumeId};
 
 use crate::Store;
+use crate::format::Place;
+use crate::index::{Tally, order};
+use crate::store::listed;
 
-/// On flash, the version of a block that a resync made unwritten again. Zero would let the disk's
-/// block show through.
-pub const ERASED: Version = Version(u64::MAX);
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub flash: &'a Store,
+    pub disk: &'a Store,
+}
 
-pub fn version(flash: &Store, disk: &Store, shard: ShardId, addr: BlockAddr) -> Version {
-    match flash.version(shard, addr) {
-        Version::ZERO => disk.version(shard, addr),
-        ERASED => Version::ZERO,
-        version => version,
+impl View<'_> {
+    pub fn place(self, shard: ShardId, addr: BlockAddr) -> Place {
+        let above = self.flash.place(shard, addr);
+        if above.is_unwritten() { self.disk.place(shard, addr) } else { above }
+    }
+
+    /// As [`Disk::list`].
+    pub fn list(self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
+        let [above, below] = [self.flash, self.disk].map(|tier| tier.region(shard, region, from));
+        merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
+    }
+
+    /// As [`Disk::owed`].
+    pub fn owed(self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        let [above, below] = [self.flash, self.disk].map(|tier| tier.index().owed(shard, after));
+        let shows = |&addr: &BlockAddr| self.place(shard, addr).flaw.is_some();
+        merge(above, below, |&addr| order(addr)).filter(shows).take(limit).collect()
     }
 }
 
-/// As [`Disk::list`]. A later tier shadows an earlier one.
-pub fn list(
-    tiers: [&Store; 2],
-    shard: ShardId,
-    region: usize,
-    from: BlockAddr,
-    limit: usize,
-) -> Vec<Stored> {
-    let (mut found, mut from) = (Vec::new(), Some(from));
-    while let Some(start) = from.filter(|_| found.len() < limit) {
-        let pages = tiers.map(|tier| tier.list(shard, region, start, limit));
-        // A full page says nothing of the blocks past its last.
-        let end = pages.iter().filter_map(|page| Some(page.get(limit - 1)?.addr)).min();
-        let merged: BTreeMap<_, _> = pages.iter().flatten().map(|it| (it.addr, *it)).collect();
-        let known = merged.into_values().take_while(|it| end.is_none_or(|end| it.addr <= end));
-        found.extend(known.filter(|it| it.version != ERASED));
-        from = end.and_then(|end| end.0.checked_add(1)).map(BlockAddr);
-    }
-    found.truncate(limit);
-    found
+/// Merges two series that rise by `key`. Of two items with one key, the one from above stays.
+fn merge<T, K: Ord>(
+    above: impl Iterator<Item = T>,
+    below: impl Iterator<Item = T>,
+    key: impl Fn(&T) -> K,
+) -> impl Iterator<Item = T> {
+    let (mut above, mut below) = (above.peekable(), below.peekable());
+    iter::from_fn(move || {
+        let next = above.peek().map(&key);
+        below.next_if(|it| next.as_ref() == Some(&key(it)));
+        below.next_if(|it| next.is_none_or(|next| key(it) < next)).or_else(|| above.next())
+    })
 }
 
-/// What the blocks on flash change in the disk's region digests.
+/// What one block on flash changes in the disk's digest and counts.
+#[derive(Clone, Copy, Default)]
+pub struct Shadow {
+    digest: u64,
+    tally: Tally,
+}
+
+impl Shadow {
+    pub fn of(view: View<'_>, shard: ShardId, addr: BlockAddr) -> Self {
+        let above = view.flash.place(shard, addr);
+        if above.is_unwritten() {
+            return Self::default();
+        }
+        let below = view.disk.place(shard, addr);
+        let digest = addr.digest(above.version) ^ addr.digest(below.version);
+        Self { digest, tally: Tally::of(above) - Tally::of(below) }
+    }
+}
+
+/// The shadows of one volume in one shard: their part in each region's digest, and in the counts.
+type Sums = (Box<[u64; REGIONS]>, Tally);
+
+/// The sums of all shadows.
 #[derive(Default)]
-pub struct Shadows(BTreeMap<(ShardId, VolumeId), Box<[u64; REGIONS]>>);
+pub struct Shadows(BTreeMap<(ShardId, VolumeId), Sums>);
 
 impl Shadows {
-    /// Adds a block's part, or takes it out again. Call it before and after each change.
-    pub fn toggle(&mut self, flash: &Store, disk: &Store, shard: ShardId, addr: BlockAddr) {
-        let regions =
-            self.0.entry((shard, addr.volume())).or_insert_with(|| Box::new([0; REGIONS]));
-        regions[addr.region()] ^=
-            addr.digest(version(flash, disk, shard, addr)) ^ addr.digest(disk.version(shard, addr));
+    pub fn change(&mut self, shard: ShardId, addr: BlockAddr, before: Shadow, after: Shadow) {
+        let blank = || (Box::new([0; REGIONS]), Tally::default());
+        let (regions, tally) = self.0.entry((shard, addr.volume())).or_insert_with(blank);
+        regions[addr.region()] ^= before.digest ^ after.digest;
+        *tally += after.tally - before.tally;
     }
 
     pub fn digests(&self, disk: &Store, shard: ShardId) -> Vec<u64> {
         let mut digests = disk.digests(shard);
-        for (_, regions) in self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX)) {
+        for (regions, _) in self.of(shard) {
             digests.iter_mut().zip(regions.iter()).for_each(|(digest, part)| *digest ^= part);
         }
         digests
     }
 
+    pub fn tally(&self, disk: &Store, shard: ShardId) -> Tally {
+        let mut tally = disk.index().tally(shard);
+        self.of(shard).for_each(|(_, part)| tally += *part);
+        tally
+    }
+
     pub fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         self.0.retain(|&(_, volume), _| !is_deleted(volume));
+    }
+
+    fn of(&self, shard: ShardId) -> impl Iterator<Item = &Sums> {
+        self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX)).map(|(_, sums)| sums)
     }
 }

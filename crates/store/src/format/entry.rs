@@ -1,0 +1,112 @@
+//! What the journal is made of.
+
+use onecopy_wire::ShardId;
+use serde::{Deserialize, Serialize};
+
+use super::{Place, StoredState, StoredWrite};
+use crate::error::Unusable;
+
+/// A shard's index among the cluster's first count of shards, doubled `splits` times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardKey {
+    index: u32,
+    splits: u8,
+}
+
+impl From<ShardId> for ShardKey {
+    fn from(shard: ShardId) -> Self {
+        Self { index: shard.0, splits: 0 }
+    }
+}
+
+impl ShardKey {
+    pub fn id(self) -> ShardId {
+        ShardId(self.index)
+    }
+}
+
+/// A point in the history of the disk behind a flash cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub rounds: u64,
+    /// Tells two histories apart.
+    pub salt: u32,
+    pub has_ended: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StampKind {
+    /// The disk's own. On flash, the one that the disk has at least reached.
+    Reached,
+    /// On flash only: the round that may be under way.
+    Round,
+}
+
+/// One change.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// A block that was staged. If by a write, that moves the shard's position.
+    Block {
+        shard: ShardKey,
+        addr: u64,
+        place: Place,
+        write: Option<StoredWrite>,
+    },
+    /// A shard's whole state.
+    State {
+        shard: ShardKey,
+        state: Box<StoredState>,
+    },
+    /// Neighbours in a stripe, whose bytes earlier entries brought.
+    Stripe {
+        shard: ShardKey,
+        first: u64,
+        places: Vec<Place>,
+    },
+    /// Every block of the volume is forgotten.
+    Dropped {
+        volume: u32,
+    },
+    Stamp(StampKind, Stamp),
+    /// Whether entries have been lost, and the other tier has yet to hear of it.
+    Salvaged(bool),
+}
+
+impl Entry {
+    pub fn shard(&self) -> Option<ShardKey> {
+        match *self {
+            Self::Block { shard, .. } | Self::State { shard, .. } | Self::Stripe { shard, .. } => {
+                Some(shard)
+            }
+            Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) => None,
+        }
+    }
+
+    /// Whether it uses a field that this build always leaves at zero, and so would misread.
+    fn is_from_later_build(&self) -> bool {
+        self.shard().is_some_and(|shard| shard.splits != 0)
+            || matches!(self, Self::State { state, .. } if state.forgotten_blocks != 0)
+    }
+}
+
+/// Visits a series of whole entries.
+pub fn decode(mut entries: &[u8], visit: &mut dyn FnMut(Entry)) -> Result<(), Unusable> {
+    while !entries.is_empty() {
+        let entry: Entry;
+        (entry, entries) = postcard::take_from_bytes(entries).map_err(|_| Unusable::MALFORMED)?;
+        if entry.is_from_later_build() {
+            return Err(Unusable::MALFORMED);
+        }
+        visit(entry);
+    }
+    Ok(())
+}
+
+/// A series of entries, without the last if its end is missing.
+pub fn whole_entries(entries: &[u8]) -> &[u8] {
+    let mut rest = entries;
+    while let Ok((_, after)) = postcard::take_from_bytes::<Entry>(rest) {
+        rest = after;
+    }
+    &entries[..entries.len() - rest.len()]
+}

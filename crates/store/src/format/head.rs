@@ -1,0 +1,74 @@
+//! What ends a commit: the journal's extent, and its bytes after the last full page.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Copies, Lead, Position, payload, unwrap, wrap};
+use crate::device::{Buffer, Slot};
+
+pub const HEAD_MAGIC: [u8; 8] = *b"1copyHED";
+/// Commits write this many heads in turn, so that several can be in flight.
+pub const RING: usize = 8;
+/// The heads' first copies begin the file, and their second ones end this many slots.
+pub const SMALLEST_FILE: Slot = 256;
+const SECOND_COPIES: Slot = SMALLEST_FILE - RING as Slot;
+
+/// Where a commit's head goes.
+pub fn head_slots(commit: u64) -> Copies {
+    let turn = (commit % RING as u64) as Slot;
+    [turn, SECOND_COPIES + turn]
+}
+
+pub fn is_head_slot(slot: Slot) -> bool {
+    slot < RING as Slot || (SECOND_COPIES..SMALLEST_FILE).contains(&slot)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head {
+    /// Random, so that a head which was meant for another file does not count.
+    #[serde(with = "postcard::fixint::le")]
+    pub store: u64,
+    pub commit: u64,
+    /// How many later heads may be written before any of them is durable.
+    pub in_flight: u8,
+    pub start: Position,
+    /// The journal's end after the last commit that was durable when this one began.
+    pub durable: u64,
+    pub end: Position,
+    pub lead: Lead,
+    #[serde(skip)]
+    pub tail: Vec<u8>,
+}
+
+impl Head {
+    /// Of a journal with no entries, which will begin at `start`.
+    pub fn empty(store: u64, start: Position) -> Self {
+        let (lead, tail) = Default::default();
+        Self {
+            store,
+            commit: 0,
+            in_flight: 1,
+            start,
+            durable: start.offset,
+            end: start,
+            lead,
+            tail,
+        }
+    }
+
+    pub fn slots(&self) -> Copies {
+        head_slots(self.commit)
+    }
+
+    /// Returns its checksum.
+    pub fn encode(&self, into: &mut Buffer) -> u64 {
+        wrap(into, HEAD_MAGIC, self, &self.tail)
+    }
+
+    pub fn decode(from: &Buffer) -> Option<Self> {
+        let (head, _) = unwrap::<Self>(from, HEAD_MAGIC)?;
+        let is_sound = head.commit < u64::MAX / 2
+            && [head.start.offset, head.durable, head.end.offset, u64::MAX / 2].is_sorted()
+            && usize::from(head.lead.first_entry) <= head.end.within_page();
+        is_sound.then(|| Self { tail: payload(from)[..head.end.within_page()].to_vec(), ..head })
+    }
+}

@@ -1,0 +1,93 @@
+//! A shard's state as it is stored. The protocol's own types may change without changing these.
+
+use onecopy_protocol::disk::ShardState;
+use onecopy_wire::receipts::{Receipts, WriteId, Writer};
+use onecopy_wire::{NodeId, Term, Version};
+use serde::{Deserialize, Serialize};
+
+/// What a write adds to its shard's receipts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoredWrite {
+    #[serde(with = "postcard::fixint::le")]
+    node: u64,
+    number: u64,
+    confirmed_below: u64,
+    fingerprint: [u8; 8],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredState {
+    term: u64,
+    position: u64,
+    complete: bool,
+    /// The newest version of a discarded block that the index has forgotten. None ever is, so far.
+    pub forgotten_blocks: u64,
+    forgotten_receipts: u64,
+    writers: Vec<StoredWriter>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredWriter {
+    #[serde(with = "postcard::fixint::le")]
+    node: u64,
+    confirmed_below: u64,
+    latest: u64,
+    receipts: Vec<StoredReceipt>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredReceipt {
+    number: u64,
+    version: u64,
+    fingerprint: [u8; 8],
+}
+
+impl From<WriteId> for StoredWrite {
+    fn from(WriteId { node, number, confirmed_below }: WriteId) -> Self {
+        Self { node: node.0, number, confirmed_below, fingerprint: [0; 8] }
+    }
+}
+
+impl From<StoredWrite> for WriteId {
+    fn from(StoredWrite { node, number, confirmed_below, .. }: StoredWrite) -> Self {
+        Self { node: NodeId(node), number, confirmed_below }
+    }
+}
+
+impl From<&ShardState> for StoredState {
+    fn from(ShardState { position, term, complete, receipts }: &ShardState) -> Self {
+        let writer = |(node, writer): (&NodeId, &Writer)| StoredWriter {
+            node: node.0,
+            confirmed_below: writer.confirmed_below,
+            latest: writer.latest.0,
+            receipts: Vec::from_iter(writer.unconfirmed.iter().map(|&(number, version)| {
+                StoredReceipt { number, version: version.0, fingerprint: [0; 8] }
+            })),
+        };
+        let (writers, forgotten) = receipts.parts();
+        Self {
+            term: term.0,
+            position: position.0,
+            complete: *complete,
+            forgotten_blocks: 0,
+            forgotten_receipts: forgotten.0,
+            writers: writers.iter().map(writer).collect(),
+        }
+    }
+}
+
+impl From<StoredState> for ShardState {
+    fn from(stored: StoredState) -> Self {
+        let writer = |StoredWriter { node, confirmed_below, latest, receipts }| {
+            let unconfirmed = receipts.iter().map(|it| (it.number, Version(it.version))).collect();
+            (NodeId(node), Writer { confirmed_below, unconfirmed, latest: Version(latest) })
+        };
+        let writers = stored.writers.into_iter().map(writer).collect();
+        Self {
+            position: Version(stored.position),
+            term: Term(stored.term),
+            complete: stored.complete,
+            receipts: Receipts::from_parts(writers, Version(stored.forgotten_receipts)),
+        }
+    }
+}

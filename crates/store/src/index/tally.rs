@@ -1,0 +1,53 @@
+//! Counts blocks by their condition.
+
+use std::ops::{AddAssign, Sub};
+
+use onecopy_wire::inspect::Damage;
+
+use crate::format::Place;
+
+/// The counts of a [`Damage`], or a change in them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub owed: i64,
+    lost: i64,
+    unconfirmed: i64,
+}
+
+impl Tally {
+    pub fn of(place: Place) -> Self {
+        match place.flaw {
+            Some(flaw) => Self { owed: 1, lost: flaw.is_lost.into(), unconfirmed: 0 },
+            None => {
+                Self { unconfirmed: place.condition().is_unconfirmed.into(), ..Self::default() }
+            }
+        }
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.owed += other.owed;
+        self.lost += other.lost;
+        self.unconfirmed += other.unconfirmed;
+    }
+}
+
+impl Sub for Tally {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            owed: self.owed - other.owed,
+            lost: self.lost - other.lost,
+            unconfirmed: self.unconfirmed - other.unconfirmed,
+        }
+    }
+}
+
+impl From<Tally> for Damage {
+    fn from(Tally { owed, lost, unconfirmed }: Tally) -> Self {
+        let count = |blocks| u64::try_from(blocks).expect("no block leaves a count twice");
+        Self { owed: count(owed), lost: count(lost), unconfirmed: count(unconfirmed) }
+    }
+}

@@ -1,0 +1,113 @@
+//! Reads the ring of heads at a start, and writes all of it anew.
+
+use std::cmp::Reverse;
+use std::io;
+
+use crate::device::{Buffer, Device, READ_ATTEMPTS, Slot, load, read_any};
+use crate::error::Unusable;
+use crate::format::{
+    FORMAT_VERSION, HEAD_MAGIC, Head, PageRef, RING, claimed_format, head_slots, verified_checksum,
+};
+use crate::format1;
+use crate::journal::Group;
+
+/// What a file begins with.
+pub enum Found {
+    Current(Heads),
+    Format1(format1::Heads),
+}
+
+/// The intact heads of a store.
+pub struct Heads {
+    /// The newest first, and at least one.
+    pub all: Vec<Head>,
+    /// How many of the ring's slots hold none.
+    pub damaged: u64,
+}
+
+impl Heads {
+    pub fn newest(&self) -> &Head {
+        &self.all[0]
+    }
+
+    /// Whether more heads after the newest are gone than a crash can have torn.
+    pub fn may_lack_commits(&self) -> bool {
+        let Head { commit, in_flight, .. } = *self.newest();
+        let is_gone = |later| self.all.iter().all(|head| head.slots() != head_slots(later));
+        (commit + 1..=commit + 1 + u64::from(in_flight)).all(is_gone)
+    }
+}
+
+pub fn read(device: &dyn Device) -> Result<Found, Unusable> {
+    let slots: Vec<_> = (0..RING as u64).flat_map(|turn| read_turn(device, turn)).collect();
+    let mut heads = Vec::from_iter(slots.iter().filter_map(|(slot, bytes)| {
+        Some((*slot, Head::decode(bytes).filter(|head| head.slots().contains(slot))?))
+    }));
+    // Format 1 has blocks in the ring's other slots, and a block can look like anything.
+    let is_first = |slot: &Slot| format1::HEADS.contains(slot);
+    if !heads.iter().any(|(slot, _)| is_first(slot))
+        && let Some(old) = format1::Heads::read(device)
+    {
+        check_steady(device, old.a_slot())?;
+        return Ok(Found::Format1(old));
+    }
+    let first_slots = || slots.iter().filter(|(slot, _)| is_first(slot)).map(|(_, bytes)| bytes);
+    let later_format = |bytes: &Buffer| {
+        claimed_format(bytes, HEAD_MAGIC).filter(|&format| format > FORMAT_VERSION)
+    };
+    // A damaged head may claim any format, so one that is intact counts for more.
+    let mut trusted =
+        first_slots().filter(|it| heads.is_empty() || verified_checksum(it).is_some());
+    if let Some(format) = trusted.find_map(|bytes| later_format(bytes)) {
+        return Err(Unusable::OtherFormat(format));
+    }
+    let votes = |store| heads.iter().filter(|(_, head)| head.store == store).count();
+    let Some((slot, store)) = (heads.iter().map(|(slot, head)| (*slot, head.store)))
+        .max_by_key(|&(slot, store)| (votes(store), Reverse(slot)))
+    else {
+        return Err(match load(device, 0) {
+            Err(cause) if cause.kind() != io::ErrorKind::UnexpectedEof => Unusable::Unsteady,
+            _ => Unusable::Damaged("it has no intact head"),
+        });
+    };
+    check_steady(device, slot)?;
+    heads.retain(|(_, head)| head.store == store);
+    let damaged = (2 * RING - heads.len()) as u64;
+    let mut all = Vec::from_iter(heads.into_iter().map(|(_, head)| head));
+    all.sort_by_key(|head| Reverse(head.commit));
+    all.dedup_by_key(|head| head.commit);
+    Ok(Found::Current(Heads { all, damaged }))
+}
+
+/// Both copies of a head, as far as they can be read. They may differ, so one does not stand for both.
+fn read_turn(device: &dyn Device, turn: u64) -> impl Iterator<Item = (Slot, Box<Buffer>)> {
+    let mut copies = head_slots(turn).map(|slot| (slot, load(device, slot).ok()));
+    let is_intact = |bytes: &Buffer| Head::decode(bytes).is_some();
+    if !copies.iter().any(|(_, bytes)| bytes.as_deref().is_some_and(is_intact)) {
+        for (slot, bytes) in copies.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
+            *bytes = read_any(device, &[*slot], Some);
+        }
+    }
+    copies.into_iter().filter_map(|(slot, bytes)| Some((slot, bytes?)))
+}
+
+/// A start gives up for good what it cannot read, so most reads of a good slot must succeed.
+fn check_steady(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
+    let mut successes = (0..2 * READ_ATTEMPTS).filter(|_| load(device, slot).is_ok());
+    successes.nth(READ_ATTEMPTS - 1).map(drop).ok_or(Unusable::Unsteady)
+}
+
+/// Fills the ring with `head`, under numbers past `newest`, so that a later start comes to the same
+/// verdict. All that it refers to must be durable. Its own slots are written once another is safe.
+pub fn settle(device: &dyn Device, head: &mut Head, newest: u64) -> io::Result<[PageRef; RING]> {
+    let first = newest + 1 + u64::from(head_slots(newest + 1) == head.slots());
+    let (mut groups, mut written) = ([Group::default(), Group::default()], Vec::new());
+    head.durable = head.end.offset;
+    for step in 0..RING {
+        (head.commit, head.in_flight) = (first + step as u64, (RING - 1 - step).max(1) as u8);
+        written.push(groups[step.min(1)].add_twice(head.slots(), |into| head.encode(into)));
+    }
+    groups.iter().try_for_each(|group| group.commit_to(device))?;
+    written.sort_by_key(|head| head.slots);
+    Ok(written.try_into().expect("one for each turn"))
+}

@@ -1,0 +1,71 @@
+//! Finds the last commit that a crash left whole.
+
+use onecopy_wire::{BlockAddr, Version};
+
+use super::heads::Heads;
+use crate::device::{Device, read_any};
+use crate::error::Unusable;
+use crate::format::{Entry, Head, Location, decode};
+use crate::journal::Reader;
+
+/// The blocks of commits that are not known to have finished.
+#[derive(Default)]
+pub struct InDoubt(Vec<(BlockAddr, Version, Location)>);
+
+impl InDoubt {
+    pub fn note(&mut self, entry: &Entry) {
+        if let Entry::Block { addr, place, .. } = *entry
+            && let Some(location) = place.location().filter(|_| !place.is_hole())
+        {
+            self.0.push((BlockAddr(addr), place.version, location));
+        }
+    }
+
+    /// `None` if one is missing from its slot. Otherwise those that cannot be read, which is no sign
+    /// of a tear. They stay, as damaged blocks.
+    pub fn check(self, device: &dyn Device) -> Option<Vec<(BlockAddr, Version)>> {
+        let mut unreadable = Vec::new();
+        for (addr, version, Location { slot, sum }) in self.0 {
+            match read_any(device, &[slot], |bytes| Some(sum.matches(&bytes.0))) {
+                Some(true) => {}
+                Some(false) => return None,
+                None if device.slots().is_ok_and(|size| slot >= size) => return None,
+                None => unreadable.push((addr, version)),
+            }
+        }
+        Some(unreadable)
+    }
+}
+
+/// The commit that a start goes on from.
+pub struct Verdict {
+    pub head: Head,
+    /// Its blocks in doubt that cannot be read.
+    pub unreadable: Vec<(BlockAddr, Version)>,
+    /// It is known to include all that was durable.
+    pub is_sure: bool,
+}
+
+/// The newest head says how far the journal was durable. Any commit after that may be torn, and
+/// counts only if it and all before it are whole.
+pub fn last_whole_commit(device: &dyn Device, heads: &Heads) -> Result<Verdict, Unusable> {
+    let durable = heads.newest().durable;
+    let candidates =
+        heads.all.iter().filter(|it| (it.start.offset..=it.end.offset).contains(&durable));
+    for head in candidates {
+        let mut blocks = InDoubt::default();
+        let mut note = |bytes: &[u8]| decode(bytes, &mut |entry| blocks.note(&entry));
+        let pages = Reader { device, head }.read_surviving(durable, &mut note)?;
+        if pages.lost == 0
+            && let Some(unreadable) = blocks.check(device)
+        {
+            return Ok(Verdict {
+                head: head.clone(),
+                unreadable,
+                is_sure: !heads.may_lack_commits(),
+            });
+        }
+        tracing::info!(head.commit, "leaving out a commit that a crash tore");
+    }
+    Ok(Verdict { head: heads.newest().clone(), unreadable: Vec::new(), is_sure: false })
+}

@@ -1,0 +1,109 @@
+//! Opens a store: finds the last whole commit, replays the journal up to it, and makes that durable.
+
+mod heads;
+mod in_doubt;
+mod migration;
+mod replay;
+mod rewrite;
+mod salvage;
+
+use std::collections::VecDeque;
+use std::io;
+
+pub use heads::{Found, Heads, read as read_heads};
+pub use in_doubt::InDoubt;
+use in_doubt::{Verdict, last_whole_commit};
+pub use replay::replay;
+
+use crate::catalog::Catalog;
+use crate::device::{Device, Slot};
+use crate::error::Unusable;
+use crate::format::{Head, PageRef, SMALLEST_FILE, decode};
+use crate::journal::{Chain, Journal, Reader};
+use crate::slot_set::Used;
+use crate::space::Space;
+
+/// The slots of the journal's next page are taken before the file has them, but not this far before.
+const PAST_THE_END: Slot = 256;
+
+/// What a device holds.
+pub struct Recovered {
+    pub head: Head,
+    /// The highest commit with a head, whether it was whole or not.
+    newest: u64,
+    /// Those that were found.
+    pub pages: VecDeque<PageRef>,
+    pub catalog: Catalog,
+    /// Entries that were durable may be missing from it.
+    has_lost: bool,
+    damaged_heads: u64,
+}
+
+/// A store that is ready for its next commit.
+pub struct Opened {
+    pub catalog: Catalog,
+    pub journal: Journal,
+    pub space: Space,
+    /// How many copies of heads were damaged, and have been written again.
+    pub mended: u64,
+}
+
+pub fn open(device: &dyn Device) -> Result<Opened, Unusable> {
+    let mut found = match read_heads(device)? {
+        Found::Current(heads) => Recovered::read(device, &heads)?,
+        Found::Format1(heads) => migration::migrate(device, heads)?,
+    };
+    // A killed process may have left what was read in the device's cache.
+    device.sync()?;
+    let used = match found.used_slots(device)? {
+        Some(used) if !found.has_lost => used,
+        _ => {
+            salvage::salvage(device, &mut found)?;
+            found.used_slots(device)?.ok_or(Unusable::MALFORMED)?
+        }
+    };
+    if found.has_lost {
+        tracing::error!(
+            "part of the store's bookkeeping is lost in both copies; it keeps the blocks that it \
+             still knows, and serves no shard until that has been compared with its mirror"
+        );
+    }
+    let Recovered { mut head, newest, pages, catalog, damaged_heads, .. } = found;
+    let heads = heads::settle(device, &mut head, newest)?;
+    let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
+    Ok(Opened { catalog, journal, space: Space::of(device, used)?, mended: damaged_heads })
+}
+
+impl Recovered {
+    /// Only reads.
+    pub fn read(device: &dyn Device, heads: &Heads) -> Result<Self, Unusable> {
+        let Verdict { head, unreadable, is_sure } = last_whole_commit(device, heads)?;
+        let reader = Reader { device, head: &head };
+        let (catalog, pages) = match replay(decode, &unreadable, |visit| reader.read_all(visit)) {
+            Err(Unusable::Damaged(_)) => replay(decode, &unreadable, |visit| {
+                reader.read_surviving(head.start.offset, visit)
+            })?,
+            other => other?,
+        };
+        Ok(Self {
+            head,
+            newest: heads.newest().commit,
+            pages: pages.found,
+            catalog,
+            has_lost: pages.lost > 0 || !is_sure,
+            damaged_heads: heads.damaged,
+        })
+    }
+
+    /// `None` if a slot has two uses, or the file is too short for them.
+    fn used_slots(&self, device: &dyn Device) -> io::Result<Option<Used>> {
+        let (size, mut used) = (device.slots()?, Used::heads());
+        let mut written =
+            self.catalog.index.slots().chain(self.pages.iter().flat_map(|it| it.slots));
+        let is_near = |slot: Slot| slot.saturating_sub(size) < PAST_THE_END;
+        let is_sound = size >= SMALLEST_FILE
+            && written.all(|slot| slot < size && used.insert(slot))
+            && self.head.end.slots.iter().all(|&slot| is_near(slot) && used.insert(slot));
+        Ok(is_sound.then_some(used))
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads both copies of every head and journal page in turn, so that a damaged one is written again
+//! while the other is still good. Blocks are scrubbed by the protocol, which has their other copy.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::Time;
+
+use crate::device::{Device, load};
+use crate::format::{PageRef, RING, verified_checksum};
+use crate::journal::Journal;
+
+/// Bounds on the time between two checks. A small store is gone through more often than it must be.
+const SHORTEST_GAP: Duration = Duration::from_millis(1);
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// By its turn in the ring.
+    Head(usize),
+    Page(u64),
+}
+
+impl Part {
+    /// What its slots hold, unless that is about to change.
+    fn settled(self, journal: &Journal) -> Option<PageRef> {
+        match self {
+            Self::Head(turn) => journal.settled_head(turn),
+            Self::Page(number) => journal.settled_page(number),
+        }
+    }
+
+    fn next(self, journal: &Journal) -> Self {
+        let pages = journal.durable_pages();
+        let number = match self {
+            Self::Head(turn) if turn + 1 < RING => return Self::Head(turn + 1),
+            Self::Head(_) => pages.start,
+            Self::Page(number) => pages.start.max(number + 1),
+        };
+        if number < pages.end { Self::Page(number) } else { Self::Head(0) }
+    }
+}
+
+/// The reading of one part.
+#[derive(Clone, Copy)]
+pub struct Check {
+    part: Part,
+    expected: PageRef,
+    bad_copies: u64,
+}
+
+impl Check {
+    /// Blocks.
+    pub fn run(self, device: &dyn Device) -> Self {
+        Self { bad_copies: bad_copies(device, self.expected), ..self }
+    }
+}
+
+/// How many of a head's or a page's slots hold something else, or cannot be read.
+pub fn bad_copies(device: &dyn Device, expected: PageRef) -> u64 {
+    let checksum = |slot| verified_checksum(&*load(device, slot).ok()?);
+    expected.slots.iter().filter(|&&slot| checksum(slot) != Some(expected.checksum)).count() as u64
+}
+
+pub struct Scrub {
+    period: Duration,
+    next: Part,
+    /// `None` while a check runs, or if none ever does.
+    due: Option<Time>,
+    damaged: BTreeMap<Part, Check>,
+    /// How many damaged copies have been replaced.
+    pub mended: u64,
+}
+
+impl Scrub {
+    pub fn new(period: Duration, mended: u64) -> Self {
+        let due = (!period.is_zero()).then_some(Time::ZERO);
+        Self { period, next: Part::Head(0), due, damaged: BTreeMap::new(), mended }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// The next check, if one is due.
+    pub fn begin(&mut self, now: Time, journal: &Journal) -> Option<Check> {
+        self.due.take_if(|due| *due <= now)?;
+        let part = self.next;
+        self.next = part.next(journal);
+        let check = part.settled(journal).map(|expected| Check { part, expected, bad_copies: 0 });
+        if check.is_none() {
+            self.rest(now, journal);
+        }
+        check
+    }
+
+    /// Returns the part if it is damaged.
+    pub fn finish(&mut self, now: Time, journal: &Journal, check: Check) -> Option<Part> {
+        self.rest(now, journal);
+        let is_damaged =
+            check.bad_copies > 0 && check.part.settled(journal) == Some(check.expected);
+        if is_damaged && self.damaged.insert(check.part, check).is_none() {
+            let slots = check.expected.slots;
+            tracing::warn!(?slots, "mending the store's bookkeeping: a copy of it is damaged");
+        }
+        is_damaged.then_some(check.part)
+    }
+
+    /// Whether commits must go round the ring, to write a head again.
+    pub fn has_damaged_head(&self) -> bool {
+        matches!(self.damaged.first_key_value(), Some((Part::Head(_), _)))
+    }
+
+    /// Counts what the last commit has replaced.
+    pub fn note_commit(&mut self, journal: &Journal) {
+        let is_replaced = |part: &Part, check: &mut Check| match part {
+            Part::Head(_) => part.settled(journal).is_some_and(|head| head != check.expected),
+            Part::Page(number) => *number < journal.durable_pages().start,
+        };
+        let replaced = self.damaged.extract_if(.., is_replaced);
+        self.mended += replaced.map(|(_, check)| check.bad_copies).sum::<u64>();
+    }
+
+    fn rest(&mut self, now: Time, journal: &Journal) {
+        let pages = journal.durable_pages();
+        let gap = self.period / (RING as u64 + pages.end - pages.start) as u32;
+        self.due = Some(now + gap.clamp(SHORTEST_GAP, LONGEST_GAP));
+    }
+}

@@ -1,0 +1,142 @@
+//! Blocks as the store and its tiers handle them, with their whole places.
+
+use onecopy_protocol::disk::{Disk, Flaw, Ticket};
+use onecopy_wire::receipts::WriteId;
+use onecopy_wire::{Block, BlockAddr, Checksum, Content, ShardId, Version};
+
+use super::Store;
+use crate::catalog::Staged;
+use crate::format::{Body, Entry, Location, Place, Sum};
+use crate::index::Index;
+use crate::reads::{Owner, Request};
+
+/// What a block is set to.
+#[derive(Clone, Copy)]
+pub enum Filling<'a> {
+    Nothing,
+    /// See [`Body::Erased`].
+    Erased,
+    Hole {
+        is_lost: bool,
+    },
+    Bytes(&'a Block, Sum),
+}
+
+impl<'a> Filling<'a> {
+    pub fn of(version: Version, content: Option<Content<'a>>) -> Self {
+        match content.filter(|_| version != Version::ZERO) {
+            None => Self::Nothing,
+            // If it were stored, recovery would take its whole commit for torn.
+            Some(content) if !content.is_intact() => Self::Hole { is_lost: false },
+            Some(content) => Self::Bytes(content.bytes.0, Sum::Checksum(content.checksum.0)),
+        }
+    }
+}
+
+/// A change to what is noted of a block's version.
+#[derive(Clone, Copy)]
+pub enum Amendment {
+    Flaw(Option<Flaw>),
+    Confirm(Checksum),
+}
+
+impl Amendment {
+    /// `None` if it does not apply.
+    fn to(self, place: Place) -> Option<Place> {
+        match self {
+            Self::Flaw(flaw) => {
+                let new = Place { flaw, ..place };
+                // The bytes under a hole are another version's, so only a new block ends it.
+                let applies = if place.is_hole() { new.is_hole() } else { place.slot().is_some() };
+                applies.then_some(new)
+            }
+            Self::Confirm(Checksum(sum)) => {
+                let slot = place.slot().filter(|_| place.condition().is_unconfirmed)?;
+                Some(Place { body: Body::At(Location { slot, sum: Sum::Checksum(sum) }), ..place })
+            }
+        }
+    }
+}
+
+impl Store {
+    pub(crate) fn index(&self) -> &Index {
+        &self.catalog.index
+    }
+
+    /// The block's published place.
+    pub(crate) fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+        self.catalog.index.get(shard, addr)
+    }
+
+    pub(crate) fn stage_block(
+        &mut self,
+        shard: ShardId,
+        (addr, version): (BlockAddr, Version),
+        filling: Filling<'_>,
+        id: Option<WriteId>,
+    ) -> Ticket {
+        let place = match filling {
+            Filling::Nothing => Place::sound(version, Body::Empty),
+            Filling::Erased => Place::ERASED,
+            Filling::Hole { is_lost } => {
+                let last = self.catalog.staged_place(shard, addr);
+                let hole = Place::hole(version, last.unwrap_or(self.place(shard, addr)).location());
+                Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }
+            }
+            Filling::Bytes(bytes, sum) => {
+                let slot = self.space.take();
+                self.journal.add_block(slot, bytes);
+                Place::sound(version, Body::At(Location { slot, sum }))
+            }
+        };
+        let own_slot = place.slot().filter(|_| !place.is_hole());
+        let staged = Staged { shard, addr, place, own_slot, commit: self.journal.open_commit() };
+        // A sweep's step may follow the entry at once, and must find the block staged.
+        self.catalog.stage(Ticket(self.staged.0 + 1), staged);
+        let write = id.map(Into::into);
+        self.stage_entry(&Entry::Block { shard: shard.into(), addr: addr.0, place, write })
+    }
+
+    /// Sets a block at once.
+    pub(crate) fn put(
+        &mut self,
+        shard: ShardId,
+        block: (BlockAddr, Version),
+        filling: Filling<'_>,
+    ) {
+        let ticket = self.stage_block(shard, block, filling, None);
+        self.publish(ticket);
+    }
+
+    /// Without room in the journal it lasts only until a restart, unless a sweep comes first.
+    pub(crate) fn amend(&mut self, shard: ShardId, addr: BlockAddr, amendment: Amendment) {
+        let old = self.place(shard, addr);
+        let Some(place) = amendment.to(old).filter(|&place| place != old) else { return };
+        self.catalog.index.replace(shard, addr, place);
+        let has_room = match amendment {
+            Amendment::Flaw(_) => self.space.has_room_for_upkeep(),
+            // There is one for every block of a migrated store, which would use the reserve up.
+            Amendment::Confirm(_) => self.space.has_room(),
+        };
+        if has_room && self.catalog.staged_place(shard, addr).is_none() {
+            self.add_entry(&Entry::Stripe {
+                shard: shard.into(),
+                first: addr.0,
+                places: vec![place],
+            });
+        }
+    }
+
+    pub(crate) fn read_for(&mut self, owner: Owner, shard: ShardId, addr: BlockAddr, tag: u64) {
+        let place = self.place(shard, addr);
+        let request = Request { owner, shard, addr, place };
+        let slot = place.slot().filter(|_| !place.is_barred());
+        match (slot, slot.and_then(|slot| self.journal.unwritten(slot))) {
+            (Some(slot), None) => {
+                self.space.pin(slot);
+                self.reads.add_stored(tag, request, slot);
+            }
+            (_, bytes) => self.reads.add_known(tag, request, bytes),
+        }
+    }
+}

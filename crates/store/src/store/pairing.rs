@@ -1,0 +1,49 @@
+//! What a store keeps so that it can be paired with another tier.
+
+use onecopy_protocol::disk::{Ticket, Torn};
+use onecopy_wire::ShardId;
+
+use super::Store;
+use crate::format::{Entry, Stamp, StampKind};
+
+impl Store {
+    pub(crate) fn stamp(&self, kind: StampKind) -> Stamp {
+        self.catalog.stamps.get(&kind).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn set_stamp(&mut self, kind: StampKind, stamp: Stamp) -> Ticket {
+        self.catalog.stamps.insert(kind, stamp);
+        self.stage_entry(&Entry::Stamp(kind, stamp))
+    }
+
+    pub(crate) fn all_torn(&self) -> &[(ShardId, Torn)] {
+        &self.catalog.torn
+    }
+
+    /// Whether it has lost entries since [`Self::clear_salvaged`].
+    pub(crate) fn is_salvaged(&self) -> bool {
+        self.catalog.is_salvaged
+    }
+
+    pub(crate) fn clear_salvaged(&mut self) {
+        if std::mem::take(&mut self.catalog.is_salvaged) {
+            self.add_entry(&Entry::Salvaged(false));
+        }
+    }
+
+    pub(crate) fn mark_all_incomplete(&mut self) {
+        for shard in Vec::from_iter(self.catalog.states.keys().copied()) {
+            let state = self.catalog.states.get_mut(&shard).expect("it is listed");
+            state.complete = false;
+            let state = Box::new((&*state).into());
+            self.stage_entry(&Entry::State { shard: shard.into(), state });
+        }
+    }
+
+    /// Blocks to make all that is staged durable, and says whether it is.
+    pub(crate) fn flush(&mut self) -> bool {
+        self.close_group();
+        self.finish_writing();
+        self.durable == self.staged
+    }
+}

@@ -1,0 +1,192 @@
+//! A store of format 1 becomes one of format 2, whenever the power fails and whatever has rotted.
+
+use onecopy_protocol::disk::{Disk, Torn};
+use onecopy_wire::{BlockAddr, checksum, crc32c};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::crash::{Allowed, cuts};
+use super::driver::Driver;
+use super::medium::{Image, Medium};
+use super::model::{Model, SHARDS, bytes, shards};
+use super::sample::{self, KILLED_CHANGES, TIERS_CHANGES};
+use super::tier_rig::Rig;
+use crate::device::Slot;
+use crate::format::{HEAD_MAGIC, PAGE_MAGIC, claimed_format, is_head_slot};
+use crate::{StoreError, Target};
+
+fn unconfirmed(disk: &dyn Disk) -> u64 {
+    shards().map(|shard| disk.damage(shard).unconfirmed).sum()
+}
+
+fn with_bytes(model: &Model) -> impl Iterator<Item = (BlockAddr, u64)> {
+    model.blocks.iter().filter_map(|(&addr, &(_, seed))| Some((addr, seed?)))
+}
+
+/// A block of the sample's last commit, and its slot.
+fn written_last(image: &Image) -> (BlockAddr, Slot) {
+    let model = sample::model(KILLED_CHANGES);
+    let (addr, _) = with_bytes(&model).max_by_key(|&(_, seed)| seed).unwrap();
+    (addr, image.slots_of(Target::Block(addr))[0])
+}
+
+/// As release 0.2.0 decides it.
+fn is_refused_as_newer(image: &Image) -> bool {
+    [0, 1].iter().any(|slot| claimed_format(&image.durable[slot], HEAD_MAGIC) == Some(2))
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attempt() {
+    let (whole, mut rng) = (sample::killed(), SmallRng::seed_from_u64(1));
+    let mut torn = whole.clone();
+    torn.bytes(written_last(&whole).1).0[0] ^= 1;
+    for (image, changes) in [(whole, KILLED_CHANGES), (torn, KILLED_CHANGES - 4)] {
+        let allowed = Allowed { durable: sample::model(changes), in_doubt: Vec::new() };
+        let steps_of = |image| {
+            let medium = Medium::of(image);
+            medium.take_steps();
+            medium.open().unwrap();
+            assert!(is_refused_as_newer(&medium.image()));
+            medium.take_steps()
+        };
+        let steps = steps_of(image);
+        assert!(steps.len() >= 12);
+        for cut in steps.iter().flat_map(|step| cuts(step, &mut rng)).collect::<Vec<_>>() {
+            let again = steps_of(cut);
+            allowed.check(&again[rng.random_range(0..again.len())], &mut rng);
+            allowed.check(again.last().unwrap(), &mut rng);
+        }
+    }
+}
+
+#[test]
+fn rot_stays_rot_even_in_a_block_that_has_to_move() {
+    let (mut image, model) = (sample::killed(), sample::model(KILLED_CHANGES));
+    let (mut rotten, mut moved) = (Vec::new(), 0);
+    let older = sample::model(KILLED_CHANGES - 4);
+    let settled =
+        with_bytes(&model).filter(|it| older.blocks.get(&it.0) == model.blocks.get(&it.0));
+    let slots =
+        Vec::from_iter(settled.map(|(addr, _)| (addr, image.slots_of(Target::Block(addr))[0])));
+    for (addr, slot) in slots.into_iter().filter(|(_, slot)| slot % 2 == 0) {
+        match slot % 4 {
+            0 => image.bytes(slot).0[100] ^= 1,
+            _ => _ = image.unreadable.insert(slot),
+        }
+        rotten.push(addr);
+        moved += usize::from(is_head_slot(slot));
+    }
+    assert!(moved >= 4);
+    let medium = Medium::of(image);
+    for _restart in 0..2 {
+        assert_eq!(Driver::new(medium.open().unwrap(), model.clone()).damaged_blocks(), rotten);
+    }
+}
+
+#[test]
+fn blocks_are_unconfirmed_until_they_are_confirmed_or_written() {
+    let (medium, model) = (Medium::of(sample::killed()), sample::model(KILLED_CHANGES));
+    let mut driver = Driver::restarted(1 << 50, medium.open().unwrap(), model.clone());
+    let blocks = Vec::from_iter(with_bytes(&model));
+    driver.assert_contents();
+    assert_eq!(unconfirmed(&driver.store), blocks.len() as u64);
+    driver.set(blocks[0].0, true);
+    for &(addr, seed) in &blocks[1..100] {
+        assert!(driver.store.condition(addr.shard(SHARDS), addr).is_unconfirmed);
+        driver.store.confirm(addr.shard(SHARDS), addr, checksum(&bytes(seed)));
+    }
+    driver.store.close().unwrap();
+
+    // Other bytes with the same CRC no longer pass: these five add a multiple of its polynomial.
+    let (mut image, addr) = (medium.image(), blocks[1].0);
+    let stored = image.bytes(image.slots_of(Target::Block(addr))[0]);
+    stored.0.iter_mut().zip([0xf1, 0x76, 0xec, 0x05, 0x01]).for_each(|(byte, bits)| *byte ^= bits);
+    assert_eq!(crc32c(&stored.0), crc32c(&bytes(blocks[1].1)));
+    let mut driver = Driver::new(Medium::of(image).open().unwrap(), driver.model);
+    assert_eq!(unconfirmed(&driver.store), blocks.len() as u64 - 100);
+    assert_eq!(driver.damaged_blocks(), [addr]);
+}
+
+#[test]
+fn an_unreadable_write_of_the_last_commit_is_still_reported_as_torn() {
+    let mut image = sample::killed();
+    let (addr, slot) = written_last(&image);
+    image.unreadable.insert(slot);
+    let [version, replaced] = [0, 4].map(|back| {
+        sample::model(KILLED_CHANGES - back).blocks.get(&addr).copied().unwrap_or_default().0
+    });
+    let store = Medium::of(image).open().unwrap();
+    assert_eq!(store.torn(addr.shard(SHARDS)), [Torn { addr, version, replaced }]);
+}
+
+#[test]
+fn one_flipped_bit_in_any_old_head_or_page_costs_nothing() {
+    let (image, mut rng) = (sample::killed(), SmallRng::seed_from_u64(1));
+    let is_page = |slot: &Slot| claimed_format(&image.durable[slot], PAGE_MAGIC).is_some();
+    let pages = Vec::from_iter(image.durable.keys().copied().filter(is_page));
+    assert!(!pages.is_empty());
+    for (slot, range) in
+        [0, 1].into_iter().chain(pages).flat_map(|it| [(it, 0..16), (it, 16..8192)])
+    {
+        let mut image = image.clone();
+        image.bytes(slot).0[rng.random_range(range)] ^= 1 << rng.random_range(0..8);
+        Driver::new(Medium::of(image).open().unwrap(), sample::model(KILLED_CHANGES))
+            .assert_contents();
+    }
+}
+
+#[test]
+fn worse_damage_to_the_old_journal_leaves_the_file_as_it_is() {
+    let mut image = sample::killed();
+    image.durable.retain(|_, bytes| claimed_format(bytes, PAGE_MAGIC).is_none());
+    let medium = Medium::of(image);
+    assert!(matches!(medium.open(), Err(StoreError::Damaged { .. })));
+    assert_eq!(medium.state.lock().calls, 0);
+}
+
+#[test]
+fn it_needs_only_a_few_free_slots_and_without_them_leaves_format_1() {
+    let (sample, model) = (sample::killed(), sample::model(KILLED_CHANGES));
+    let written = sample.durable.keys().last().unwrap() + 1;
+    // Format 1 kept 128 slots from blocks, however full the disk was.
+    for (free, fits) in [(128, true), (32, true), (0, false)] {
+        let mut image = sample.clone();
+        image.slots = written + free;
+        if !fits {
+            let live = Vec::from_iter(
+                with_bytes(&model).flat_map(|it| sample.slots_of(Target::Block(it.0))),
+            );
+            let is_block =
+                |slot: &Slot| claimed_format(&sample.durable[slot], PAGE_MAGIC).is_none();
+            let unused =
+                (256..written).filter(|it| !live.contains(it) && sample.durable.contains_key(it));
+            image.holes.extend(unused.filter(is_block));
+        }
+        let medium = Medium::of(image.clone());
+        medium.state.lock().max_slots = Some(image.slots - image.holes.len() as Slot);
+        if !fits {
+            let refusal = medium.open().err().unwrap().to_string();
+            assert!(refusal.contains("free 17 MiB") && !is_refused_as_newer(&medium.image()));
+            medium.state.lock().max_slots = None;
+        }
+        let mut driver = Driver::restarted(1 << 50, medium.open().unwrap(), model.clone());
+        driver.assert_contents();
+        with_bytes(&model).for_each(|(addr, _)| driver.set(addr, false));
+        driver.wait();
+    }
+}
+
+#[test]
+fn tiers_stay_paired_and_their_blocks_stay_unconfirmed_as_they_move() {
+    let (dir, model) = (sample::extract(), sample::model(TIERS_CHANGES));
+    let blocks = Vec::from_iter(with_bytes(&model));
+    for confirmed in [0, 0, blocks.len() / 2, blocks.len()] {
+        let mut rig = Rig::open(&dir.path().join("tiers"), model.clone(), 1 << 20);
+        for &(addr, seed) in &blocks[..confirmed] {
+            rig.tiers.confirm(addr.shard(SHARDS), addr, checksum(&bytes(seed)));
+        }
+        (0..3).for_each(|_| rig.assert_contents());
+        assert_eq!(unconfirmed(&rig.tiers), (blocks.len() - confirmed) as u64);
+        rig.tiers.close().unwrap();
+    }
+}

@@ -1,0 +1,86 @@
+//! Damage in one tier never replaces a good copy in the other, and never goes unnoticed there.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use onecopy_protocol::disk::{Cause, Disk};
+use onecopy_wire::Version;
+
+use super::directories;
+use super::driver::block;
+use super::model::{Change, SHARDS, shards};
+use super::tier_rig::{Rig, options};
+use crate::format::PAGE_BYTES;
+use crate::{DISK_DIR, Store, Target, Tiers, damage, damage_block, find_damage, offsets_of};
+
+#[test]
+fn a_block_that_flash_cannot_give_stays_there_and_is_owed() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 100);
+    rig.write([0]);
+    let (addr, shard) = (block(0), block(0).shard(SHARDS));
+    let offset = offsets_of(dir.path(), Target::Block(addr)).unwrap()[0];
+    let flip = || {
+        let file = std::fs::File::options().read(true).write(true).open(dir.path().join("blocks"));
+        let (file, mut byte) = (file.unwrap(), [0]);
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    };
+    flip();
+    (0..3).for_each(|_| rig.write(1..100));
+    assert_eq!(rig.tiers.condition(shard, addr).flaw.map(|it| it.cause), Some(Cause::Unreadable));
+    assert_eq!(find_damage(&dir.path().join(DISK_DIR)).unwrap(), Default::default());
+
+    flip();
+    rig.tiers.set_flaw(shard, addr, None);
+    (0..3).for_each(|_| rig.write(1..100));
+    assert!(offsets_of(dir.path(), Target::Block(addr)).unwrap().is_empty(), "it has moved on");
+    rig.assert_contents();
+}
+
+#[test]
+fn a_bad_copy_on_flash_is_read_from_the_disk_and_replaced() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 200);
+    rig.timed_read(0);
+    rig.settle();
+    assert!(damage_block(dir.path(), block(0)).unwrap());
+    rig.timed_read(0);
+    rig.settle();
+    assert_eq!(find_damage(dir.path()).unwrap(), Default::default());
+}
+
+#[test]
+fn a_tier_that_lost_a_page_leaves_no_shard_complete_even_after_a_crash_at_its_start() {
+    for (tier, is_opened_alone) in [("", false), ("", true), (DISK_DIR, false), (DISK_DIR, true)] {
+        let [_, dir] = directories();
+        let mut rig = Rig::filled(dir.path(), 600);
+        rig.write(0..600);
+        rig.tiers.close().unwrap();
+        let path = dir.path().join(tier);
+        assert_eq!(damage(&path, Target::Page(2), 2).unwrap(), 2);
+        if is_opened_alone {
+            drop(Store::open(&path, Default::default()).unwrap());
+        }
+        for _restart in 0..2 {
+            let tiers = Tiers::open(dir.path(), options()).unwrap();
+            assert!(shards().all(|shard| !tiers.state(shard).complete));
+            let version = |number| tiers.version(block(number).shard(SHARDS), block(number));
+            let current = (0..600).filter(|&it| version(it) == rig.model.blocks[&block(it)].0);
+            // Flash's page names only blocks that have since moved on. A copy's entry has 20 bytes.
+            let (current, lost) =
+                (current.count(), if tier.is_empty() { 0 } else { PAGE_BYTES / 20 });
+            assert!(current >= 600 - lost, "{current} are current after a loss in {tier:?}");
+        }
+        assert_stays_complete_once_resynced(dir.path());
+    }
+}
+
+fn assert_stays_complete_once_resynced(dir: &Path) {
+    let mut rig = Rig::open(dir, Default::default(), 1 << 20);
+    shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), true)));
+    rig.write(0..100);
+    drop(rig);
+    let tiers = Tiers::open(dir, options()).unwrap();
+    assert!(shards().all(|shard| tiers.state(shard).complete));
+}
