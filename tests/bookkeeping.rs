@@ -1,0 +1,177 @@
+//! Damage to the heads and journals of real servers' stores, and disks that lose writes.
+
+mod common;
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use common::{TestCluster, assert_holds, eventually, fill, pattern, server};
+use onecopy_client::{Placement, Volume};
+use onecopy_launch::Spec;
+use onecopy_store::{DISK_DIR, Target, damage, find_damage, offsets_of};
+use onecopy_wire::{BLOCK_SIZE, crc32c};
+
+const BLOCKS: Range<u64> = 0..2000;
+const SALVAGED: &str = "part of the store's bookkeeping is lost";
+
+/// Two servers, so that each stores every block, and a node that caches nothing.
+fn filled_pair(flash_cache: Option<u64>, scrub_period: Duration) -> (TestCluster, Volume) {
+    let spec = Spec { servers: Some(2), ram: Some(1 << 20), flash_cache, ..Spec::default() };
+    let mut cluster = TestCluster::with(&spec);
+    let mut file = cluster.file().clone();
+    file.scrub_period = scrub_period;
+    cluster.set_file(file).unwrap();
+    restart_both(&mut cluster, |_| {});
+    cluster.settle();
+    cluster.onecopy("volume create db --size 16MiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, BLOCKS, 0, Placement::Uncached);
+    (cluster, volume)
+}
+
+/// Kills both servers so that the map has both in sync, and does `meanwhile` to each directory.
+fn restart_both(cluster: &mut TestCluster, meanwhile: impl Fn(&Path)) {
+    let processes = cluster.processes();
+    processes.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    processes.iter().for_each(|&role| cluster.kill(role));
+    [0, 1].iter().for_each(|&id| meanwhile(cluster.data_dir(server(id))));
+    processes.iter().for_each(|&role| cluster.restart(role).unwrap());
+}
+
+fn flip_a_bit(dir: &Path, offset: u64) {
+    let file = File::options().read(true).write(true).open(dir.join("blocks")).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+    file.sync_all().unwrap();
+}
+
+fn counter(cluster: &TestCluster, id: u32, name: &str) -> u64 {
+    cluster.onecopy("status").json()["servers"][id as usize][name].as_u64().unwrap()
+}
+
+fn assert_each_serves_alone(cluster: &mut TestCluster, check: impl Fn()) {
+    for id in [0, 1] {
+        cluster.settle();
+        cluster.kill(server(id));
+        check();
+        cluster.restart(server(id)).unwrap();
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_page_and_in_the_newest_head_of_both_mirrors_loses_nothing() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    restart_both(&mut cluster, |dir| {
+        for target in [Target::Page(1), Target::Head(0)] {
+            flip_a_bit(dir, offsets_of(dir, target).unwrap()[0] + 300);
+        }
+    });
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 0));
+}
+
+#[test]
+fn the_scrub_mends_and_counts_the_bookkeeping_of_both_tiers() {
+    let (mut cluster, volume) = filled_pair(Some(4 << 20), Duration::from_secs(1));
+    let tiers = |id| ["", DISK_DIR].map(|tier| cluster.data_dir(server(id)).join(tier));
+    let dirs: Vec<PathBuf> = [0, 1].into_iter().flat_map(tiers).collect();
+    let paused = |work: &dyn Fn() -> bool| {
+        [0, 1].iter().for_each(|&id| cluster.freeze(server(id)).unwrap());
+        let result = work();
+        [0, 1].iter().for_each(|&id| cluster.thaw(server(id)).unwrap());
+        result
+    };
+    eventually("the disks have full pages", || {
+        paused(&|| dirs.iter().all(|dir| !offsets_of(dir, Target::Page(1)).unwrap().is_empty()))
+    });
+    assert!(paused(&|| dirs.iter().all(|dir| damage(dir, Target::Page(1), 2).unwrap() == 2)));
+    for id in [0, 1] {
+        eventually("it has mended both tiers", || {
+            counter(&cluster, id, "bookkeeping_repairs") == 4
+        });
+    }
+    restart_both(&mut cluster, |dir| assert_eq!(find_damage(dir).unwrap(), Default::default()));
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 0));
+}
+
+#[test]
+fn a_server_that_lost_both_copies_of_a_page_gets_only_the_blocks_that_it_named() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    cluster.allow_error(SALVAGED);
+    fill(&volume, BLOCKS, 1, Placement::Uncached);
+    let damaged = cluster.data_dir(server(0)).to_owned();
+    restart_both(&mut cluster, |dir| {
+        // Of the second round, so that an old version is all that is left of its blocks.
+        let pages = (0..).take_while(|&at| !offsets_of(dir, Target::Page(at)).unwrap().is_empty());
+        let page = Target::Page(pages.count() - 2);
+        assert!(dir != damaged || damage(dir, page, 2).unwrap() == 2);
+    });
+    assert_holds(&volume, BLOCKS, 1);
+    cluster.settle();
+    assert!((1..=250).contains(&counter(&cluster, 1, "resync_copies")));
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 1));
+}
+
+#[test]
+fn when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    cluster.allow_error(SALVAGED);
+    restart_both(&mut cluster, |dir| assert_eq!(damage(dir, Target::Page(3), 2).unwrap(), 2));
+    let state =
+        |cluster: &TestCluster| cluster.onecopy("status").json()["servers"][0]["state"].take();
+    eventually("it knows", || state(&cluster) == "behind");
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
+
+    cluster.terminate(server(1)).unwrap();
+    cluster.onecopy("declare-lost 1 --yes").ok();
+    eventually("it still refuses", || state(&cluster) == "behind");
+    cluster.onecopy("accept-loss 0 --yes").ok();
+    cluster.restart(server(1)).unwrap();
+    assert_each_serves_alone(&mut cluster, || {
+        let pages = BLOCKS.zip(volume.read_many(BLOCKS).unwrap());
+        let lost = Vec::from_iter(pages.filter(|(block, page)| page[..] != pattern(*block, 0)));
+        assert!((1..=250).contains(&lost.len()), "{} blocks are lost", lost.len());
+        assert!(lost.iter().all(|(_, page)| page.iter().all(|&byte| byte == 0)));
+    });
+}
+
+/// As some engines write them. All have the same CRC-32C.
+fn page_with_own_crc(block: u64, round: u32) -> Vec<u8> {
+    let mut page = pattern(block, round);
+    let (body, trailer) = page.split_at_mut(BLOCK_SIZE - 4);
+    trailer.copy_from_slice(&crc32c(body).to_le_bytes());
+    page
+}
+
+#[test]
+fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    let write = |round| {
+        let pages = Vec::from_iter((0..256).map(|block| page_with_own_crc(block, round)));
+        volume.write_many((0..).zip(pages.iter().map(Vec::as_slice)), Placement::Uncached).unwrap();
+    };
+    (1..4).for_each(write);
+    let path = cluster.data_dir(server(0)).join("blocks");
+    let before = fs::read(&path).unwrap();
+    write(4);
+    cluster.terminate(server(0)).unwrap();
+    let (file, mut lost) = (File::options().write(true).open(&path).unwrap(), 0);
+    let is_page = |slot: &[u8]| crc32c(slot) == crc32c(&page_with_own_crc(0, 0));
+    let after = fs::read(&path).unwrap();
+    for (slot, (old, new)) in before.chunks(BLOCK_SIZE).zip(after.chunks(BLOCK_SIZE)).enumerate() {
+        if old != new && is_page(old) && is_page(new) {
+            file.write_all_at(old, (slot * BLOCK_SIZE) as u64).unwrap();
+            lost += 1;
+        }
+    }
+    assert!(lost > 50, "only {lost} writes were lost");
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    for (block, page) in (0..).zip(volume.read_many(0..256).unwrap()) {
+        assert!(page[..] == page_with_own_crc(block, 4), "block {block} has other data");
+    }
+    assert!(counter(&cluster, 0, "repairs") > 0);
+}
