@@ -3,7 +3,9 @@
 #include <assert.h>
 #include <onecopy.h>
 #include <poll.h>
+#include <pthread.h>
 #include <semaphore.h>
+#include <stdatomic.h>
 #include <string.h>
 
 #define OK(call) assert((call) == ONECOPY_STATUS_OK)
@@ -12,6 +14,7 @@
 
 static char bytes[ONECOPY_BLOCK_SIZE] = "one", buffer[ONECOPY_BLOCK_SIZE];
 static uint64_t recalled;
+static atomic_bool has_collided;
 
 static void on_recall(void *told, uint64_t block, uint64_t grant) {
     assert(block == 1);
@@ -27,12 +30,32 @@ static OnecopyCompletion next(OnecopyQueue *queue) {
     return done;
 }
 
+static void *wait_on(void *queue) {
+    OnecopyCompletion done;
+    while (!has_collided) {
+        OnecopyStatus status = onecopy_queue_next(queue, 1000, &done);
+        if (status == ONECOPY_STATUS_EMPTY) continue;
+        FAILS(status, INVALID, "another thread");
+        has_collided = true;
+    }
+    return NULL;
+}
+
+static void use_from_two_threads(OnecopyQueue *queue) {
+    pthread_t other;
+    has_collided = false;
+    pthread_create(&other, NULL, wait_on, queue);
+    wait_on(queue);
+    pthread_join(other, NULL);
+}
+
 static void use_queue(OnecopyQueue *queue) {
     OnecopyRequest write = {.tag = 1, .operation = ONECOPY_WRITE, .block = 9, .bytes = bytes};
     OnecopyRequest read = {.tag = 2, .operation = ONECOPY_READ, .block = 9};
     OnecopyCompletion done;
 
     FAILS(onecopy_queue_submit(queue, &(OnecopyRequest){.operation = 99}), INVALID, "operation");
+    use_from_two_threads(queue);
     OK(onecopy_queue_submit(queue, &write));
     FAILS(onecopy_queue_submit(queue, &read), QUEUE_FULL, "full");
     done = next(queue);

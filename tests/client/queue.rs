@@ -80,3 +80,17 @@ fn an_owner_who_walks_away_holds_nobody_up() {
     drop(queue);
     eventually("the write commits", || value_of(&other.read(0).unwrap()) == 2);
 }
+
+#[test]
+fn writes_in_a_dropped_queue_commit_though_it_was_the_last_handle() {
+    let setup = Setup::new();
+    let volume = setup.node(0);
+    let mut queue = volume.client().queue(64).unwrap();
+    for value in 1..=64 {
+        queue
+            .submit(&volume, 0, Request::Write(0, &counter(value), Placement::Keep.into()))
+            .unwrap();
+    }
+    drop((volume, queue));
+    assert_eq!(value_of(&setup.node(0).read(0).unwrap()), 64);
+}

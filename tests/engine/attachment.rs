@@ -4,8 +4,8 @@ use std::env;
 use std::io::{BufRead, BufReader, Write, stdin};
 
 use onecopy_client::{
-    Access, BLOCK_SIZE, ClusterFile, EngineOptions, EngineVolume, Error, Eviction, Failure, Lease,
-    Placement, Source,
+    Access, BLOCK_SIZE, ClusterFile, EngineOptions, EngineRequest, EngineVolume, Error, Eviction,
+    Failure, Lease, Placement, Source,
 };
 use onecopy_inspect::Tier;
 use onecopy_launch::{Process, Role, spawn_tied};
@@ -174,4 +174,25 @@ fn an_engine_waits_without_servers_and_goes_on_without_coordinators() {
     let lease = engine.lease();
     eventually("it is renewed", || is_live(&engine) && engine.lease() != lease);
     engine.write(0, &[1; BLOCK_SIZE], Placement::Keep).unwrap();
+}
+
+#[test]
+fn detaching_waits_for_the_writes_in_flight_and_is_refused_if_one_fails() {
+    let setup = Setup::new();
+    let engine = setup.open(Access::Exclusive).unwrap();
+    let mut queue = engine.queue(128).unwrap();
+    let mut submit = |block, round| {
+        let write = EngineRequest::Write(block, &content(0, round), Placement::Keep.into());
+        queue.submit(0, write).unwrap();
+    };
+    // A write past the end waits for the coordinators, so it is still in flight at the detach.
+    (0..3).for_each(|id| setup.cluster.freeze(Role::Coordinator(id)).unwrap());
+    submit(crate::BLOCKS, 0);
+    assert!(matches!(engine.detach(), Err(Error::UnfinishedWrite)));
+    (0..3).for_each(|id| setup.cluster.thaw(Role::Coordinator(id)).unwrap());
+    assert!(matches!(setup.pool().read(0), Err(Error::Failed { cause: Failure::Attached, .. })));
+
+    (1..=64).for_each(|round| submit(0, round));
+    engine.detach().unwrap();
+    assert!(*setup.pool().read(0).unwrap() == content(0, 64));
 }

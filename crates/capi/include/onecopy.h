@@ -2,7 +2,7 @@
  *
  * A call that returns an OnecopyStatus writes its results only on ONECOPY_STATUS_OK, except where it
  * says otherwise. A null pointer is refused, except for options and answers, and by calls that free.
- * Any thread may use a handle, but a queue only one at a time.
+ * Any thread may use a handle, but a queue refuses a second one at the same time.
  * In a forked child, calls through the parent's handles fail, and freeing them does no harm.
  * Nothing unwinds into the caller.
  */
@@ -350,17 +350,17 @@ enum OnecopyStatus onecopy_engine_queue(const struct OnecopyEngine *engine,
 void onecopy_queue_free(struct OnecopyQueue *queue);
 
 // Starts a request. It is sent, together with others, by the next `onecopy_queue_next`.
-enum OnecopyStatus onecopy_queue_submit(struct OnecopyQueue *queue,
+enum OnecopyStatus onecopy_queue_submit(const struct OnecopyQueue *queue,
                                         const struct OnecopyRequest *request);
 
 // Collects a completion, waiting for up to `timeout_us`, or gives `ONECOPY_STATUS_EMPTY`.
-enum OnecopyStatus onecopy_queue_next(struct OnecopyQueue *queue,
+enum OnecopyStatus onecopy_queue_next(const struct OnecopyQueue *queue,
                                       uint32_t timeout_us,
                                       struct OnecopyCompletion *completion);
 
 // A descriptor for poll(2) or epoll, owned by the queue. Call `onecopy_queue_next` with no timeout
 // until the queue is empty, and then sleep until this is readable.
-enum OnecopyStatus onecopy_queue_descriptor(struct OnecopyQueue *queue, int *descriptor);
+enum OnecopyStatus onecopy_queue_descriptor(const struct OnecopyQueue *queue, int *descriptor);
 
 // Why this thread's last failed call failed, and what to do. Valid until its next failure.
 const char *onecopy_last_error(void);

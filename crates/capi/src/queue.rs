@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use onecopy_client::{EngineCompletion, EngineQueue, EngineRequest, Queue, Request, Volume};
 use onecopy_process::fork::Origin;
+use onecopy_process::sync::{Mutex, MutexGuard};
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned};
 use crate::engine::OnecopyEngine;
@@ -27,7 +28,15 @@ pub const ONECOPY_DISCARD: u32 = 3;
 pub const ONECOPY_CLAIM: u32 = 4;
 
 /// Takes requests without blocking. The thread that collects their completions does the I/O.
-pub struct OnecopyQueue(Mode, Origin);
+pub struct OnecopyQueue(Mutex<Mode>, Origin);
+
+/// Refuses a second thread, which would otherwise corrupt the queue.
+fn enter(queue: Option<&OnecopyQueue>) -> Outcome<MutexGuard<'_, Mode>> {
+    let OnecopyQueue(mode, origin) = required(queue, "queue")?;
+    check_origin(*origin)?;
+    mode.try_lock()
+        .ok_or_else(|| Fault::invalid("another thread is using the queue; give each its own"))
+}
 
 enum Mode {
     Pool(Queue, Volume),
@@ -88,13 +97,17 @@ pub extern "C" fn onecopy_engine_queue(
 /// Frees a queue. What was submitted runs to its end unobserved.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_queue_free(queue: Option<Box<OnecopyQueue>>) {
-    drop(queue);
+    // A thread that the fork left behind may have been changing it.
+    match queue {
+        Some(queue) if queue.1.is_inherited() => std::mem::forget(queue),
+        queue => drop(queue),
+    }
 }
 
 /// Starts a request. It is sent, together with others, by the next `onecopy_queue_next`.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_queue_submit(
-    queue: Option<&mut OnecopyQueue>,
+    queue: Option<&OnecopyQueue>,
     request: Option<&OnecopyRequest>,
 ) -> OnecopyStatus {
     status_of(|| {
@@ -110,7 +123,7 @@ pub extern "C" fn onecopy_queue_submit(
             ONECOPY_CLAIM => EngineRequest::Claim(block),
             other => return Err(Fault::invalid(format!("{other} is not an operation"))),
         };
-        Ok(match &mut required(queue, "queue")?.0 {
+        Ok(match &mut *enter(queue)? {
             Mode::Pool(queue, volume) => queue.submit(volume, tag, for_pool(request)?),
             Mode::Engine(queue) => queue.submit(tag, request),
         }?)
@@ -120,16 +133,14 @@ pub extern "C" fn onecopy_queue_submit(
 /// Collects a completion, waiting for up to `timeout_us`, or gives `ONECOPY_STATUS_EMPTY`.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_queue_next(
-    queue: Option<&mut OnecopyQueue>,
+    queue: Option<&OnecopyQueue>,
     timeout_us: u32,
     completion: Option<&mut MaybeUninit<OnecopyCompletion>>,
 ) -> OnecopyStatus {
     let mut is_empty = false;
     let status = status_of(|| {
         let out = required(completion, "completion")?;
-        let OnecopyQueue(queue, origin) = required(queue, "queue")?;
-        check_origin(*origin)?;
-        let next = queue.next(Duration::from_micros(timeout_us.into()));
+        let next = enter(queue)?.next(Duration::from_micros(timeout_us.into()));
         is_empty = next.map(|it| out.write(translate(it))).is_none();
         Ok(())
     });
@@ -140,11 +151,12 @@ pub extern "C" fn onecopy_queue_next(
 /// until the queue is empty, and then sleep until this is readable.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_queue_descriptor(
-    queue: Option<&mut OnecopyQueue>,
+    queue: Option<&OnecopyQueue>,
     descriptor: Option<&mut MaybeUninit<c_int>>,
 ) -> OnecopyStatus {
     status_of(|| {
-        let borrowed = match &mut required(queue, "queue")?.0 {
+        let mut mode = enter(queue)?;
+        let borrowed = match &mut *mode {
             Mode::Pool(queue, _) => queue.descriptor(),
             Mode::Engine(queue) => queue.descriptor(),
         };
@@ -167,7 +179,7 @@ impl Mode {
 }
 
 fn give(mode: Mode, queue: Option<&mut MaybeUninit<Box<OnecopyQueue>>>) -> Outcome {
-    required(queue, "queue")?.write(Box::new(OnecopyQueue(mode, Origin::here())));
+    required(queue, "queue")?.write(Box::new(OnecopyQueue(Mutex::new(mode), Origin::here())));
     Ok(())
 }
 

@@ -27,10 +27,13 @@ use crate::{Counters, Error, Options, Queue, Result};
 const MAP_BACKLOG: usize = 256;
 /// How long to wait for the coordinators to confirm what the node knows of a volume.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the last handle's drop waits for writes that nobody observes. It covers a failover.
+const LAST_WRITES: Duration = Duration::from_secs(5);
 
 /// One database node. Clones share its cache and connections.
 ///
-/// It closes when its last clone, [`crate::Volume`] and [`Queue`] are dropped.
+/// It closes when its last clone, [`crate::Volume`] and [`Queue`] are dropped, once the writes
+/// in flight have ended or 5 s have passed.
 #[derive(Clone)]
 pub struct Client(pub(crate) Arc<Shared>);
 
@@ -186,11 +189,15 @@ impl Shared {
         let threads = self.threads.lock().take();
         // The background thread gets here itself if a task that it woke drops the last handle.
         if let Some((background, _link)) = threads
-            && background.thread().id() != thread::current().id()
+            && !is_this_thread(&background)
         {
             let _ = background.join();
         }
     }
+}
+
+fn is_this_thread(handle: &JoinHandle<()>) -> bool {
+    handle.thread().id() == thread::current().id()
 }
 
 impl Drop for Shared {
@@ -198,6 +205,8 @@ impl Drop for Shared {
         if self.hub.is_inherited() {
             // Their drops would join threads that are not here, and hang the parent's sockets up.
             mem::forget((Arc::clone(&self.hub), self.threads.get_mut().take()));
+        } else if self.threads.get_mut().as_ref().is_some_and(|it| !is_this_thread(&it.0)) {
+            self.hub.finish_writes(LAST_WRITES);
         }
         self.close();
     }

@@ -56,6 +56,11 @@ pub enum Error {
     /// A newer attachment has the volume.
     #[error("another engine has taken the volume over; stop, and use none of the buffers")]
     Superseded,
+    /// An engine tried to detach, and a write that was still in flight failed.
+    #[error(
+        "a write in flight did not succeed, so the volume stays attached; write it again first"
+    )]
+    UnfinishedWrite,
     /// Some shard did not answer an engine that was attaching.
     #[error("cannot attach, as some shard has no server that answers; see `onecopy status`")]
     ShardUnavailable,

@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use onecopy_auth::random;
 use onecopy_client::{Placement, Version, Volume, WriteOptions};
-use onecopy_net::clock;
+use onecopy_net::{LeaseClock, clock};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
 use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level};
 use crate::error::{Error, Result};
 
-const TRUST: Duration = Duration::from_millis(2500);
+const TRUST: Duration = Duration::from_millis(2400);
 const SILENCE: Duration = Duration::from_secs(3);
+// The holder's clock may run at 0.9 times the true rate, and the watcher's at 1.1.
+const _: () = assert!(TRUST.as_millis() * 11 < SILENCE.as_millis() * 9);
 /// Longer gaps between looks count as this much, since a holder cannot write while storage stalls.
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
 
@@ -29,15 +31,25 @@ pub struct Seat {
     pub seen: Time,
     /// When the last successful write of it began.
     pub written: Time,
+    lease_clock: LeaseClock,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
 }
 
 impl Seat {
     pub fn new(volume: Volume) -> Result<Self> {
-        let (beat, control, version, seen, written, silences) = Default::default();
-        let mut seat =
-            Self { volume, id: random::number(), beat, control, version, seen, written, silences };
+        let (beat, control, version, seen, written, lease_clock, silences) = Default::default();
+        let mut seat = Self {
+            volume,
+            id: random::number(),
+            beat,
+            control,
+            version,
+            seen,
+            written,
+            lease_clock,
+            silences,
+        };
         seat.refresh()?;
         Ok(seat)
     }
@@ -52,9 +64,12 @@ impl Seat {
 
     /// The other holders, but for those that have been silent too long.
     pub fn others(&self) -> impl Iterator<Item = Holder> {
-        let is_dead =
-            |it: &Holder| self.silences.get(&(it.id, it.beat)).is_some_and(|&t| t >= SILENCE);
-        self.control.holders.iter().filter(move |it| it.id != self.id && !is_dead(it)).copied()
+        self.control.holders.iter().filter(|it| it.id != self.id && !self.is_dead(it)).copied()
+    }
+
+    fn is_dead(&self, holder: &Holder) -> bool {
+        holder.id != self.id
+            && self.silences.get(&(holder.id, holder.beat)).is_some_and(|&t| t >= SILENCE)
     }
 
     pub fn refresh(&mut self) -> Result<()> {
@@ -70,8 +85,13 @@ impl Seat {
 
     /// Proves that nobody has broken the lock up to now, at no cost while it is trusted.
     pub fn confirm(&mut self) -> Result<()> {
+        // The machine may have been paused, with its clock standing still.
+        if let Some(jump) = self.lease_clock.jump(clock::now()) {
+            self.written = Time::ZERO;
+            self.lease_clock.accept(jump);
+        }
         match self.mine() {
-            Some(_) if clock::now() - self.written < TRUST => Ok(()),
+            Some(_) if self.lease_clock.now() - self.written < TRUST => Ok(()),
             _ => self.renew(None),
         }
     }
@@ -129,6 +149,10 @@ impl Seat {
     /// Says whether it won. If not, the control block has been read again.
     fn swap(&mut self, entry: Option<Holder>, lengths: [u64; 2]) -> Result<bool> {
         self.beat += 1;
+        if self.control.holders.iter().any(|it| it.level > Level::Shared && self.is_dead(it)) {
+            // What that writer has left on its way must end before its journal is rolled back.
+            self.volume.settle()?;
+        }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
         let next = Control { lengths, holders: self.others().chain(entry).collect() };
         // In storage RAM, the block has no holder that a writer would have to wait for.

@@ -10,7 +10,7 @@ use onecopy_wire::session::Failure;
 use onecopy_wire::{Block, BlockAddr, Time};
 
 use super::remainder::{Remainder, convert};
-use super::waiting::{Pending, is_past_end};
+use super::waiting::{Pending, is_past_end, is_write};
 use super::{Engine, Recipient};
 
 /// A write with less than this share of its time left is not sent, as its outcome would be unknown.
@@ -21,7 +21,7 @@ impl Engine {
     pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
         self.heed_clock();
         if self.world.closed {
-            return self.turn_down(addr, recipient);
+            return self.turn_down(addr, &operation, recipient);
         }
         if (!recipient.takes_room || self.has_room())
             && !self.waiting.has(addr)
@@ -30,7 +30,7 @@ impl Engine {
             return self.start(addr, operation, recipient, None);
         }
         // Otherwise a hit would pass the write.
-        if matches!(operation, Operation::Write { .. })
+        if is_write(&operation)
             && self.node.frames().get(addr).is_some_and(|(_, page)| page.is_some())
         {
             self.node.evict(&mut self.world.io(), addr);
@@ -50,6 +50,16 @@ impl Engine {
     /// Whether a call that came now would not have to wait for room.
     pub fn has_room(&self) -> bool {
         self.world.calls.taking_room < self.max_in_flight && !self.waiting.wants_room()
+    }
+
+    /// Whether some write has yet to end.
+    pub fn has_writes(&self) -> bool {
+        self.world.calls.has_writes() || self.waiting.has_writes()
+    }
+
+    /// How many writes have failed so far.
+    pub fn failed_writes(&self) -> u64 {
+        self.world.calls.failed_writes
     }
 
     /// If some operation waits for a volume's size, what to pass to [`Self::confirm_sizes`].
@@ -74,9 +84,8 @@ impl Engine {
             && let Some((pending, deadline)) = self.waiting.pop(self.node.volumes(), refill)
         {
             let Pending { addr, operation, recipient } = pending;
-            let is_write = matches!(operation, Operation::Write { .. });
-            if is_write && deadline - now < self.timeout / LAST_SHARE {
-                self.turn_down(addr, recipient);
+            if is_write(&operation) && deadline - now < self.timeout / LAST_SHARE {
+                self.turn_down(addr, &operation, recipient);
             } else {
                 self.start(addr, operation, recipient, Some(deadline));
             }
@@ -101,7 +110,7 @@ impl Engine {
         recipient: Recipient,
         deadline: Option<Time>,
     ) {
-        let op = self.world.calls.begin(addr.block(), recipient);
+        let op = self.world.calls.begin(addr.block(), is_write(&operation), recipient);
         let operation = convert(operation, |bytes| self.node.page(&bytes));
         let io = &mut self.world.io();
         let deadline = deadline.unwrap_or(io.now + self.timeout);
@@ -109,13 +118,13 @@ impl Engine {
     }
 
     fn report_failed(&mut self) {
-        for (addr, recipient) in std::mem::take(&mut self.waiting.failed) {
-            self.turn_down(addr, recipient);
+        for Pending { addr, operation, recipient } in std::mem::take(&mut self.waiting.failed) {
+            self.turn_down(addr, &operation, recipient);
         }
     }
 
-    fn turn_down(&mut self, addr: BlockAddr, recipient: Recipient) {
-        let op = self.world.calls.begin(addr.block(), recipient);
+    fn turn_down<P>(&mut self, addr: BlockAddr, operation: &Operation<P>, recipient: Recipient) {
+        let op = self.world.calls.begin(addr.block(), is_write(operation), recipient);
         self.world.complete(op, Outcome::Failed(Failure::Unavailable));
     }
 }

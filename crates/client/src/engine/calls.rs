@@ -16,33 +16,42 @@ use crate::{Counters, Error, Page, Response, Result};
 /// The callers of ended operations, to be woken once the engine is unlocked.
 pub(crate) type Wakers = SmallVec<[Waker; 16]>;
 
+struct Call {
+    /// For errors.
+    block: u64,
+    is_write: bool,
+    recipient: Recipient,
+    grant: Option<Grant>,
+}
+
 #[derive(Default)]
 pub(super) struct Calls {
-    /// With the block's number, for errors.
-    open: Slab<(u64, Recipient, Option<Grant>)>,
+    open: Slab<Call>,
     /// How many of them count against `max_in_flight`.
     pub taking_room: usize,
+    pub failed_writes: u64,
     wakers: Wakers,
     /// The server that last turned the node away, and why, until it lets it in.
     pub refusal: Option<(ServerId, String)>,
 }
 
 impl Calls {
-    pub fn begin(&mut self, block: u64, recipient: Recipient) -> OpId {
+    pub fn begin(&mut self, block: u64, is_write: bool, recipient: Recipient) -> OpId {
         self.taking_room += usize::from(recipient.takes_room);
-        OpId(self.open.insert((block, recipient, None)) as u64)
+        OpId(self.open.insert(Call { block, is_write, recipient, grant: None }) as u64)
     }
 
     pub fn note_grant(&mut self, op: OpId, grant: Grant) {
-        self.open[op.0 as usize].2 = Some(grant);
+        self.open[op.0 as usize].grant = Some(grant);
     }
 
     pub fn has_hung_up(&self, op: OpId) -> bool {
-        self.open[op.0 as usize].1.tied_to.as_deref().is_some_and(has_hung_up)
+        self.open[op.0 as usize].recipient.tied_to.as_deref().is_some_and(has_hung_up)
     }
 
     pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {
-        let (block, recipient, grant) = self.open.remove(op.0 as usize);
+        let Call { block, is_write, recipient, grant } = self.open.remove(op.0 as usize);
+        self.failed_writes += u64::from(is_write && matches!(outcome, Outcome::Failed(_)));
         self.taking_room -= usize::from(recipient.takes_room);
         let result = match (result_of(outcome, block, closed), &self.refusal) {
             (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
@@ -51,6 +60,10 @@ impl Calls {
             (result, _) => result,
         };
         self.wakers.extend(recipient.deliver(result, grant));
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.open.iter().any(|(_, call)| call.is_write)
     }
 
     pub fn take_wakers(&mut self) -> Wakers {

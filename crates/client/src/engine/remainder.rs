@@ -103,10 +103,9 @@ impl Remainder {
     }
 
     /// Gives it up. A range has one result, so one failure stands for all of it.
-    pub(super) fn fail(mut self, failed: &mut Vec<(BlockAddr, Recipient)>) {
+    pub(super) fn fail(mut self, failed: &mut Vec<Pending>) {
         let count = if matches!(self.work, Work::Batch(_)) { usize::MAX } else { 1 };
-        let pending = std::iter::from_fn(|| self.take_next()).take(count);
-        failed.extend(pending.map(|it| (it.addr, it.recipient)));
+        failed.extend(std::iter::from_fn(|| self.take_next()).take(count));
     }
 
     fn first(&self) -> Option<BlockAddr> {

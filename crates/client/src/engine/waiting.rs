@@ -46,7 +46,11 @@ pub(super) struct Waiting {
     confirmed_below: u64,
     purge_at: usize,
     /// Operations that will never start, and whose callers have yet to be told.
-    pub failed: Vec<(BlockAddr, Recipient)>,
+    pub failed: Vec<Pending>,
+}
+
+pub(super) fn is_write<P>(operation: &Operation<P>) -> bool {
+    matches!(operation, Operation::Write { .. })
 }
 
 /// Whether the node would refuse it. News of a resize reaches nodes and servers only after the
@@ -70,6 +74,13 @@ impl Waiting {
     pub fn has(&self, addr: BlockAddr) -> bool {
         !self.is_empty()
             && (self.first_on(addr).is_some() || self.remainders.values().any(|it| it.has(addr)))
+    }
+
+    /// Whether it may hold a write that is still to start.
+    pub fn has_writes(&self) -> bool {
+        let is_write = |it: &Pending| is_write(&it.operation) && !it.recipient.is_unwanted();
+        self.entries.values().any(|(_, entry)| matches!(entry, Entry::One(it) if is_write(it)))
+            || self.remainders.values().any(|it| !it.is_unwanted())
     }
 
     pub fn push(&mut self, pending: Pending, deadline: Time) {
@@ -124,7 +135,7 @@ impl Waiting {
         while let Some((&number, _)) = self.entries.first_key_value().filter(|it| it.1.0 <= by) {
             self.scan_from = 0;
             match self.remove(number).1 {
-                Entry::One(pending) => self.failed.push((pending.addr, pending.recipient)),
+                Entry::One(pending) => self.failed.push(pending),
                 Entry::More(remainder) => {
                     let remainder = self.remainders.remove(&remainder);
                     remainder.into_iter().for_each(|it| it.fail(&mut self.failed));

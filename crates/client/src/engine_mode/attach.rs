@@ -68,8 +68,14 @@ impl EngineVolume {
 
     /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
     /// Without it the volume stays attached, as after a crash, until another engine attaches.
+    ///
+    /// It first waits for the writes in flight, and does nothing more if one of them fails.
     pub fn detach(&self) -> Result<()> {
         self.volume.hub().check_origin()?;
+        if !self.volume.hub().finish_writes(Duration::MAX) {
+            let is_superseded = standing(&self.volume) == Some(Standing::Superseded);
+            return Err(if is_superseded { Error::Superseded } else { Error::UnfinishedWrite });
+        }
         self.close();
         let Some(attachment) = self.attachment else { return Ok(()) };
         match self.volume.client().0.control.detach(&self.volume, attachment) {

@@ -8,11 +8,11 @@ pub(crate) mod background;
 mod errands;
 mod wait;
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
+use std::{io, thread};
 
 use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
@@ -138,6 +138,19 @@ impl Hub {
         if !self.is_inherited() {
             self.attendance.note_activity();
         }
+    }
+
+    /// Lets the writes in flight end, for at most `patience`. Tells whether they all succeeded.
+    pub fn finish_writes(&self, patience: Duration) -> bool {
+        let give_up = clock::now() + patience;
+        let look = || self.with_engine(|engine| (engine.has_writes(), engine.failed_writes()));
+        let (mut has_writes, failed_before) = look();
+        while has_writes && clock::now() < give_up {
+            self.send();
+            thread::sleep(Duration::from_millis(1));
+            has_writes = look().0;
+        }
+        !has_writes && look().1 == failed_before
     }
 
     /// Closes the engine, after which the background thread ends.
