@@ -67,3 +67,16 @@ that missed, with the cache at 2.56% / 12.8% of the blocks:
 
 CLOCK gives up nothing that matters against LRU. It has since
 gained a queue for probation: see [the replacement policy](replacement-policy.md).
+
+## Naming an engine's grants
+
+A grant was a 35-bit serial above a 28-bit index, so that `holds` finds its entry without a lock. The serial wrapped in 19 hours at
+500,000 grants a second, and a hot block always got the same index back.
+
+| option | against |
+|---|---|
+| Only as many index bits as the capacity needs | 51 days with 64 GB of buffers |
+| A 64-bit serial, skipping those whose entry is taken | the first fill leaves one long run to skip, under the lock |
+| **Spare entries, used in turn** | 6% more entries |
+
+With one spare for 16 frames, an entry rests for that many grants, so the serial need only count rounds. That gives 2⁵⁸ grants at any capacity.

@@ -68,3 +68,11 @@ Point queries and two-row transfers from Python, uniform over 500,000 rows (110 
 | on | 31,000, 25,200 | 44,600, 19,400 | 2,060, 1,170 | 1,510, 660 |
 
 A transfer makes about nine mirrored writes in a row, so the cache helps it little, and writers take turns.
+
+## Clocks, and settling
+
+A holder trusted its entry for 2.5 s, and a watcher removed it after 3 s. At rates of 0.9 and 1.1 those are 2.78 s and 2.73 s, so a reader
+could return a page of a later transaction. It now trusts it for 2.4 s, and a jump of the wall clock ends the trust.
+
+Whoever removes a writer's entry settles the volume first. We found no case that the conditional writes miss, and they are still what stops
+a frozen writer, which vouches for its writes when it wakes. Settling costs one round trip after a wait of 3 s.
