@@ -4,22 +4,18 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{
-    BlockAddr, Bytes, Checksum, Content, ShardId, Term, UNREAD, Version, VolumeId, ZERO_BLOCK,
-};
-use serde::{Deserialize, Serialize};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
 /// What a store keeps for a shard besides its blocks. The default is that of an empty disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardState {
     /// The last write or mark.
     pub position: Version,
     /// That of the last mark.
-    #[serde(skip)]
     pub term: Term,
     /// Whether the disk holds every write up to the position.
     pub complete: bool,
@@ -142,18 +138,6 @@ impl<'a> Loaded<'a> {
             Self::Damaged | Self::Unreadable => None,
         }
     }
-
-    /// The content for a copy of the block. A damaged one must be unreadable in its new place too,
-    /// rather than leave an older version there, so it gets a wrong checksum.
-    pub fn to_copy(self) -> Option<Content<'a>> {
-        match self {
-            Self::Data(content) => Some(content),
-            Self::Zeros => None,
-            Self::Damaged | Self::Unreadable => {
-                Some(Content { checksum: UNREAD, bytes: Bytes(&ZERO_BLOCK) })
-            }
-        }
-    }
 }
 
 /// A crash-safe store of blocks. No method blocks or fails; results come later, as events.
@@ -187,37 +171,28 @@ pub trait Disk {
 
     /// Stages a hole at `version`, to be published like a copy. Any bytes that the block has keep
     /// their space until a write or a copy replaces the hole, as they may be its last good ones.
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        self.stage(shard, &Record::Copy { addr, version, content: Loaded::Damaged.to_copy() })
-    }
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket;
 
     /// The condition of the block's published version.
-    fn condition(&self, _shard: ShardId, _addr: BlockAddr) -> Condition {
-        Condition::default()
-    }
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition;
 
     /// Notes or clears a flaw of the published version, which is no discard and has no record
-    /// waiting to be published. It shows at once, is durable soon, and needs no room.
-    fn set_flaw(&mut self, _shard: ShardId, _addr: BlockAddr, _flaw: Option<Flaw>) {}
+    /// waiting to be published. It shows at once, and is durable soon unless the disk is full.
+    /// Only a write or a copy ends a hole.
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>);
 
     /// Gives an unconfirmed block its checksum, on the terms of [`Self::set_flaw`].
-    fn confirm(&mut self, _shard: ShardId, _addr: BlockAddr, _checksum: Checksum) {}
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum);
 
     /// The first `limit` published blocks with a flaw that lie past `after`, in an order that stays
     /// the same. `after` need not have a flaw any more.
-    fn owed(&self, _shard: ShardId, _after: Option<BlockAddr>, _limit: usize) -> Vec<BlockAddr> {
-        Vec::new()
-    }
+    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr>;
 
     /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
-    fn damage(&self, _shard: ShardId) -> Damage {
-        Damage::default()
-    }
+    fn damage(&self, shard: ShardId) -> Damage;
 
     /// The shard's torn writes, as found when the store opened.
-    fn torn(&self, _shard: ShardId) -> Vec<Torn> {
-        Vec::new()
-    }
+    fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a
     /// restart, and are then dropped again.
