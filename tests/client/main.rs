@@ -12,6 +12,7 @@ mod faults;
 mod forks;
 mod futures;
 mod order;
+mod order_under_load;
 mod queue;
 mod sharing;
 
