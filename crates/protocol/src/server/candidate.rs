@@ -13,7 +13,7 @@ use super::host::Cx;
 use super::torn;
 use crate::disk::Ticket;
 use crate::guard::Guard;
-use crate::timing::SUSPECT;
+use crate::timing::{LEASE, REDIAL};
 use crate::versions;
 
 /// How long a new shard waits for the server that should lead it.
@@ -64,8 +64,8 @@ impl Candidate {
             && let torn = torn::unacknowledged(cx, entry, mirrored, witnesses)
             && !torn.is_empty()
         {
-            // Nodes get the time to say that they have seen one of them.
-            if cx.now - cx.host.started <= SUSPECT {
+            // A node that has seen one of them must first find out that its old link is dead.
+            if cx.now - cx.host.started <= LEASE + REDIAL {
                 return None;
             }
             self.mark = torn::undo(cx, entry, &torn);

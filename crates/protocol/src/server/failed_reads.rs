@@ -71,8 +71,8 @@ impl Cx<'_> {
         if let Some((entry, Stored { addr, version, .. })) = entries.iter().find_map(sound) {
             let load = Load { addr, version, term: entry.term, purpose: Purpose::Trial };
             self.load(entry.shard, load);
-        } else if entries.iter().all(|entry| self.disk.damage(entry.shard).owed == 0) {
-            // With nothing to read, it could never clear its name.
+        } else {
+            // With nothing to try, it would count as failing for good.
             self.count_read(false);
         }
     }

@@ -40,7 +40,7 @@ impl Leftovers {
                 &Record::Mark { position, term, complete: false, receipts: None },
             );
         }
-        if entry.former.is_empty() {
+        if entry.former.is_empty() || !Guard::FormerHolderKeepsBlocks.holds() {
             self.regions.entry(entry.shard).or_default();
         }
     }

@@ -53,7 +53,12 @@ impl Sim {
             let is_live = entry.primary.is_some_and(|it| {
                 self.has_its_disk(it) && self.cell_on(it.server, addr).version == version
             });
+            let is_overwritten = entry.in_sync().any(|it| {
+                let cell = self.cell_on(it.server, addr);
+                cell.version > version && cell.is_good()
+            });
             let is_excused = !is_live
+                || is_overwritten
                 || self.map().volumes.is_deleted(addr.volume())
                 || self.harmed.doomed.contains(&(addr, version));
             let is_kept = is_excused || self.good_copies(addr, version).next().is_some();

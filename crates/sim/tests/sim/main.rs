@@ -7,6 +7,8 @@ mod caches;
 mod clocks;
 #[cfg(debug_assertions)]
 mod clones;
+#[cfg(debug_assertions)]
+mod damage;
 mod disks;
 #[cfg(debug_assertions)]
 mod fast_fence;

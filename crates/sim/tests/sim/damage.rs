@@ -1,0 +1,304 @@
+//! Damaged disks on every path that copies, frees or overwrites a block.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::node::OpId;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Wear::*;
+use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ms};
+use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::inspect::{Answer, Damage as Counts, Duty, Query};
+use onecopy_wire::session::{Failure, Placement};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
+
+use crate::guards::needs;
+use crate::script::*;
+
+const BLOCKS: u64 = 100;
+
+fn blocks() -> impl Iterator<Item = BlockAddr> {
+    (0..BLOCKS).map(|at| block(at * STRIPE_BLOCKS))
+}
+
+fn fill(sim: &mut Sim) -> Verdict {
+    blocks().try_for_each(|addr| sim.write(0, addr, Placement::Uncached).map(drop))
+}
+
+fn filled(config: Config) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
+    fill(&mut sim).map(|()| sim)
+}
+
+fn damage(sim: &mut Sim, server: usize) -> Counts {
+    sim.status(server).expect("it runs").shards[0].damage
+}
+
+fn scan(sim: &mut Sim, addr: BlockAddr) -> Verdict<Done> {
+    sim.perform(1, addr, Op::Scan)
+}
+
+fn assert_all_good_on(sim: &Sim, servers: [usize; 2]) {
+    blocks().for_each(|addr| assert_eq!(sim.good_holders(addr), servers, "{addr:?}"));
+}
+
+#[test]
+fn draining_the_healthy_server_loses_nothing_that_the_other_has_damaged() -> Verdict {
+    for wear in [Rot(70), BadSectors(70), FailReads(50)] {
+        for (stayer, leaver) in [(0, 1), (1, 0)] {
+            let mut sim = filled(config_with_spare())?;
+            sim.inject(&[Wear(stayer, wear), Drain(leaver)])?;
+            sim.run_to(|sim| sim.map().shards[0].home[1] == ServerId(2))?;
+            assert_eq!(damage(&mut sim, 2).owed, 0, "the newcomer was sent a hole");
+            sim.finish()?;
+            assert_all_good_on(&sim, [stayer, 2]);
+        }
+    }
+    Ok(())
+}
+
+/// The stayer rots once it has been copied, and the newcomer loses those copies.
+fn move_with_unnoticed_damage() -> Verdict {
+    let mut config = config_with_spare();
+    config.server.resync_blocks_per_s = 200;
+    let mut sim = filled(config)?;
+    sim.inject(&[Wear(2, LoseWrites(100)), Drain(1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > BLOCKS / 2)?;
+    sim.inject(&[Wear(0, Rot(100)), Wear(2, LoseWrites(0))])?;
+    sim.finish()?;
+    assert_all_good_on(&sim, [0, 2]);
+    Ok(())
+}
+
+#[test]
+fn the_holders_read_all_their_blocks_before_a_former_one_frees_its_own() {
+    needs(Guard::HoldersReadFirst, Promise::Saved, move_with_unnoticed_damage);
+}
+
+#[test]
+fn blocks_that_a_resync_skips_as_equal_are_read_before_the_move_ends() -> Verdict {
+    let mut sim = filled(config_with_spare())?;
+    sim.inject(&[BackUp(1), Drain(1)])?;
+    sim.await_health()?;
+    sim.inject(&[OldDisk(1), Wear(1, Rot(100)), Wear(0, Rot(100)), Replace(2, 1), Start(S1)])?;
+    sim.finish()?;
+    assert_eq!(sim.counters(0).resync_copies, BLOCKS, "only the first move copied");
+    assert_all_good_on(&sim, [0, 1]);
+    Ok(())
+}
+
+#[test]
+fn a_server_that_was_replaced_while_away_returns_the_blocks_that_only_it_has() {
+    needs(Guard::FormerHolderKeepsBlocks, Promise::Saved, || {
+        let mut config = config_with_spare();
+        (config.server.remirror_after, config.server.resync_blocks_per_s) = (ms(2000), 200);
+        let mut sim = filled(config)?;
+        sim.inject(&[PowerCut(S1), Wear(0, Rot(100)), Drain(1)])?;
+        sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
+        assert_eq!(damage(&mut sim, 2).lost, BLOCKS);
+        sim.inject(&[Start(S1)])?;
+        sim.run_for(ms(3000))?;
+        sim.finish()?;
+        assert_all_good_on(&sim, [0, 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_that_is_called_off_keeps_a_copy_that_has_become_the_last() -> Verdict {
+    let mut config = config_with_spare();
+    config.server.resync_blocks_per_s = 200;
+    let mut sim = filled(config)?;
+    sim.inject(&[Drain(1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > BLOCKS / 2)?;
+    sim.inject(&[Wear(0, Rot(100)), Wear(1, Rot(100))])?;
+    let saved = Vec::from_iter(blocks().filter(|&addr| sim.good_holders(addr) == [2]));
+    assert!(saved.len() as u64 > BLOCKS / 3);
+    sim.inject(&[Replace(2, 1)])?;
+    sim.await_health()?;
+    assert!(saved.iter().all(|&addr| sim.good_holders(addr) == [0, 1, 2]));
+    sim.finish()
+}
+
+#[test]
+fn a_block_that_is_lost_everywhere_is_listed_and_holds_up_no_drain() -> Verdict {
+    for wear in [Rot(100), BadSectors(100)] {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Wear(0, wear), Wear(1, wear), Drain(1)])?;
+        sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
+        for server in [0, 2] {
+            assert_eq!(damage(&mut sim, server), Counts { owed: 1, lost: 1, unconfirmed: 0 });
+            let query = Query::Owed { shard: ShardId(0), after: None };
+            let Some(Answer::Owed(rows)) = sim.ask(server, &query) else { panic!("no list") };
+            let rows = Vec::from_iter(rows.iter().map(|it| (it.addr, it.version, it.is_lost)));
+            assert_eq!(rows, [(BLOCK, version, true)]);
+        }
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reads_that_fail_during_a_resync_are_tried_again_after_a_restart_too() {
+    needs(Guard::OwedIsAskedAgain, Promise::Saved, || {
+        let mut sim = filled(config())?;
+        sim.inject(&[EmptyDisk(1), Wear(0, FailReads(80)), Start(S1)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0])?;
+        sim.run_to(|sim| sim.in_sync().len() == 2)?;
+        sim.inject(&[Wear(0, FailReads(100))])?;
+        sim.run_for(ms(100))?;
+        let owed = damage(&mut sim, 1).owed;
+        assert!(owed > 0);
+        sim.inject(&[PowerCut(S0), PowerCut(S1), Start(S0), Start(S1)])?;
+        assert_eq!(damage(&mut sim, 1).owed, owed);
+        sim.inject(&[Wear(0, FailReads(0))])?;
+        sim.await_health()?;
+        sim.await_clean_audit()?;
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_lone_disk_is_scrubbed_and_repaired_by_its_returning_mirror() -> Verdict {
+    let mut config = config();
+    config.server.scrub_period = ms(1000);
+    let mut sim = filled(config)?;
+    sim.inject(&[Crash(S1), Wear(0, Rot(100))])?;
+    sim.run_to(|sim| damage(sim, 0).owed == BLOCKS)?;
+    assert_eq!(damage(&mut sim, 0).lost, 0, "the mirror has not been asked");
+    sim.finish()?;
+    assert_all_good_on(&sim, [0, 1]);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_fails_every_read_hands_over_stays_a_mirror_and_leads_again_when_well() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Wear(0, FailReads(100))])?;
+    assert!(matches!(scan(&mut sim, BLOCK)?, Done::Read(..)));
+    sim.run_to(|sim| sim.in_sync() == [S1, S0])?;
+    sim.set_load(Some(Load::default()));
+    sim.run_without_failover(ms(10_000))?;
+    assert!(sim.status(0).unwrap().fails_reads && !sim.status(1).unwrap().fails_reads);
+    sim.finish()?;
+    assert!(!sim.status(0).unwrap().fails_reads);
+    Ok(())
+}
+
+/// Both lose their power while a write has reached only the primary, where it is torn.
+fn tear_a_write(sim: &mut Sim) -> Verdict<OpId> {
+    sim.inject(&[Cut(S0, S1)])?;
+    let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Wear(0, Tear), PowerCut(S1)]).map(|()| write)
+}
+
+#[test]
+fn a_torn_write_that_only_the_primary_had_is_undone() {
+    needs(Guard::TornWriteUndone, Promise::Progress, || {
+        let mut sim = Sim::healthy(config())?;
+        let acknowledged = sim.write(0, BLOCK, Placement::Uncached)?;
+        tear_a_write(&mut sim)?;
+        sim.inject(&[Crash(Host::Node(0))])?;
+        sim.repair()?;
+        sim.await_health()?;
+        assert_eq!(sim.read(1, BLOCK)?.0, acknowledged);
+        sim.finish()?;
+        assert_eq!(sim.good_holders(BLOCK), [0, 1]);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_retry_of_a_write_that_was_undone_applies_it() -> Verdict {
+    for is_first_write in [false, true] {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, if is_first_write { block(1) } else { BLOCK }, Placement::Uncached)?;
+        let write = tear_a_write(&mut sim)?;
+        sim.repair()?;
+        let Done::Written(version) = sim.wait(write)? else { panic!("the retry failed") };
+        assert_eq!(sim.read(1, BLOCK)?.0, version);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_unreadable_write_is_not_undone_for_a_mirror_that_was_set_back() {
+    for is_witnessed in [true, false] {
+        needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
+            let mut sim = Sim::healthy(config())?;
+            sim.excuse(&[Failure::Corrupt]);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[BackUp(1)])?;
+            // A node that has a frame renews its lease, and so finds out that its link is dead.
+            sim.write(0, BLOCK, Placement::Keep)?;
+            if !is_witnessed {
+                sim.run_for(ms(6000))?;
+                sim.inject(&[Crash(Host::Node(0))])?;
+            }
+            sim.inject(&[Wear(0, Tear), OldDisk(1)])?;
+            sim.repair()?;
+            sim.await_health()?;
+            assert_eq!(scan(&mut sim, BLOCK)?, Done::Failed(Failure::Corrupt));
+            sim.finish()
+        });
+    }
+}
+
+fn migrate(sim: &mut Sim, servers: &[usize]) -> Verdict {
+    servers.iter().try_for_each(|&at| sim.inject(&[Wear(at, Migrate)]))?;
+    sim.repair()
+}
+
+#[test]
+fn blocks_of_format_1_are_compared_and_confirmed_promptly() -> Verdict {
+    for servers in [&[0, 1][..], &[0], &[1]] {
+        let mut sim = filled(config())?;
+        sim.inject(&[Damage(servers[0], BLOCK)])?;
+        migrate(&mut sim, servers)?;
+        assert_eq!(damage(&mut sim, servers[0]).unconfirmed, BLOCKS);
+        sim.run_for(ms(6000))?;
+        assert_eq!([0, 1].map(|at| damage(&mut sim, at)), [Counts::default(); 2]);
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+/// Half of the blocks of one disk are other pages, which pass the CRC of format 1.
+fn with_wrong_pages(config: Config, liar: usize) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
+    sim.inject(&[Wear(liar, LoseWrites(100))])?;
+    fill(&mut sim).map(|()| sim)
+}
+
+#[test]
+fn a_confirmed_copy_replaces_an_unconfirmed_one_that_differs() -> Verdict {
+    for liar in [0, 1] {
+        let mut sim = with_wrong_pages(config(), liar)?;
+        migrate(&mut sim, &[liar])?;
+        sim.run_for(ms(6000))?;
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn replacing_a_server_that_died_in_a_move_mirrors_its_shard_at_once() -> Verdict {
+    for dead in 0..3 {
+        let mut config = Config { servers: 4, ..config() };
+        config.server.resync_blocks_per_s = 200;
+        let mut sim = filled(config)?;
+        sim.inject(&[Drain(3), Drain(1)])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Serving && sim.counters(0).resync_copies > 10)?;
+        sim.inject(&[PowerCut(Host::Server(dead))])?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Replace(dead, 3)])?;
+        sim.run_to(|sim| sim.map().has_retired(ServerId(dead as u32)))?;
+        assert_eq!(sim.in_sync().len(), 2);
+        sim.finish()?;
+    }
+    Ok(())
+}
