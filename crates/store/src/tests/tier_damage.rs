@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use onecopy_protocol::disk::{Cause, Disk};
 use onecopy_wire::Version;
@@ -48,6 +49,25 @@ fn a_bad_copy_on_flash_is_read_from_the_disk_and_replaced() {
     rig.timed_read(0);
     rig.settle();
     assert_eq!(find_damage(dir.path()).unwrap(), Default::default());
+}
+
+#[test]
+fn a_copy_on_the_disk_that_rots_behind_a_hot_block_does_not_outlive_it() {
+    const PERIOD: Duration = Duration::from_secs(1000);
+    let ([_, dir], mut options) = (directories(), options());
+    let Rig { tiers, model, counter, .. } = Rig::filled(dir.path(), 200);
+    tiers.close().unwrap();
+    options.disk.scrub_period = PERIOD;
+    let mut rig = Rig::of(Tiers::open(dir.path(), options).unwrap(), model, counter);
+    rig.timed_read(0);
+    let disk = dir.path().join(DISK_DIR);
+    assert!(damage_block(&disk, block(0)).unwrap());
+    rig.poll(PERIOD);
+    for number in 1..200 {
+        rig.timed_read(number);
+    }
+    assert!(offsets_of(dir.path(), Target::Block(block(0))).unwrap().is_empty(), "it has moved on");
+    assert_eq!(find_damage(&disk).unwrap(), Default::default());
 }
 
 #[test]

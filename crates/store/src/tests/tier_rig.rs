@@ -25,7 +25,7 @@ pub fn options() -> TierOptions {
 
 pub struct Rig {
     pub tiers: Tiers,
-    pub now: Time,
+    now: Time,
     pub model: Model,
     pub durable: Model,
     pub in_doubt: Vec<(Ticket, Change)>,
@@ -36,7 +36,10 @@ pub struct Rig {
 
 impl Rig {
     pub fn open(dir: &Path, model: Model, counter: u64) -> Self {
-        let tiers = Tiers::open(dir, options()).unwrap();
+        Self::of(Tiers::open(dir, options()).unwrap(), model, counter)
+    }
+
+    pub fn of(tiers: Tiers, model: Model, counter: u64) -> Self {
         let (in_doubt, unpublished, reads) = Default::default();
         let (now, durable) = (Time(counter << 32), model.clone());
         Self { tiers, now, model, durable, in_doubt, unpublished, reads, counter }

@@ -1,6 +1,8 @@
 //! The disk behind a flash cache, and the list of what that cache holds.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU8;
+use std::time::Duration;
 
 use onecopy_protocol::disk::{Disk, Ticket, Torn};
 use onecopy_wire::peer::Record;
@@ -15,13 +17,17 @@ use crate::reads::Owner;
 use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store, StoreError};
 
+/// Counts scrub periods, and wraps.
+pub type Period = NonZeroU8;
+
 /// A block on flash. One that is owed and has bytes there is not listed, as it must stay.
 pub struct Resident {
     pub shard: ShardId,
     /// Records that are staged for it. It stays until they are published.
     pub unpublished: u16,
-    /// The disk holds the same, intact.
-    pub is_clean: bool,
+    /// If the disk holds the same, when that was last read or written. The scrub reads only the copy
+    /// on flash, so after that period the disk's is written again rather than relied on.
+    pub clean_in: Option<Period>,
     /// It was used since it last came up for demotion.
     pub is_referenced: bool,
 }
@@ -29,6 +35,8 @@ pub struct Resident {
 pub struct Backing {
     pub disk: Store,
     pub capacity: usize,
+    scrub_period: Duration,
+    pub period: Period,
     /// A tree, as a hash table of this size would stall the server for seconds when it grows.
     pub residents: BTreeMap<BlockAddr, Resident>,
     /// The residents, the next to be demoted first.
@@ -50,10 +58,12 @@ pub struct Backing {
 }
 
 impl Backing {
-    pub fn new(flash: &Store, disk: Store, capacity: usize) -> Self {
+    pub fn new(flash: &Store, disk: Store, capacity: usize, scrub_period: Duration) -> Self {
         let mut backing = Self {
             disk,
             capacity,
+            scrub_period,
+            period: Period::MIN,
             residents: BTreeMap::new(),
             clock: VecDeque::new(),
             discards: Vec::new(),
@@ -110,7 +120,7 @@ impl Backing {
                 true => self.clock.push_back(addr),
                 false => self.discards.push(addr),
             }
-            Resident { shard, unpublished: 0, is_clean: false, is_referenced: false }
+            Resident { shard, unpublished: 0, clean_in: None, is_referenced: false }
         })
     }
 
@@ -136,7 +146,7 @@ impl Backing {
         if let Some((shard, addr, has_bytes)) = block {
             let was_resident = self.residents.contains_key(&addr);
             let resident = self.admit(shard, addr, has_bytes);
-            (resident.is_clean, resident.is_referenced) = (false, was_resident);
+            (resident.clean_in, resident.is_referenced) = (None, was_resident);
             resident.unpublished += 1;
             self.unpublished.insert(ticket, addr);
         }
@@ -159,11 +169,13 @@ impl Backing {
         }
         self.change(flash, (shard, addr), |flash, _| flash.amend(shard, addr, change));
         if flash.place(shard, addr) != place {
-            self.admit(shard, addr, place.slot().is_some()).is_clean = false;
+            self.admit(shard, addr, place.slot().is_some()).clean_in = None;
         }
     }
 
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
+        let periods = now.0.checked_div(self.scrub_period.as_nanos() as u64).unwrap_or(0);
+        self.period = Period::MIN.saturating_add((periods % 255) as u8);
         self.read_favoured();
         self.disk.poll(now)?;
         self.purge_some(flash);

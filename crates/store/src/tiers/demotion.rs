@@ -99,7 +99,7 @@ impl Backing {
         if let Some(filling) = read.filling() {
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |_, disk| disk.put(shard, block, filling));
-        } else if self.residents[&addr].is_clean {
+        } else if self.residents[&addr].clean_in.is_some() {
             let flaw = Flaw { cause: Cause::Unreadable, is_lost: false };
             self.amend(flash, shard, addr, Amendment::Flaw(Some(flaw)));
         }
@@ -158,7 +158,7 @@ impl Backing {
             } else if place.flaw.is_some() && place.slot().is_some() {
                 *victim = None;
                 self.residents.remove(&addr);
-            } else if !std::mem::replace(&mut resident.is_clean, true) {
+            } else if resident.clean_in.replace(self.period) != Some(self.period) {
                 flash.read_for(Owner::Demotion, resident.shard, addr, tag);
                 reads += 1;
             }
@@ -171,7 +171,7 @@ impl Backing {
         self.credit = 1;
         for addr in victims.into_iter().flatten() {
             let resident = &self.residents[&addr];
-            if resident.is_clean {
+            if resident.clean_in.is_some() {
                 let (shard, block) = (resident.shard, (addr, Version::ZERO));
                 self.change(flash, (shard, addr), |flash, _| {
                     flash.put(shard, block, Filling::Nothing)

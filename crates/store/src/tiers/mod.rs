@@ -13,6 +13,7 @@ mod view;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
+use onecopy_auth::durable;
 use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ClusterMap;
@@ -55,14 +56,15 @@ impl Tiers {
             flash.clear_salvaged();
             return Ok(Self { flash, backing: None });
         }
-        std::fs::create_dir_all(&path)
+        durable::create_dirs(&path, 0o700)
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
         let mut disk = Store::open(&path, options.disk)?;
         if !pairing::reconcile(&mut flash, &mut disk) {
             return Err(StoreError::DiskBehindFlash { path });
         }
         flash.keep_space();
-        let backing = Backing::new(&flash, disk, options.flash_blocks.unwrap_or(usize::MAX));
+        let capacity = options.flash_blocks.unwrap_or(usize::MAX);
+        let backing = Backing::new(&flash, disk, capacity, options.disk.scrub_period);
         Ok(Self { flash, backing: Some(Box::new(backing)) })
     }
 

@@ -109,7 +109,7 @@ impl Backing {
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |flash, _| flash.put(shard, block, filling));
             // The disk's copy of a block that flash still had may not be durable yet.
-            self.admit(shard, addr, true).is_clean = above.is_unwritten();
+            self.admit(shard, addr, true).clean_in = above.is_unwritten().then_some(self.period);
         }
         tag
     }
