@@ -53,7 +53,10 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let report = control.declare_lost(server, accept_data_loss)?;
     let next = match report.at_risk.len() {
         stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {fate}"),
-        _ => format!("to have two copies again, start server {server} on an empty directory"),
+        _ => format!(
+            "to have two copies again, start server {server}, on an empty directory if need be; \
+             keep any disk that it had until `onecopy status` shows every shard served"
+        ),
     };
     print(global, &report, true, &format!("server {server} is declared lost; {next}"))
 }
@@ -71,6 +74,11 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
         state(&file, server)? == Behind,
         "server {server} does not report a disk that is behind, so there is no loss to accept; \
          see `onecopy status`"
+    );
+    ensure!(
+        !report.at_risk.is_empty(),
+        "the partner of server {server} was in sync too, and its disk is no better; to go on from \
+         server {server}, stop the partner, run `onecopy declare-lost` for it, and repeat this"
     );
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
     let report = control.accept_disk_loss(server)?;

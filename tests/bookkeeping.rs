@@ -124,6 +124,7 @@ fn when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted() {
         |cluster: &TestCluster| cluster.onecopy("status").json()["servers"][0]["state"].take();
     eventually("it knows", || state(&cluster) == "behind");
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
+    cluster.onecopy("accept-loss 0 --yes").fails("declare-lost");
 
     cluster.terminate(server(1)).unwrap();
     cluster.onecopy("declare-lost 1 --yes").ok();

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use crate::format::FORMAT_VERSION;
 
 /// The way on from a store that is beyond use. It may still hold the only copy of some blocks.
-const SET_ASIDE: &str = "leave it as it is until `onecopy status` shows every shard served \
-     without this server, since it may hold their last copy; then start the server on an empty \
-     directory, and it copies its shards from their mirrors";
+const SET_ASIDE: &str = "leave it as it is, since it may hold the last copy of some shards: \
+     `onecopy declare-lost --dry-run` names those. Once `onecopy status` shows every shard served \
+     without this server, start it on an empty directory, and it copies them from their mirrors";
 
 /// Why a store cannot open or go on.
 #[derive(Debug, thiserror::Error)]
