@@ -27,6 +27,9 @@ on a long link, so we set `TCP_NOTSENT_LOWAT`.
 | 1,000 connections that each ask for 2,000 blocks and read none | 229 MiB | 60 MiB |
 | 8,190 unfinished frames of 64 KiB at a coordinator | not measured | 30 MiB |
 
+Twenty-four nodes on one credential, at depth 256 and encrypted, had no error and no closed connection, on loopback
+(93,000 reads a second) and through 400 Mbit/s (5,200).
+
 A stall is timed by counting checks, not by the clock, so a server that was frozen does not blame its callers. A frame's
 time runs from its first byte, or one byte a second would keep it for ever.
 

@@ -48,7 +48,12 @@ A copy of a stopped instance has the right stamp, so only its place can tell. `c
 A snapshot can, but is mounted at another path or from another device. A cloned machine has both, and new network cards.
 We left out what changes by itself: the boot id, device numbers across boots, and a container's name and cards. The
 firmware's UUID would be best, but only root can read it. A clone that keeps everything, of an instance that has not run
-since, is a reboot as far as anyone can see. It has every commit, so nothing is lost if it wins.
+since, is a reboot as far as anyone can see. It has every commit, so nothing is lost if it wins. The exception is a
+snapshot from the last second before a crash. Seeing that would take a write to the volume in every commit.
+
+With real 0.2.0 binaries, pgbench was killed after 7,710 commits, and the new build found all of them. Thirty kills at
+random moments of a start or under load needed no step. A copy of an ext4 image was refused at the same path, with another
+boot id and host name, and with only another boot id once the original had run. The original started under a new boot id.
 
 ## Found on the way
 

@@ -91,3 +91,21 @@ impl Drop for Seat {
         self.seats.state.lock().taken.remove(&self.number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_budget_is_shared_by_one_name_and_freed_with_its_callers() {
+        let seats = Seats::new(8);
+        let take = |name: &str| seats.take(&Holder::Admin(name.into())).unwrap();
+        let (mut first, mut second, mut other) = (take("a"), take("a"), take("b"));
+        first.hold(BUDGET_BYTES - 1).unwrap();
+        second.hold(1).unwrap();
+        assert!(matches!(second.hold(2), Err(Ended::Crowded)));
+        other.hold(BUDGET_BYTES).unwrap();
+        drop(first);
+        second.hold(2 * BUDGET_BYTES).unwrap();
+    }
+}

@@ -110,6 +110,56 @@ fn a_caller_that_is_owed_too_much_is_cut_off() {
     assert!(matches!(server.next_error(), NetError::Stalled(_)));
 }
 
+/// Lets `time` pass for the checks of stalled callers.
+fn pass(server: &mut Loop, now: &mut Time, time: Duration) {
+    let end = *now + time;
+    while *now < end {
+        *now = *now + Duration::from_millis(250);
+        server.links.check_credentials(*now);
+    }
+}
+
+#[test]
+fn a_slow_caller_goes_on_and_one_that_trickles_a_single_frame_does_not() {
+    let (mut server, mut now) = (Loop::new(), Time::ZERO);
+    let (mut socket, _) = server.caller();
+    let frame = framed(&Some(vec![7u8; 100]));
+    let (start, rest) = frame.split_at(10);
+    // Each write ends inside a frame, so the link is never between two.
+    socket.write_all(start).unwrap();
+    for _ in 0..5 {
+        pass(&mut server, &mut now, Duration::from_secs(8));
+        socket.write_all(&[rest, start].concat()).unwrap();
+        assert!(matches!(server.next(), (_, Event::Frame(_))));
+    }
+    for byte in rest[..3].chunks(1) {
+        socket.write_all(byte).unwrap();
+        server.round();
+        pass(&mut server, &mut now, Duration::from_secs(4));
+    }
+    assert!(matches!(server.next_error(), NetError::UnfinishedFrame));
+}
+
+#[test]
+fn a_slow_reader_goes_on_and_one_that_reads_nothing_does_not() {
+    let (mut server, mut now) = (Loop::new(), Time::ZERO);
+    let (mut socket, link) = server.caller();
+    socket.set_nonblocking(true).unwrap();
+    (0..30).for_each(|_| server.links.send(link, &Some(vec![0u8; 1_000_000])));
+    server.run_until(|this| this.links.backlog(link) > 0);
+    for _ in 0..5 {
+        pass(&mut server, &mut now, Duration::from_secs(25));
+        let before = server.links.backlog(link);
+        server.run_until(|this| {
+            let _ = socket.read(&mut [0; 16 << 10]);
+            this.links.backlog(link) < before
+        });
+        assert!(server.seen.is_empty());
+    }
+    pass(&mut server, &mut now, Duration::from_secs(31));
+    assert!(matches!(server.next_error(), NetError::Stalled(_)));
+}
+
 #[test]
 fn a_closed_link_reports_nothing_more_and_its_id_is_not_reused() {
     let mut server = Loop::new();
