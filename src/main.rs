@@ -95,6 +95,8 @@ enum Command {
     AddServer(servers::AddOptions),
     /// Move every shard off some servers, so that they can be stopped for good
     Drain(servers::DrainOptions),
+    /// Put the cluster file's addresses and domains into the map, and move copies apart
+    UpdateServers,
     /// Go from three coordinators to five, or put a new one in another's place
     AddCoordinator(coordinators::AddOptions),
     /// Go from five coordinators to three
@@ -160,6 +162,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Chaos(options) => chaos::run(options, global),
         Command::AddServer(options) => servers::add(options, global),
         Command::Drain(options) => servers::drain(options, global),
+        Command::UpdateServers => servers::update(global),
         Command::AddCoordinator(options) => coordinators::add(options, global),
         Command::DrainCoordinator(options) => coordinators::drain(options, global),
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),

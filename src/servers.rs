@@ -1,4 +1,4 @@
-//! `add-server`, `drain` and `ok-to-stop`: changing the set of servers while the cluster serves.
+//! `add-server`, `drain`, `update-servers` and `ok-to-stop`: changing the servers of a live cluster.
 
 use std::time::Duration;
 use std::{fs, thread};
@@ -123,6 +123,20 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
          next: stop the process, erase its directory and revoke its credential"
     );
     global.print(&json!({ "moving": moving, "drained": true }), text)
+}
+
+pub fn update(global: &Global) -> Result<()> {
+    let file = global.cluster_file()?;
+    let (updated, moving) = Control::new(&file).update_servers(&file)?;
+    let text = match name_some("server", &updated) {
+        Some(names) => format!(
+            "updated {names}, with {} to move\nnext: give every host this cluster file, \
+             and start any server that was refused",
+            count(moving.len(), "shard")
+        ),
+        None => "the map already has the cluster file's addresses and domains".into(),
+    };
+    global.print(&json!({ "updated": updated, "moving": moving }), text)
 }
 
 pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {

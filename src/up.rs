@@ -56,7 +56,7 @@ pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     let spec = Spec { servers, ..settings.spec() };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
     cores::leave_some_for_nodes(cluster.file().servers.len()).context("cannot choose cores")?;
-    cluster.start_all()?;
+    cluster.start_in_order()?;
     wait_until_serving(&mut cluster, &stop)?;
     if !stop.is_asked() {
         let (servers, path) = (cluster.file().servers.len(), cluster.file_path().display());

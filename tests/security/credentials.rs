@@ -168,7 +168,12 @@ fn an_expired_credential_is_refused_at_both_ends() {
     Wire::open(&file, ServerId(0), Caller::Admin).expect_dismissal("has expired");
 
     let mut late = Wire::dial(&file, ServerId(0), &credential);
-    late.send(&Hello { version: WIRE_VERSION, cluster: file.id, caller: Caller::Admin });
+    late.send(&Hello {
+        version: WIRE_VERSION,
+        cluster: file.id,
+        epoch: None,
+        caller: Caller::Admin,
+    });
     assert!(late.next_body().unwrap_err().to_string().contains("has expired"));
     command_for(&cluster, &path, "volume list").fails("has expired; replace it");
 }

@@ -75,13 +75,23 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
     // Server 1's credential cannot take the place of server 0.
     let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(1)).unwrap());
     let caller = Caller::Server(Member { server: ServerId(0), incarnation: Incarnation(1) });
-    wire.send(&frame::Hello { version: frame::WIRE_VERSION, cluster: file.id, caller });
+    wire.send(&frame::Hello {
+        version: frame::WIRE_VERSION,
+        cluster: file.id,
+        epoch: None,
+        caller,
+    });
     wire.expect_refusal("does not allow being server 0");
 
     // Nor can server 0's inspect server 1.
     let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(0)).unwrap());
     let caller = Caller::Admin;
-    wire.send(&frame::Hello { version: frame::WIRE_VERSION, cluster: file.id, caller });
+    wire.send(&frame::Hello {
+        version: frame::WIRE_VERSION,
+        cluster: file.id,
+        epoch: None,
+        caller,
+    });
     wire.expect_refusal("does not allow inspecting");
 }
 

@@ -19,7 +19,8 @@ use crate::{FIRST, SECOND, assert_serves, status};
 fn a_wrong_hello_is_refused_by_its_cause() {
     let cluster = TestCluster::start(2);
     let file = cluster.file();
-    let hello = |cluster, caller| framed(&Hello { version: WIRE_VERSION, cluster, caller });
+    let hello =
+        |cluster, caller| framed(&Hello { version: WIRE_VERSION, cluster, epoch: None, caller });
     let server = |id| Caller::Server(Member { server: id, incarnation: Incarnation(1) });
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "is over the limit"),

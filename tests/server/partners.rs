@@ -26,8 +26,11 @@ fn answer(listener: &TcpListener, credential: &Credential) -> Wire {
     wire
 }
 
+/// A link opens with the sender's mark, and then a heartbeat.
 #[track_caller]
 fn expect_heartbeat(wire: &mut Wire) {
+    let body = wire.next_body().unwrap();
+    assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Seen(_)));
     let body = wire.next_body().unwrap();
     assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Beat(_)));
 }
@@ -61,7 +64,12 @@ fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
 
     let mut late = Wire::dial(file, SECOND, &file.credential_of(server(0)).unwrap());
     let mut old = Wire::open(file, SECOND, caller());
-    late.send(&Hello { version: frame::WIRE_VERSION, cluster: file.id, caller: caller() });
+    late.send(&Hello {
+        version: frame::WIRE_VERSION,
+        cluster: file.id,
+        epoch: None,
+        caller: caller(),
+    });
     late.expect_refusal("has replaced this one");
 
     let mut new = Wire::open(file, SECOND, caller());

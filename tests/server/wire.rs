@@ -43,7 +43,7 @@ impl Wire {
             _ => file.client_credential(),
         };
         let mut wire = Self::dial(file, server, &credential.unwrap());
-        wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, caller });
+        wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, epoch: None, caller });
         wire
     }
 

@@ -1,4 +1,4 @@
-//! A process's own credential, and what it knows of revoked ones.
+//! A process's own credential, and what it knows of revoked ones and of its cluster's epoch.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -11,6 +11,7 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use onecopy_process::sync::RwLock;
+use onecopy_wire::history::Epoch;
 use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,7 @@ struct Shared {
     encryption: Encryption,
     settings: RwLock<Settings>,
     revoked: RwLock<BTreeSet<Serial>>,
+    epoch: RwLock<Option<Epoch>>,
 }
 
 impl Credential {
@@ -55,9 +57,10 @@ impl Credential {
         encryption: Encryption,
     ) -> Result<Self, CredentialError> {
         let (settings, revoked) = (read_current(path, cluster)?.into(), RwLock::default());
+        let epoch = RwLock::default();
         // It is read again later, when the process may have changed its directory.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked })))
+        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked, epoch })))
     }
 
     /// From now on, new connections use whatever credential of the same name the file holds.
@@ -97,6 +100,17 @@ impl Credential {
     /// Takes these credentials as revoked from now on.
     pub fn note_revoked(&self, serials: &BTreeSet<Serial>) {
         self.0.revoked.write().extend(serials);
+    }
+
+    /// The epoch of the map that the process follows. A copy of the cluster has the same
+    /// credentials, and only this tells its processes from ours.
+    pub fn epoch(&self) -> Option<Epoch> {
+        *self.0.epoch.read()
+    }
+
+    /// The process follows a map of this epoch from now on.
+    pub fn note_epoch(&self, epoch: Epoch) {
+        *self.0.epoch.write() = Some(epoch);
     }
 
     /// Whether a pass that was shown in a handshake still holds.

@@ -215,11 +215,7 @@ impl Control {
         add: Option<&ServerEntry>,
         drain: &[ServerId],
     ) -> Result<Vec<ShardId>, ControlError> {
-        let add = add.map(|it| NewServer {
-            id: it.id,
-            address: it.address.to_string(),
-            domain: it.plain_domain(),
-        });
+        let add = add.map(NewServer::from);
         match self.order(Action::Servers { add, drain: drain.to_vec() })? {
             Outcome::Moving(shards) => Ok(shards),
             _ => Err(wrong_answer()),
@@ -258,7 +254,7 @@ impl Control {
     }
 
     /// Carries out `action` on whatever the map is by then.
-    fn order(&self, action: Action) -> Result<Outcome, ControlError> {
+    pub(crate) fn order(&self, action: Action) -> Result<Outcome, ControlError> {
         let deadline = self.deadline();
         let mut order =
             Order { id: random::number(), basis: self.basis(&action, deadline)?, action };

@@ -16,6 +16,7 @@ mod host_notes;
 mod link;
 pub mod messages;
 mod race;
+mod relocation;
 mod roll_call;
 mod roster;
 pub mod units;

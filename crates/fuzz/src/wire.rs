@@ -27,7 +27,7 @@ fn samples() -> Vec<Vec<u8>> {
     let map = ClusterFile::parse(files::CLUSTER).ok().and_then(|file| file.initial_map().ok());
     let map = map.expect("the sample is valid");
     vec![
-        body(&Hello { version: 1, cluster: ClusterId(7), caller }),
+        body(&Hello { version: 1, cluster: ClusterId(7), epoch: None, caller }),
         body(&ToServer::Lend { addr, token, hits: 1, bytes: Some(Bytes(&ZERO_BLOCK)) }),
         body(&ToNode::Reply { id: 1, addr, time: LogicalTime(1), grant: None, reply }),
         body(&Query::Versions(vec![addr; 8])),

@@ -23,6 +23,9 @@ pub enum Silence {
     Net(#[from] NetError),
     #[error("{0}")]
     Declined(String),
+    /// It answered, but its shards' entries cannot be compared with the coordinators'.
+    #[error("{0}")]
+    OtherHistory(String),
 }
 
 impl From<Answer> for Silence {
@@ -53,7 +56,10 @@ pub struct Census {
 impl Census {
     pub fn take(file: &ClusterFile, patience: Duration) -> Self {
         let ask = |entry: &ServerEntry| match dial(file, entry, patience)?.ask(&Query::Status)? {
-            Answer::Status(status) => Ok(*status),
+            Answer::Status(status) => match status.refused_map {
+                Some(why) => Err(Silence::OtherHistory(why)),
+                None => Ok(*status),
+            },
             other => Err(other.into()),
         };
         let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
@@ -113,12 +119,15 @@ impl Census {
     /// Whether `member` answered, and knows of no block of `shard` that it could not supply.
     pub fn is_sound(&self, member: Member, shard: ShardId) -> bool {
         let status = self.servers.get(&member.server).and_then(|it| it.as_ref().ok());
+        let status = status.filter(|status| status.files_gone.is_none());
         status.zip(self.account(Some(member), shard)).is_some_and(|(it, copy)| is_sound(it, copy))
     }
 
-    /// The primary and the mirror of a shard, if it has both and both answered.
+    /// The primary and the mirror of a shard, if it has both, and both answered and have their files.
     pub fn pair(&self, entry: &ShardEntry) -> Option<[ServerId; 2]> {
-        let answered = |member| self.account(member, entry.shard).and(member);
+        let has_files =
+            |it: &Member| self.servers[&it.server].as_ref().is_ok_and(|it| it.files_gone.is_none());
+        let answered = |member| self.account(member, entry.shard).and(member).filter(has_files);
         Some([answered(entry.primary)?.server, answered(entry.mirror)?.server])
     }
 }

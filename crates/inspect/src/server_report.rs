@@ -26,7 +26,7 @@ pub struct ServerReport {
     pub address: Address,
     /// What it is doing.
     pub state: ServerState,
-    /// Why it did not answer.
+    /// Why it did not answer, or which of its files has gone.
     pub problem: Option<String>,
     /// Where a copy of it was refused, if that was in the last ten minutes.
     pub refused_copy: Option<String>,
@@ -66,6 +66,10 @@ pub enum ServerState {
     Behind,
     /// Its disk fails most reads.
     DiskFailing,
+    /// Its files were deleted, replaced or unmounted. It runs on until its partners have its shards.
+    FilesGone,
+    /// The coordinators' map does not descend from one that it has seen.
+    OtherHistory,
     /// Its disk has no room.
     DiskFull,
     /// Its disk has stopped answering.
@@ -87,7 +91,9 @@ impl ServerReport {
             pid: status.map(|status| status.pid),
             address: entry.address.clone(),
             state: answer.as_ref().map_or_else(ServerState::of_silent, ServerState::of),
-            problem: answer.as_ref().err().map(Silence::to_string),
+            problem: answer
+                .as_ref()
+                .map_or_else(|it| Some(it.to_string()), |it| it.files_gone.clone()),
             refused_copy: status
                 .and_then(|status| status.refused_copy.clone())
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
@@ -109,6 +115,8 @@ impl ServerState {
     pub fn of(status: &ServerStatus) -> Self {
         let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
         let states = [
+            (status.files_gone.is_some(), Self::FilesGone),
+            (status.refused_map.is_some(), Self::OtherHistory),
             (status.disk_hung, Self::DiskHung),
             (has(Duty::Behind), Self::Behind),
             (status.fails_reads, Self::DiskFailing),
@@ -122,6 +130,7 @@ impl ServerState {
     fn of_silent(silence: &Silence) -> Self {
         match silence {
             Silence::Declined(_) => Self::Waiting,
+            Silence::OtherHistory(_) => Self::OtherHistory,
             Silence::Net(error) if error.is_mismatch() => Self::Mismatch,
             Silence::Net(NetError::Io(error))
                 if error.kind() == io::ErrorKind::ConnectionRefused =>

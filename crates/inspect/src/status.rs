@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::damage::Damage;
+use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
 use crate::warnings::{Warning, warnings};
 use crate::words::printable;
@@ -35,6 +36,8 @@ pub struct Status {
     pub shards: Shards,
     /// What is wrong with the blocks on disk.
     pub damage: Damage,
+    /// Where the map differs from the cluster file.
+    pub placement: Placement,
     /// The resyncs under way.
     pub resyncs: Vec<Resync>,
     /// Every server that has not been drained.
@@ -140,6 +143,7 @@ impl Status {
             warnings: Vec::new(),
             shards,
             damage,
+            placement: map.as_ref().map(|map| Placement::of(file, map)).unwrap_or_default(),
             resyncs: resyncs(&census),
             servers: file.servers.iter().map(report).collect(),
             draining: file.servers.iter().map(|entry| entry.id).filter(is_draining).collect(),

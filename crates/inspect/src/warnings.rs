@@ -6,7 +6,7 @@ use onecopy_cluster::CoordinatorState;
 use serde::Serialize;
 
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status, damage};
+use crate::{ServerState, Status, damage, placement};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -22,7 +22,17 @@ pub struct Warning {
 /// A state, and the code, cause and remedy of its warning.
 type Trouble<State> = (State, &'static str, &'static str, &'static str);
 
+const MAP_REMEDY: &str = "erase nothing; mount the right disks on every host, and restart the \
+    processes that ran on others";
+
 const SERVER_TROUBLES: &[Trouble<ServerState>] = &[
+    (
+        ServerState::FilesGone,
+        "files-gone",
+        "it takes no writes, and what it stores may end with its process",
+        "leave it running and start its partners; it stops by itself once they have its shards",
+    ),
+    (ServerState::OtherHistory, "other-history", "it refuses the coordinators' map", MAP_REMEDY),
     (
         ServerState::Behind,
         "disk-behind",
@@ -84,7 +94,7 @@ const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
         CoordinatorState::Recovering,
         "coordinator-recovering",
         "restarted, and has no vote until it has caught up",
-        "wait; if there is no leader, start every coordinator",
+        "wait, unless it names a cause; if there is no leader, start every coordinator",
     ),
 ];
 
@@ -100,7 +110,9 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
+    all.extend(refused_map(status));
     all.extend(copied(status));
+    all.extend(placement::warnings(status));
     all.extend(damage::errors_warning(status));
     all.extend(moving(status));
     all.extend(shrinking(status));
@@ -144,6 +156,20 @@ fn no_leader(status: &Status) -> Option<Warning> {
         code: "no-leader",
         cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
         remedy: "start the missing coordinators; shards in service go on meanwhile",
+    })
+}
+
+/// A server that refuses its first map exits, so only the coordinators can tell of it.
+fn refused_map(status: &Status) -> Option<Warning> {
+    let refuses = |id| status.coordinators.iter().any(|it| it.refused_by.contains(&id));
+    let down = status.servers.iter().filter(|it| it.state == ServerState::Down && refuses(it.id));
+    Some(Warning {
+        code: "other-history",
+        cause: format!(
+            "{}: refused the coordinators' map, which does not descend from its own",
+            name_some("server", down.map(|it| it.id))?
+        ),
+        remedy: MAP_REMEDY,
     })
 }
 

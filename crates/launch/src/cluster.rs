@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use onecopy_cluster::{Address, ClusterFile};
+use onecopy_cluster::{Address, ClusterFile, Control};
 use onecopy_inspect::Status;
 use rustix::process::Signal;
 
@@ -15,6 +15,8 @@ use crate::{LaunchError, Role, Spec};
 
 const START_PATIENCE: Duration = Duration::from_secs(90);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// Without coordinators the servers start anyway, and wait for them.
+const UPDATE_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Three coordinators and some servers on loopback. Dropping it stops them.
@@ -33,7 +35,7 @@ impl LocalCluster {
     /// Makes or reopens `dir`, starts every process from `binary`, and waits until all is settled.
     pub fn start(binary: &Path, dir: &Path, spec: &Spec) -> Result<Self, LaunchError> {
         let mut cluster = Self::prepare(binary, dir, spec)?;
-        cluster.start_all()?;
+        cluster.start_in_order()?;
         cluster.wait_until_settled(START_PATIENCE)?;
         Ok(cluster)
     }
@@ -82,6 +84,21 @@ impl LocalCluster {
     pub fn start_all(&mut self) -> Result<(), LaunchError> {
         let mut stopped = self.children.iter_mut().filter(|child| child.pid().is_none());
         stopped.try_for_each(|child| child.start(&self.binary, &self.env))
+    }
+
+    /// The same, but the map first gets the ports and domains that a reopened file has by now.
+    pub fn start_in_order(&mut self) -> Result<(), LaunchError> {
+        if self.directory.is_reopened {
+            let is_coordinator = |role: &Role| matches!(role, Role::Coordinator(_));
+            self.processes()
+                .into_iter()
+                .filter(is_coordinator)
+                .try_for_each(|it| self.restart(it))?;
+            // After a failure, the status says what differs.
+            let _ =
+                Control::new(self.file()).with_timeout(UPDATE_PATIENCE).update_servers(self.file());
+        }
+        self.start_all()
     }
 
     /// The cluster file's contents.

@@ -47,6 +47,7 @@ impl Spec {
 pub struct Directory {
     path: PathBuf,
     pub file: ClusterFile,
+    pub is_reopened: bool,
     ports: Vec<Port>,
     _lock: File,
 }
@@ -77,7 +78,7 @@ impl Directory {
         if file.metrics_tokens.is_empty() && !file.open_metrics {
             add_metrics_token(&path, &mut file)?;
         }
-        Ok(Self { path, file, ports, _lock: lock })
+        Ok(Self { path, file, is_reopened: existing.is_some(), ports, _lock: lock })
     }
 
     pub fn claim_port(&mut self) -> Result<Address, LaunchError> {

@@ -71,6 +71,8 @@ fn health(status: &ServerStatus) -> Health {
         }
         ServerState::Up => "it is taking shards over or handing them back",
         ServerState::Resyncing => "it is being resynced",
+        ServerState::FilesGone => "its files were deleted, replaced or unmounted",
+        ServerState::OtherHistory => "it refuses the coordinators' map",
         ServerState::Behind => "its disk has lost acknowledged writes",
         ServerState::DiskFailing => "its disk fails most reads",
         ServerState::DiskFull => "its disk is full",

@@ -64,7 +64,7 @@ fn dial(
     let socket = TcpStream::connect_timeout(&socket::resolve(address)?, timeout)?;
     socket.set_write_timeout(Some(timeout))?;
     let stream = Stream::dial(socket, credential, Holder::Server(server), deadline)?;
-    let hello = handshake::hello(credential.cluster(), caller);
+    let hello = handshake::hello(credential, caller);
     let greeting = exchange(&stream, &hello, handshake::MAX_FRAME, deadline)?;
     handshake::read_greeting(&greeting, server)?;
     Ok(stream)

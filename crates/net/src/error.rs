@@ -58,6 +58,12 @@ pub enum NetError {
         /// The server's cluster.
         actual: ClusterId,
     },
+    /// The dialler follows another map.
+    #[error(
+        "the caller and the server follow different starts of the coordinators; unless those have \
+         just restarted, one of the two cannot reach them, or is from another copy of the cluster"
+    )]
+    OtherEpoch,
     /// The other side does not read what it is sent.
     #[error("the other side has stopped reading, with {0} bytes waiting for it")]
     Stalled(usize),
@@ -90,6 +96,7 @@ impl NetError {
                 | Self::Refused(_)
                 | Self::WrongVersion(_)
                 | Self::WrongCluster { .. }
+                | Self::OtherEpoch
         )
     }
 }

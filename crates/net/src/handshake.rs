@@ -3,7 +3,7 @@
 
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
-use onecopy_wire::{ClusterId, Member, ServerId};
+use onecopy_wire::{Member, ServerId};
 
 use crate::NetError;
 
@@ -26,8 +26,9 @@ pub fn check_not_dismissed(body: &[u8]) -> Result<(), NetError> {
     }
 }
 
-pub fn hello(cluster: ClusterId, caller: Caller) -> Hello {
-    Hello { version: WIRE_VERSION, cluster, caller }
+pub fn hello(own: &Credential, caller: Caller) -> Hello {
+    let epoch = own.epoch().filter(|_| caller != Caller::Admin);
+    Hello { version: WIRE_VERSION, cluster: own.cluster(), epoch, caller }
 }
 
 /// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
@@ -41,6 +42,10 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
     if hello.cluster != cluster {
         return Err(NetError::WrongCluster { wanted: hello.cluster, actual: cluster });
     }
+    let is_itself = *holder == own.holder();
+    if hello.epoch.is_some_and(|epoch| Some(epoch) != own.epoch()) && !is_itself {
+        return Err(NetError::OtherEpoch);
+    }
     match (hello.caller, holder) {
         (Caller::Node { node, dial, label }, Holder::Node(..) | Holder::Admin(_)) => {
             Ok(Caller::Node { node: holder.node_id(node), dial, label })
@@ -53,7 +58,7 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
         // The server lets it only list its own volumes.
         (Caller::Admin, Holder::Node(..)) => Ok(Caller::Admin),
         // A server asks itself for its metrics.
-        (Caller::Admin, _) if *holder == own.holder() => Ok(Caller::Admin),
+        (Caller::Admin, _) if is_itself => Ok(Caller::Admin),
         (Caller::Admin, _) => Ok(holder.check_inspector().map(|()| Caller::Admin)?),
     }
 }

@@ -90,6 +90,8 @@ pub enum Guard {
     FoundsOnce,
     /// 52: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
+    /// 54: a mirror takes no map that lacks what its primary had seen.
+    MirrorTakesMark,
     /// 55: a server whose files have gone acknowledges no write, and stays for its last copies.
     FilelessServerEvacuates,
     /// 19: an older map is ignored.

@@ -62,6 +62,8 @@ pub enum Action {
     },
     /// Makes everyone refuse a credential, for good.
     Revoke(Serial),
+    /// Gives servers other addresses or domains, and moves apart the copies that then share one.
+    Relocate(Vec<NewServer>),
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -214,7 +216,7 @@ impl MapState {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
             }
-            Action::Servers { .. } => self.map.servers.revision,
+            Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
             Action::Revoke(_) => self.map.revoked.len() as u64,
         }
     }
@@ -254,6 +256,7 @@ impl MapState {
             Action::AcceptDiskLoss(server) => {
                 Outcome::Loss(self.accept_disk_loss(server, unix_seconds, &mut update)?)
             }
+            Action::Relocate(ref moved) => Outcome::Moving(self.relocate(moved, &mut update)?),
             Action::Servers { ref add, ref drain } => {
                 Outcome::Moving(self.change_servers(add.as_ref(), drain, &mut update)?)
             }

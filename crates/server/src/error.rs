@@ -46,8 +46,16 @@ pub enum ServerError {
          mount the right disks there, and start the server again"
     )]
     TiersOfTwoHistories(PathBuf),
-    #[error("{0}, so this server stops; mount its disk, and start it again")]
+    #[error(
+        "{0}, so this server has stopped; start it on its own disk, or if that is lost on an empty one"
+    )]
     Gone(Gone),
+    #[error(
+        "the cluster file has moved server {id} to the failure domain of server {partner}, which \
+         has the other copy of some of its shards; run `onecopy update-servers` with this file to \
+         move those apart, and start the server again"
+    )]
+    SameDomain { id: ServerId, partner: ServerId },
     #[error("{0}, and start the server again")]
     BookmarkFailed(String),
     #[error(

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
-use std::{io, thread};
+use std::thread;
 
 use onecopy_cluster::DataDirError;
 use onecopy_net::Waker;
@@ -20,6 +20,8 @@ use crate::directories::Directories;
 pub struct Lineage {
     pub directories: Arc<Directories>,
     found: Found,
+    /// What the first map must descend from.
+    pub seen: Option<Mark>,
     bookmark: Mutex<Option<Bookmark>>,
     /// The latest mark that a partner has told of.
     told: Mutex<Mark>,
@@ -31,21 +33,17 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    pub fn read(directories: Arc<Directories>) -> io::Result<Arc<Self>> {
+    pub fn read(directories: Arc<Directories>) -> Result<Arc<Self>, ServerError> {
         let found = bookmark::read(directories.data.path())?;
-        let (bookmark, told, bell, durable, failure) = Default::default();
-        Ok(Arc::new(Self { directories, found, bookmark, told, bell, durable, failure }))
-    }
-
-    /// What the first map must descend from.
-    pub fn seen(&self) -> Result<Option<Mark>, ServerError> {
-        match (self.found, self.directories.history()?) {
+        let seen = match (found, directories.history()?) {
             (Found::Mark(mark), Some(history)) if mark.history != history => {
-                Err(ServerError::TiersOfTwoHistories(self.directories.data.path().into()))
+                return Err(ServerError::TiersOfTwoHistories(directories.data.path().into()));
             }
-            (Found::Mark(mark), _) => Ok(Some(mark)),
-            (_, history) => Ok(history.map(Mark::start_of)),
-        }
+            (Found::Mark(mark), _) => Some(mark),
+            (_, history) => history.map(Mark::start_of),
+        };
+        let (bookmark, told, bell, durable, failure) = Default::default();
+        Ok(Arc::new(Self { directories, found, seen, bookmark, told, bell, durable, failure }))
     }
 
     /// Refuses a first map that was set back. It gives out volumes' ids again, so a new volume
@@ -101,7 +99,6 @@ impl Lineage {
     }
 
     /// Has a partner's mark written in the background.
-    #[expect(dead_code)]
     pub fn tell(&self, mark: Mark) {
         let mut told = self.told.lock();
         *told = mark.max(*told);

@@ -62,6 +62,10 @@ impl Partners {
         self.by_id.remove(&server);
     }
 
+    pub fn ids(&self) -> Vec<ServerId> {
+        self.by_id.keys().copied().collect()
+    }
+
     /// The link to `server`, if its handshake is done.
     pub fn open_link(&self, server: ServerId) -> Option<LinkId> {
         match self.by_id.get(&server)?.state {

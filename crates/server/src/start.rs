@@ -58,14 +58,15 @@ pub fn start(
     let arena =
         arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
     search.finish()?;
-    let mut store = Tiers::open(directories.data.path(), tier_options(file))?;
-    directories.hold_store()?;
+    // Opening the store writes to it, so directories that do not belong together are refused first.
+    let lineage = Lineage::read(directories)?;
+    let mut store = Tiers::open(lineage.directories.data.path(), tier_options(file))?;
+    lineage.directories.hold_store()?;
 
     let poller = Poller::new(file.poll)?;
-    let lineage = Lineage::read(directories)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, Arc::clone(&lineage), poller.waker())?;
+        follow_map(file, credential.clone(), &own_run, Arc::clone(&lineage), poller.waker());
     let map = match wait_for_map(&map_link, &own_run, &lineage, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
@@ -77,6 +78,7 @@ pub fn start(
     if let Some(seat) = map.servers.by_id.get(&id).filter(|seat| seat.address != own_address) {
         Search::start(&seat.address, me, &credential)?.finish()?;
     }
+    check_domain(file, id, &map)?;
     lineage.begin(|| map_link.mark(), poller.waker())?;
 
     let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
@@ -91,6 +93,23 @@ pub fn start(
     tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
     Ok(Some(EventLoop::new(own_run, lineage, machine, gate, poller, stop)?))
+}
+
+/// A server that has moved to a partner's rack must not pass for a second copy.
+fn check_domain(file: &ClusterFile, id: ServerId, map: &ClusterMap) -> Result<(), ServerError> {
+    let Some(own) = file.relocated(map).find(|entry| entry.id == id) else { return Ok(()) };
+    let has_moved = map.servers.by_id[&id].domain != own.plain_domain();
+    let mut current = file.clone();
+    current.learn_servers(&map.servers);
+    let mut pairs = map.shards.iter().filter(|entry| entry.home.contains(&id));
+    if let Some(entry) = pairs.find(|entry| has_moved && current.share_a_domain(entry.home)) {
+        return Err(ServerError::SameDomain { id, partner: entry.partner_of(id) });
+    }
+    tracing::warn!(
+        "the cluster file gives server {id} another address or domain than the map; \
+         if the file is right, run `onecopy update-servers`"
+    );
+    Ok(())
 }
 
 fn tier_options(file: &ClusterFile) -> TierOptions {
@@ -117,8 +136,8 @@ fn follow_map(
     own_run: &OwnRun,
     lineage: Arc<Lineage>,
     waker: Waker,
-) -> Result<(MapLink, Receiver<MapUpdate>), ServerError> {
-    let (seen, lineage) = (lineage.seen()?, Arc::downgrade(&lineage));
+) -> (MapLink, Receiver<MapUpdate>) {
+    let (seen, lineage) = (lineage.seen, Arc::downgrade(&lineage));
     let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
     let (interest, own_run) = (Interest::Server(own_run.member().server), Some(own_run.clone()));
     let link = MapLink::resume(file, credential, interest, seen, own_run, move |mark, update| {
@@ -127,7 +146,7 @@ fn follow_map(
             waker.wake();
         }
     });
-    Ok((link, updates))
+    (link, updates)
 }
 
 fn wait_for_map(

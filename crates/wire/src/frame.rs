@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::history::Epoch;
 use crate::{ClusterId, Member, NodeId};
 
 /// The version of every message format in this crate.
@@ -72,6 +73,8 @@ pub struct Hello {
     pub version: u16,
     /// The cluster that the dialler means.
     pub cluster: ClusterId,
+    /// The epoch of the map that the dialler follows. A tool follows none.
+    pub epoch: Option<Epoch>,
     /// Who dials, which decides the messages that follow.
     pub caller: Caller,
 }

@@ -174,6 +174,10 @@ pub struct ServerStatus {
     pub pid: u32,
     /// Where a copy of it was last refused, and how many seconds ago. Untrusted text.
     pub refused_copy: Option<(String, u64)>,
+    /// Which of its files its next start would not find, if any.
+    pub files_gone: Option<String>,
+    /// Why it does not follow the coordinators' map, if it has refused that.
+    pub refused_map: Option<String>,
     /// The CPU time that its process has used.
     pub cpu_micros: u64,
     /// What its data is on, such as `tmpfs` or `ext4`.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::history::Mark;
 use crate::inspect::Damage;
 use crate::map::{ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
@@ -33,6 +34,8 @@ pub enum PeerMessage<'a> {
     Want(BlockAddr, Version),
     /// Answers that.
     Supply(BlockAddr, Version, #[serde(borrow)] Supply<'a>),
+    /// How far the sender has seen the map. It comes before any record that rests on that.
+    Seen(Mark),
 }
 
 /// What a server has of a block that another wants.

@@ -130,6 +130,7 @@ impl Shared {
         self.credential.note_revoked(&update.revoked);
         let mut state = self.state.lock();
         (state.mark, state.refusal) = (state.mark.max(Some(mark)), None);
+        state.mark.inspect(|mark| self.credential.note_epoch(mark.epoch));
         if state.first_map.is_none() {
             self.own_run.as_ref().inspect(|own| own.note_first_map(mark.position));
             let MapUpdate { shards, volumes, servers, revoked } = update;

@@ -213,6 +213,8 @@ impl World {
             shard_count: self.map.shards.len() as u32,
             pid: 1,
             refused_copy: None,
+            files_gone: None,
+            refused_map: None,
             cpu_micros: 0,
             device: "none".into(),
             disk_full: false,

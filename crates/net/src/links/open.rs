@@ -20,7 +20,7 @@ impl<T: Copy> Links<T> {
     /// [`LinkEvent::Closed`], within [`HANDSHAKE_TIMEOUT`].
     pub fn dial(&mut self, address: &str, server: ServerId, caller: Caller, tag: T) -> LinkId {
         let id = self.add(tag, Phase::Resolving(address.to_owned(), server));
-        let hello = handshake::hello(self.credential.cluster(), caller);
+        let hello = handshake::hello(&self.credential, caller);
         self.table.0[id.slot()].outbox.push(&hello, true, &mut self.spares);
         let started = match address.parse() {
             Ok(address) => self.connect(id, server, address),
@@ -145,10 +145,15 @@ impl<T: Copy> Links<T> {
 
     /// Fails a link over what it sent. If that was wrong, the other side is told why.
     pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
-        use NetError::{Auth, Frame, UnfinishedFrame, WrongCluster, WrongVersion};
+        use NetError::{Auth, Frame, OtherEpoch, UnfinishedFrame, WrongCluster, WrongVersion};
         if matches!(
             error,
-            Auth(_) | Frame(_) | UnfinishedFrame | WrongVersion(_) | WrongCluster { .. }
+            Auth(_)
+                | Frame(_)
+                | UnfinishedFrame
+                | WrongVersion(_)
+                | WrongCluster { .. }
+                | OtherEpoch
         ) {
             self.explain(id, &error.to_string());
             self.transmit(id);

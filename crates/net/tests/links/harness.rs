@@ -115,7 +115,12 @@ impl Loop {
         let greeted = thread::spawn(move || {
             let stream = Stream::dial(socket, &admin, Holder::Server(SERVER.server), deadline)?;
             let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
-            stream.send(&framed(&Hello { version: WIRE_VERSION, cluster: CLUSTER, caller }))?;
+            stream.send(&framed(&Hello {
+                version: WIRE_VERSION,
+                cluster: CLUSTER,
+                epoch: None,
+                caller,
+            }))?;
             let mut greeting = Vec::new();
             while greeting != framed(&Greeting::Welcome(SERVER)) {
                 stream.receive(&mut greeting, deadline)?;

@@ -1,8 +1,9 @@
 //! Which shards move where, once the set of servers has changed.
 //!
-//! A move replaces one of a shard's two servers, and is made only to empty a server or to narrow
-//! the gap between two. The server that stays is put first, so it comes to lead and makes the copy.
-//! The newcomer's domain differs from its domain, so no in-sync set ever shares one.
+//! A move replaces one of a shard's two servers, and is made only to empty a server, to part
+//! two that have come to share a domain, or to narrow the gap between two.
+//! The server that stays is put first, so it comes to lead and makes the copy.
+//! The newcomer's domain differs from its domain, so no move makes two copies share one.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,11 +61,13 @@ impl<'a> Plan<'a> {
             let Some(newcomer) = entry.newcomer else { continue };
             let [stayer, leaver] = entry.home;
             let is_needless = entry.mirror.is_some()
+                && !self.share_a_domain(stayer, leaver)
                 && self.load(leaver).is_some_and(|load| Some(load) < self.load(newcomer));
             // Only the stayer makes the copy, and one that is being replaced may never return.
             let is_stuck = self.is_lost_to(&entry, stayer)
                 || self.is_draining(stayer) && !entry.has_in_sync(stayer);
-            if self.load(newcomer).is_none() || is_stuck || is_needless {
+            let is_unfit = self.load(newcomer).is_none() || self.share_a_domain(stayer, newcomer);
+            if is_unfit || is_stuck || is_needless {
                 self.redirect(shard, leaver, None);
             }
         }
@@ -81,7 +84,8 @@ impl<'a> Plan<'a> {
                 self.is_lost_to(&entry, id)
                     || self.is_draining(id) && !self.is_lost_to(&entry, entry.partner_of(id))
             };
-            let way_out = pair.into_iter().filter(must_leave).find_map(|leaver| {
+            let crowded = self.share_a_domain(pair[0], pair[1]).then_some(pair[0]);
+            let way_out = pair.into_iter().filter(must_leave).chain(crowded).find_map(|leaver| {
                 let fitting = self.partners.keys().filter(|&&id| self.fits(&entry, leaver, id));
                 let stayer = entry.partner_of(leaver);
                 let best =
@@ -141,8 +145,11 @@ impl<'a> Plan<'a> {
     }
 
     fn fits(&self, entry: &ShardEntry, leaver: ServerId, newcomer: ServerId) -> bool {
-        !entry.home.contains(&newcomer)
-            && self.domain(newcomer) != self.domain(entry.partner_of(leaver))
+        !entry.home.contains(&newcomer) && !self.share_a_domain(newcomer, entry.partner_of(leaver))
+    }
+
+    fn share_a_domain(&self, one: ServerId, other: ServerId) -> bool {
+        self.domain(one) == self.domain(other)
     }
 
     /// A server that has no domain is its own.

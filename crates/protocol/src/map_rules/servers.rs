@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{MapState, Refusal, moves};
 
-/// A server that joins the cluster.
+/// A server that joins the cluster, or is now elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewServer {
     /// An unused id, or that of a draining server, which then stays.
@@ -35,6 +35,38 @@ impl MapState {
             let NewServer { id, address, domain } = new.clone();
             servers.by_id.insert(id, Seat { address, domain, ..Seat::default() });
         }
+        self.replace_servers(servers, update)
+    }
+
+    pub(super) fn relocate(
+        &mut self,
+        moved: &[NewServer],
+        update: &mut MapUpdate,
+    ) -> Result<Vec<ShardId>, Refusal> {
+        let mut servers = self.map.servers.clone();
+        for NewServer { id, address, domain } in moved.iter().cloned() {
+            let seat = servers.by_id.get_mut(&id).ok_or(Refusal::NoSuchServer(id))?;
+            (seat.address, seat.domain) = (address, domain);
+        }
+        let (mut addresses, mut has_domain) = (BTreeSet::new(), BTreeSet::new());
+        for (&id, seat) in servers.by_id.iter().filter(|(id, _)| !self.map.has_retired(**id)) {
+            has_domain.insert(seat.domain.is_some());
+            if !addresses.insert(&seat.address) {
+                return Err(Refusal::AddressTaken(id));
+            }
+        }
+        if has_domain.len() > 1 {
+            return Err(Refusal::DomainMismatch);
+        }
+        self.replace_servers(servers, update)
+    }
+
+    /// Returns the shards that are moving then.
+    fn replace_servers(
+        &mut self,
+        servers: Servers,
+        update: &mut MapUpdate,
+    ) -> Result<Vec<ShardId>, Refusal> {
         let staying = servers.by_id.iter().filter(|(_, seat)| !seat.is_draining);
         let domains: BTreeSet<_> =
             staying.map(|(id, seat)| seat.domain.as_ref().ok_or(id)).collect();
@@ -56,7 +88,7 @@ impl MapState {
 
     fn check_new(&self, new: &NewServer, servers: &Servers) -> Result<(), Refusal> {
         for (&id, seat) in &servers.by_id {
-            if seat.domain.is_some() != new.domain.is_some() {
+            if seat.domain.is_some() != new.domain.is_some() && !self.map.has_retired(id) {
                 return Err(Refusal::DomainMismatch);
             }
             if id != new.id && seat.address == new.address && !self.map.has_retired(id) {

@@ -147,6 +147,8 @@ impl Shards {
                     }
                 }
             }
+            // Only the process around these rules knows the map's history.
+            PeerMessage::Seen(_) => {}
             PeerMessage::Position(shard, position) => cx.witness(sender.server, shard, position),
             PeerMessage::Witnessed(shard, position) => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {

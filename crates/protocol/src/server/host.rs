@@ -27,8 +27,11 @@ pub(super) struct Host {
     pub started: Time,
     /// Somebody has reached this process at its address.
     pub was_dialled: bool,
-    /// When it was asked to stop.
+    /// When it was asked to stop, or lost its files.
     pub leaving_since: Option<Time>,
+    pub is_asked_to_stop: bool,
+    /// What it stores will end with this process.
+    pub is_fileless: bool,
     /// Leases that were asked for until then are void.
     pub clock_jumped: Time,
     pub shard_count: usize,
@@ -64,6 +67,8 @@ impl Host {
             started: now,
             was_dialled: false,
             leaving_since: None,
+            is_asked_to_stop: false,
+            is_fileless: false,
             clock_jumped: Time::ZERO,
             shard_count: map.shards.len(),
             volumes: map.volumes.clone(),

@@ -90,6 +90,8 @@ impl Server {
             shard_count: host.shard_count as u32,
             pid: 0,
             refused_copy: None,
+            files_gone: None,
+            refused_map: None,
             cpu_micros: 0,
             device: String::new(),
             disk_full: io.disk.is_full(),

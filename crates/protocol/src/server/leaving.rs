@@ -2,14 +2,19 @@
 //!
 //! It hands over what it leads and is dropped from what it mirrors, and serves in full until then.
 //! Two partners that are both leaving change nothing, so a cluster that stops keeps its mirrors.
+//!
+//! One whose files have gone leaves the same way. But its open files may hold a last copy, so it
+//! stays for as long as it takes to give that to a partner, and orders no write meanwhile.
 
 use std::time::Duration;
 
+use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::{ServerId, Time};
 
 use super::host::Cx;
 use super::primary::listing_time;
 use super::{Server, ServerIo};
+use crate::guard::Guard;
 use crate::timing::HEARTBEAT;
 
 /// Enough for a frozen node's lease to run out. Without coordinators no wait would be enough.
@@ -18,16 +23,33 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl Server {
     /// Begins to leave. Go on with events until [`Self::has_left`].
     pub fn leave(&mut self, io: &mut ServerIo<'_>) {
+        self.host.is_asked_to_stop = true;
+        self.begin_to_leave(io);
+    }
+
+    /// Its files are still open, but its next start will not find them. Go on with events until
+    /// [`Self::has_left`].
+    pub fn evacuate(&mut self, io: &mut ServerIo<'_>) {
+        if Guard::FilelessServerEvacuates.holds() {
+            self.host.is_fileless = true;
+            self.begin_to_leave(io);
+        }
+    }
+
+    fn begin_to_leave(&mut self, io: &mut ServerIo<'_>) {
         self.handle(io, |_, cx| {
             cx.host.leaving_since.get_or_insert(cx.now);
             cx.host.beat_all_now();
         });
     }
 
-    /// Whether it was asked to leave, and nothing more is gained by running on.
+    /// Whether it leaves, and nothing more is gained by running on.
     pub fn has_left(&self, now: Time) -> bool {
         let host = &self.host;
         let Some(since) = host.leaving_since else { return false };
+        if !host.is_asked_to_stop {
+            return !self.shards.by_id.values().any(|it| it.entry.has_in_sync(host.me.server));
+        }
         let mut paired = self.shards.by_id.values().filter(|shard| {
             shard.entry.mirror.is_some() && shard.entry.in_sync().any(|member| member == host.me)
         });
@@ -39,6 +61,18 @@ impl Server {
 }
 
 impl Cx<'_> {
+    /// One that leaves takes no shard, except to pass it on. Even then it does not throw out a
+    /// partner that is away, whose disk is the better copy.
+    pub fn may_propose(&self, entry: &ShardEntry, change: Change) -> bool {
+        let partner = entry.partner_of(self.host.me.server);
+        let can_take_over = || {
+            self.host.live_partner(partner).is_some() && !self.host.partners[&partner].is_leaving()
+        };
+        self.host.leaving_since.is_none()
+            || matches!(change, Change::Floor(_))
+            || self.host.is_fileless && (!entry.has_in_sync(partner) || can_take_over())
+    }
+
     /// Whether this server leaves while `partner` stays.
     pub fn leaves_to(&self, partner: ServerId) -> bool {
         self.leaves_first(self.host.leaving_since, self.host.partners[&partner].leaving_since)

@@ -161,7 +161,7 @@ impl Shard {
             }
             Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
         }?;
-        if cx.host.leaving_since.is_some() && !matches!(change, Change::Floor(_)) {
+        if !cx.may_propose(&self.entry, change) {
             return None;
         }
         // A primary paces its own reports, which must not hold up a failover.

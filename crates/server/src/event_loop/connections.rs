@@ -110,6 +110,7 @@ impl EventLoop {
         tracing::info!("linked to server {}", partner.server);
         let Network { partners, links, .. } = &mut self.machine.net;
         partners.adopt(partner.server, link, links);
+        self.greet_partner(partner.server);
         self.machine.apply(|server, io| server.on_peer_up(io, partner));
     }
 

@@ -65,6 +65,9 @@ impl EventLoop {
     }
 
     fn on_peer_message(&mut self, partner: ServerId, message: PeerMessage<'_>) {
+        if let PeerMessage::Seen(mark) = message {
+            return self.on_mark(partner, mark);
+        }
         let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased { .. });
         let is_copy = matches!(message, PeerMessage::ToMirror(.., ToMirror::SyncCopy(_)));
         self.copies_taken += usize::from(is_copy);
@@ -114,6 +117,8 @@ impl EventLoop {
         };
         if let Answer::Status(status) = &mut answer {
             status.pid = std::process::id();
+            status.files_gone = self.lineage.directories.gone().map(ToString::to_string);
+            status.refused_map = self.machine.net.map_link.refusal().map(|it| it.to_string());
             status.refused_copy = self.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
             status.cpu_micros = clock::cpu_used().as_micros() as u64;
             status.device = self.machine.store.device_kind().to_owned();

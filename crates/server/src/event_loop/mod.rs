@@ -1,6 +1,7 @@
 //! The server's one thread: waits, hands each event to the state machine, and sends the results.
 
 mod connections;
+mod marks;
 mod messages;
 
 use std::fmt::Display;
@@ -17,6 +18,7 @@ use onecopy_protocol::timing::TICK;
 use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::{BlockAddr, Member, Time};
 
+use self::marks::Marks;
 use crate::gate::Gate;
 use crate::lineage::Lineage;
 use crate::network::Network;
@@ -60,6 +62,8 @@ pub struct EventLoop {
     me: Member,
     own_run: OwnRun,
     lineage: Arc<Lineage>,
+    marks: Marks,
+    is_evacuating: bool,
     gate: Gate,
     machine: Machine,
     poller: Poller,
@@ -90,6 +94,8 @@ impl EventLoop {
             me: own_run.member(),
             own_run,
             lineage,
+            marks: Marks::default(),
+            is_evacuating: false,
             gate,
             machine,
             poller,
@@ -110,7 +116,9 @@ impl EventLoop {
             self.round(&mut inbox)?;
         }
         drop((self.gate, self.machine.net));
-        self.machine.store.close()?;
+        let closed = self.machine.store.close();
+        self.lineage.directories.check().map_err(ServerError::Gone)?;
+        closed?;
         tracing::info!("server {} has stopped", self.me.server);
         Ok(())
     }
@@ -137,6 +145,7 @@ impl EventLoop {
             if let Some(servers) = &update.servers {
                 self.machine.net.partners.file.learn_servers(servers);
             }
+            self.tell_partners_of(&update);
             self.machine.apply(|server, io| server.on_map(io, update));
         }
         let mut store_due = self.machine.store.deadline();
@@ -182,7 +191,7 @@ impl EventLoop {
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
         }
-        if machine.store.durable() > self.durable {
+        if machine.store.durable() > self.durable && self.lineage.is_durable(self.marks.awaited) {
             self.durable = machine.store.durable();
             machine.apply(|server, io| server.on_durable(io, self.durable));
             self.poller.stay_awake(clock::now());
@@ -195,6 +204,8 @@ impl EventLoop {
         let now = clock::now();
         self.next_tick = now + TICK;
         self.gate.retry();
+        self.review_files();
+        self.review_marks(now);
         self.machine.apply(Server::tick);
         while let Some(partner) = self.machine.net.partners.find_silent(now) {
             self.lose_partner(partner, &"it has gone silent");
@@ -203,6 +214,16 @@ impl EventLoop {
         partners.dial(now, links);
         links.check_credentials(now);
         self.relays.expire(now, links);
+    }
+
+    fn review_files(&mut self) {
+        if let Some(gone) = self.lineage.directories.gone().filter(|_| !self.is_evacuating) {
+            tracing::warn!(
+                "{gone}; this server takes no more writes, and stops once its partners have its shards"
+            );
+            self.is_evacuating = true;
+            self.machine.apply(Server::evacuate);
+        }
     }
 
     /// Logs something that needs an operator, unless another such line has just gone out.

@@ -126,7 +126,7 @@ impl Network {
 impl World {
     /// Opens a connection and sends its first message.
     pub fn dial(&mut self, from: Host, to: Host, caller: Caller) -> End {
-        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), caller };
+        let hello = &Hello { version: WIRE_VERSION, cluster: ClusterId(0), epoch: None, caller };
         let end = End(self.network.sockets.len());
         self.network.sockets.extend([from, to].map(|host| Socket {
             host,

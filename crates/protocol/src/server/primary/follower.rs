@@ -137,7 +137,7 @@ impl Primary {
                 && cx.now >= self.next_resync
                 && cx.host.partners[&peer].can_take_resync()
                 && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
-                && cx.host.leaving_since.is_none()
+                && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
                 && !self.awaits_comparison(cx)
                 && let Some(member) = cx.host.live_partner(peer)
             {

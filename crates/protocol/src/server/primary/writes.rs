@@ -22,7 +22,7 @@ impl Primary {
         held: Option<LogicalTime>,
         refusal: Option<Reply<'static>>,
     ) {
-        if self.phase != Phase::Open || !self.hand_over.allows_writes() {
+        if self.phase != Phase::Open || !self.hand_over.allows_writes() || cx.host.is_fileless {
             return cx.turn_away(caller, Reply::Busy);
         }
         let Write { number, confirmed_below, .. } = write;

@@ -1,0 +1,77 @@
+//! Partners tell each other how far they have seen the map.
+//!
+//! A mirror may store a volume that the coordinators never got to tell it of. So it takes its
+//! primary's mark for its own, and acknowledges nothing more until that is on its disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_net::clock;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::server::ServerNet;
+use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::map::MapUpdate;
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{ServerId, Time};
+
+use super::EventLoop;
+
+/// Time for both partners to hear of a new epoch. After that, they follow different maps.
+const EPOCH_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Marks {
+    /// The epoch that the partners were last told.
+    epoch: Epoch,
+    /// The latest mark that a partner of the same epoch has told of.
+    pub awaited: Mark,
+    /// The partners whose mark is of another epoch, and since when.
+    foreign: BTreeMap<ServerId, (Mark, Time)>,
+}
+
+impl EventLoop {
+    /// Call it before the server acts on `update`.
+    pub(super) fn tell_partners_of(&mut self, update: &MapUpdate) {
+        let epoch = self.machine.net.map_link.mark().epoch;
+        if std::mem::replace(&mut self.marks.epoch, epoch) != epoch || update.volumes.is_some() {
+            self.machine.net.partners.ids().into_iter().for_each(|id| self.tell_mark(id));
+        }
+    }
+
+    /// Call it before anything else is sent on a new link.
+    pub(super) fn greet_partner(&mut self, partner: ServerId) {
+        self.marks.foreign.remove(&partner);
+        self.tell_mark(partner);
+    }
+
+    pub(super) fn on_mark(&mut self, partner: ServerId, mark: Mark) {
+        let link = &self.machine.net.map_link;
+        if mark.epoch != link.mark().epoch {
+            self.marks.foreign.entry(partner).or_insert((mark, clock::now())).0 = mark;
+            return;
+        }
+        self.marks.foreign.remove(&partner);
+        if !self.lineage.is_durable(mark) && Guard::MirrorTakesMark.holds() {
+            link.require(mark);
+            self.lineage.tell(mark);
+            self.marks.awaited = self.marks.awaited.max(mark);
+        }
+    }
+
+    /// Hangs up on the partners that stay in another epoch. Their entries would pass for ours.
+    pub(super) fn review_marks(&mut self, now: Time) {
+        for (partner, (mark, since)) in self.marks.foreign.clone() {
+            self.on_mark(partner, mark);
+            let is_final =
+                now - since > EPOCH_PATIENCE || self.machine.net.map_link.refusal().is_some();
+            if is_final && self.marks.foreign.remove(&partner).is_some() {
+                self.lose_partner(partner, &"it follows another map");
+            }
+        }
+    }
+
+    fn tell_mark(&mut self, partner: ServerId) {
+        let net = &mut self.machine.net;
+        net.to_peer(partner, &PeerMessage::Seen(net.map_link.mark()));
+    }
+}

@@ -1,0 +1,197 @@
+//! Coordinators that are all restored from a backup, and each server's record of what it has seen.
+
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex};
+use std::{fs, io, thread};
+
+use onecopy_client::Placement;
+use onecopy_cluster::{Address, ClusterFile, Control};
+use onecopy_inspect::{ServerState, status};
+use onecopy_launch::{LocalCluster, Role};
+use onecopy_protocol::guard::Guard;
+use onecopy_server::ServerError;
+use onecopy_wire::{BlockAddr, ServerId};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::common::{TestCluster, eventually, fill, pattern, server};
+use crate::{
+    BLOCKS, COORDINATORS, copy, expect, expect_exit, expect_warning, filled, kill_all, supervise,
+    swap_disk, write,
+};
+
+fn back_up(cluster: &LocalCluster) {
+    for dir in COORDINATORS.map(|role| cluster.data_dir(role)) {
+        copy(dir, &dir.with_extension("spare"));
+    }
+}
+
+/// Also puts the latest directories back, when it is called again.
+fn restore(cluster: &mut LocalCluster) {
+    COORDINATORS.into_iter().for_each(|role| swap_disk(cluster, role));
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+}
+
+/// A way to the coordinators that can be cut for good.
+#[derive(Clone)]
+struct Route(Arc<Mutex<Option<Vec<TcpStream>>>>);
+
+impl Route {
+    fn to(&self, target: Address) -> Address {
+        let (listener, route) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
+        let address = listener.local_addr().unwrap().into();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Some(open) = &mut *route.0.lock().unwrap() else { return };
+                let Ok(far) = TcpStream::connect(&target) else { continue };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let [mut from, mut to] = [from, to].map(|it| it.try_clone().unwrap());
+                    thread::spawn(move || io::copy(&mut from, &mut to));
+                }
+                open.extend([near, far]);
+            }
+        });
+        address
+    }
+
+    fn cut(&self) {
+        let open = self.0.lock().unwrap().take().unwrap();
+        open.iter().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
+    }
+}
+
+/// Server 1 on a thread, where a guard can be off. It stops when the stream is dropped.
+fn run_mirror(
+    cluster: &LocalCluster,
+    file: ClusterFile,
+    without: Option<Guard>,
+) -> (UnixStream, thread::JoinHandle<Result<(), ServerError>>) {
+    let ((stop, stopped), dir) =
+        (UnixStream::pair().unwrap(), cluster.data_dir(server(1)).to_owned());
+    let run = move || onecopy_server::run_until(&file, ServerId(1), &dir, stopped);
+    let guarded = move || match without {
+        #[cfg(debug_assertions)]
+        Some(guard) => guard.without(run),
+        _ => run(),
+    };
+    (stop, thread::spawn(guarded))
+}
+
+/// A mirror stores a volume that it never hears of, and the map is restored to before it. Returns
+/// whether a new volume then shows its blocks.
+fn shows_lost_volume(without: Option<Guard>) -> bool {
+    let mut cluster = TestCluster::start(2);
+    let (route, mut file) = (Route(Arc::new(Some(Vec::new()).into())), cluster.file().clone());
+    file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    cluster.kill(server(1));
+    let (stop, mirror) = run_mirror(&cluster, file, without);
+    cluster.settle();
+    route.cut();
+    back_up(&cluster);
+
+    let control = Control::new(cluster.file());
+    let (id, map) = (control.create_volume("lost", BLOCKS.end).unwrap().id, control.map().unwrap());
+    let is_led_by_0 = |&block: &u64| map.locate(BlockAddr::new(id, block)).home[0] == ServerId(0);
+    let block = BLOCKS.into_iter().find(is_led_by_0).unwrap();
+    fill(&cluster.client(0).volume("lost").unwrap(), block..block + 1, 1, Placement::Uncached);
+    kill_all(&mut cluster);
+    drop(stop);
+    mirror.join().unwrap().unwrap();
+
+    restore(&mut cluster);
+    assert_eq!(control.create_volume("new", BLOCKS.end).unwrap().id, id);
+    let (stop, mirror) = run_mirror(&cluster, cluster.file().clone(), without);
+    let has_started = || status(cluster.file()).servers[1].state == ServerState::Waiting;
+    eventually("the mirror starts or refuses", || mirror.is_finished() || has_started());
+    if mirror.is_finished() {
+        assert!(matches!(mirror.join().unwrap(), Err(ServerError::MapLost)));
+        return false;
+    }
+    control.declare_lost(ServerId(0), false).unwrap();
+    let shown = cluster.client(0).volume("new").unwrap().read_many(block..block + 1).unwrap();
+    drop(stop);
+    mirror.join().unwrap().unwrap();
+    shown[0][..] == pattern(block, 1)
+}
+
+#[test]
+fn a_mirror_that_never_heard_of_a_lost_volume_refuses_the_restored_map() {
+    assert!(!shows_lost_volume(None));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn without_its_primarys_mark_the_mirror_shows_the_lost_volume() {
+    assert!(shows_lost_volume(Some(Guard::MirrorTakesMark)));
+}
+
+#[test]
+fn deleting_a_servers_record_blesses_no_map_that_gave_a_volumes_id_again() {
+    let mut cluster = TestCluster::start(2);
+    back_up(&cluster);
+    cluster = filled(cluster);
+    kill_all(&mut cluster);
+    restore(&mut cluster);
+    cluster.onecopy("volume create new --size 4MiB").ok();
+    fs::remove_file(cluster.data_dir(server(0)).join("map.seen")).unwrap();
+    cluster.restart(server(0)).unwrap();
+    expect_exit(&mut cluster, server(0), "put back their latest");
+    restore(&mut cluster);
+    supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+}
+
+#[test]
+fn a_backup_that_has_run_does_not_overwrite_the_latest_directories() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    cluster.onecopy("volume create w --size 4MiB").ok();
+    write(&cluster, "w", 2);
+    restore(&mut cluster);
+    cluster.onecopy("volume delete v --yes").ok();
+    expect_warning(&cluster, "other-history", "lacks changes");
+    for role in COORDINATORS {
+        swap_disk(&mut cluster, role);
+        cluster.restart(role).unwrap();
+        if role != Role::Coordinator(2) {
+            expect_warning(&cluster, "coordinator-recovering", "another history");
+        }
+    }
+    supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+    expect(&cluster, "w", 2);
+}
+
+#[test]
+fn a_server_starts_on_a_record_that_is_torn_and_on_one_that_is_destroyed_within_an_epoch() {
+    let mut cluster = filled(TestCluster::start(2));
+    let path = cluster.data_dir(server(0)).join("map.seen");
+    let spoil = |cluster: &mut TestCluster, at: &[usize]| {
+        cluster.kill(server(0));
+        let mut bytes = fs::read(&path).unwrap();
+        at.iter().for_each(|&at| bytes[at] ^= 1);
+        fs::write(&path, bytes).unwrap();
+    };
+    for (at, is_cold) in [(&[0][..], true), (&[4096], true), (&[0, 4096], false)] {
+        spoil(&mut cluster, at);
+        COORDINATORS.into_iter().filter(|_| is_cold).for_each(|role| cluster.kill(role));
+        cluster.start_all().unwrap();
+        cluster.settle();
+    }
+    spoil(&mut cluster, &[0, 4096]);
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    cluster.start_all().unwrap();
+    expect_exit(&mut cluster, server(0), "cannot tell whether");
+}
+
+#[test]
+fn a_server_that_cannot_write_its_record_stops() {
+    let mut cluster = filled(TestCluster::start(2));
+    // Its log must stay under the limit, and the record's second slot is past it.
+    fs::write(cluster.log_path(server(0)), "").unwrap();
+    let pid = Pid::from_raw(cluster.pid(server(0)).unwrap() as i32);
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(4096), maximum: Some(4096) }).unwrap();
+    cluster.onecopy("volume create w --size 4MiB").ok();
+    expect_exit(&mut cluster, server(0), "map.seen");
+    write(&cluster, "w", 1);
+}
