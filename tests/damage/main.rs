@@ -2,6 +2,8 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+#[cfg(debug_assertions)]
+mod failing_reads;
 mod moves;
 
 use std::fs::{self, File};

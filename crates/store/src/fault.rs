@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use onecopy_auth::random;
 
+use crate::device::Slot;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[cfg_attr(not(debug_assertions), allow(dead_code, reason = "only a debug build makes one"))]
 pub enum Fault {
@@ -15,6 +17,8 @@ pub enum Fault {
     Full,
     /// This many reads in a hundred give an error.
     FailReads(u64),
+    /// Every read of this slot gives an error.
+    BadSlot(Slot),
 }
 
 /// The file that names the faults of the store at `path`.
@@ -22,8 +26,11 @@ pub fn file_beside(path: &Path) -> PathBuf {
     path.with_file_name("fault")
 }
 
-pub fn fails_read(file: &Path) -> bool {
-    matches!(injected(file), Some(Fault::FailReads(percent)) if random::number() % 100 < percent)
+pub fn fails_read(file: &Path, slot: Slot) -> bool {
+    match injected(file) {
+        Some(Fault::FailReads(percent)) => random::number() % 100 < percent,
+        other => other == Some(Fault::BadSlot(slot)),
+    }
 }
 
 /// The fault that `file` names now.
@@ -33,7 +40,11 @@ pub fn injected(file: &Path) -> Option<Fault> {
         "hang" => Some(Fault::Hang),
         "fail-sync" => Some(Fault::FailSync),
         "full" => Some(Fault::Full),
-        other => other.strip_prefix("fail-reads ")?.parse().ok().map(Fault::FailReads),
+        other => match other.split_once(' ')? {
+            ("fail-reads", percent) => percent.parse().ok().map(Fault::FailReads),
+            ("bad-slot", slot) => slot.parse().ok().map(Fault::BadSlot),
+            _ => None,
+        },
     }
 }
 

@@ -132,8 +132,7 @@ impl Repairs {
             Supply::Unconfirmed(_) | Supply::Nothing => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
-            let is_owed = is_current && (flaw.is_some() || self.searches.contains_key(&wanted))
-                || !Guard::MendYieldsToWrite.holds();
+            let is_owed = is_current && flaw.is_some() || !Guard::MendYieldsToWrite.holds();
             if is_owed && cx.disk.has_room() {
                 let (addr, version) = wanted;
                 tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block");

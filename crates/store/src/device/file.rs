@@ -112,7 +112,7 @@ impl Device for FileDevice {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        if fault::fails_read(&self.fault_file) {
+        if fault::fails_read(&self.fault_file, slot) {
             return Err(Errno::IO.into());
         }
         self.file.read_exact_at(&mut into.0, byte_offset(slot))
