@@ -36,6 +36,10 @@ pub enum Guard {
     CommitAfterOwnDisk,
     /// 8: a retry is looked up in the receipts.
     RetryAppliesOnce,
+    /// 8: a first attempt is not.
+    OnlyRetryHasReceipt,
+    /// 8: a receipt counts only for a write of the same block, bytes and condition.
+    ReceiptNamesWrite,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
     /// 10: a node's lease runs out.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use onecopy_protocol::disk::{Disk, Loaded};
 use onecopy_store::{Store, StoreOptions};
 use onecopy_wire::peer::Record;
-use onecopy_wire::receipts::WriteId;
+use onecopy_wire::receipts::{Fingerprint, WriteId};
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Content, NodeId, Time, Version, VolumeId};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
@@ -44,7 +44,12 @@ impl Bench {
     fn write(&mut self, number: u64, content: Option<Content<'_>>) {
         self.version = self.version.next();
         let (addr, version) = (BlockAddr::new(VolumeId(1), number), self.version);
-        let id = WriteId { node: NodeId(1), number: version.0, confirmed_below: version.0 };
+        let id = WriteId {
+            node: NodeId(1),
+            number: version.0,
+            confirmed_below: version.0,
+            fingerprint: Fingerprint::default(),
+        };
         let record = Record::Write { addr, version, id, content };
         let ticket = self.store.stage(addr.shard(SHARDS), &record);
         self.store.publish(ticket);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Version};
+use crate::{BlockAddr, Checksum, NodeId, Version, checksum};
 
 /// Names a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,32 @@ pub struct WriteId {
     pub number: u64,
     /// The node will never again send this shard a write with a lower number.
     pub confirmed_below: u64,
+    /// Tells it from another write with the same number, as a restored node may make.
+    pub fingerprint: Fingerprint,
+}
+
+/// A 64-bit hash of what a write does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 8]);
+
+impl Fingerprint {
+    /// `content` is `None` for a discard.
+    pub fn of(addr: BlockAddr, content: Option<Checksum>, if_version: Option<Version>) -> Self {
+        let kind = u64::from(content.is_some()) << 1 | u64::from(if_version.is_some());
+        let words = [kind, addr.0, content.unwrap_or_default().0, if_version.unwrap_or_default().0];
+        Self(checksum(words.map(u64::to_le_bytes).as_flattened()).0.to_le_bytes())
+    }
+}
+
+/// Says that a write was ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// See [`WriteId::number`].
+    pub number: u64,
+    /// See [`WriteId::fingerprint`].
+    pub fingerprint: Fingerprint,
+    /// What it was given.
+    pub version: Version,
 }
 
 /// What a shard knows of an earlier attempt at a write.
@@ -33,8 +59,8 @@ pub enum Attempt {
 pub struct Writer {
     /// See [`WriteId::confirmed_below`].
     pub confirmed_below: u64,
-    /// The number and the version of each write from there on.
-    pub unconfirmed: Vec<(u64, Version)>,
+    /// One for each write from there on.
+    pub unconfirmed: Vec<Receipt>,
     /// The version of its last write.
     pub latest: Version,
 }
@@ -51,9 +77,9 @@ impl Receipts {
     const MAX_WRITERS: usize = 1024;
     const MAX_UNCONFIRMED: usize = 1024;
     /// Of all writers together, so that they fit a frame.
-    const MAX_TOTAL: usize = 32_768;
+    const MAX_TOTAL: usize = 24_576;
     /// The total is counted only when a writer has this many more, so each may add as many to it.
-    const COUNTED_EVERY: usize = 16;
+    const COUNTED_EVERY: usize = 8;
 
     /// The writers, and the highest version among forgotten receipts, for a store to keep.
     pub fn parts(&self) -> (&BTreeMap<NodeId, Writer>, Version) {
@@ -69,12 +95,16 @@ impl Receipts {
     pub fn record(&mut self, id: WriteId, version: Version) {
         let writer = self.writers.entry(id.node).or_default();
         writer.confirmed_below = writer.confirmed_below.max(id.confirmed_below);
-        writer.unconfirmed.retain(|&(number, _)| number >= id.confirmed_below);
-        writer.unconfirmed.push((id.number, version));
+        writer.unconfirmed.retain(|receipt| receipt.number >= id.confirmed_below);
+        writer.unconfirmed.push(Receipt {
+            number: id.number,
+            fingerprint: id.fingerprint,
+            version,
+        });
         writer.latest = version;
         let may_be_large = writer.unconfirmed.len().is_multiple_of(Self::COUNTED_EVERY);
         if writer.unconfirmed.len() > Self::MAX_UNCONFIRMED {
-            self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).1);
+            self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).version);
         }
         while self.writers.len() > Self::MAX_WRITERS
             || may_be_large && self.total() > Self::MAX_TOTAL
@@ -89,7 +119,7 @@ impl Receipts {
     /// Drops the receipt of a write that has been undone, so that a retry applies it anew.
     pub fn withdraw(&mut self, version: Version) {
         for writer in self.writers.values_mut() {
-            writer.unconfirmed.retain(|receipt| receipt.1 != version);
+            writer.unconfirmed.retain(|receipt| receipt.version != version);
         }
     }
 
@@ -103,20 +133,18 @@ impl Receipts {
         self.writers.values().map(|writer| writer.unconfirmed.len()).sum()
     }
 
-    /// Looks for an earlier attempt. A retry says which version that attempt must have followed.
-    pub fn find(&self, id: WriteId, retry_after: Option<Version>) -> Attempt {
+    /// Looks for an earlier attempt at a write, which must have followed the version `after`.
+    pub fn find(&self, id: WriteId, after: Version) -> Attempt {
         if let Some(writer) = self.writers.get(&id.node) {
-            if let Some(&(_, version)) = writer.unconfirmed.iter().find(|r| r.0 == id.number) {
-                return Attempt::Ordered(version);
+            let is_its = |it: &&Receipt| (it.number, it.fingerprint) == (id.number, id.fingerprint);
+            if let Some(receipt) = writer.unconfirmed.iter().rfind(is_its) {
+                return Attempt::Ordered(receipt.version);
             }
             if id.number < writer.confirmed_below {
                 return Attempt::Unknown;
             }
         }
-        match retry_after {
-            Some(after) if after < self.forgotten => Attempt::Unknown,
-            _ => Attempt::None,
-        }
+        if after < self.forgotten { Attempt::Unknown } else { Attempt::None }
     }
 }
 
@@ -129,9 +157,14 @@ mod tests {
     #[test]
     fn they_fit_a_frame_whatever_bursts_their_writers_left_unconfirmed() {
         const LARGE: u64 = 1 << 63;
-        for burst in [15, 47, 500, 2000] {
+        for burst in [7, 15, 31, 47, 500, 2000] {
             let (mut receipts, mut version) = (Receipts::default(), Version(LARGE));
-            let id = |node, number| WriteId { node: NodeId(node), number, confirmed_below: LARGE };
+            let id = |node, number| WriteId {
+                node: NodeId(node),
+                number,
+                confirmed_below: LARGE,
+                fingerprint: Fingerprint::default(),
+            };
             for node in LARGE..LARGE + 1100 {
                 for number in LARGE..LARGE + burst {
                     version = version.next();
@@ -142,11 +175,11 @@ mod tests {
                     assert!(encoded.len() < MAX_FRAME - 4096, "{} bytes", encoded.len());
                 }
                 assert_eq!(
-                    receipts.find(id(node, LARGE + burst - 1), None),
+                    receipts.find(id(node, LARGE + burst - 1), version),
                     Attempt::Ordered(version)
                 );
             }
-            assert_eq!(receipts.find(id(LARGE, LARGE), Some(Version(LARGE))), Attempt::Unknown);
+            assert_eq!(receipts.find(id(LARGE, LARGE), Version(LARGE)), Attempt::Unknown);
         }
     }
 }

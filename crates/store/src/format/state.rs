@@ -1,7 +1,7 @@
 //! A shard's state as it is stored. The protocol's own types may change without changing these.
 
 use onecopy_protocol::disk::ShardState;
-use onecopy_wire::receipts::{Receipts, WriteId, Writer};
+use onecopy_wire::receipts::{Fingerprint, Receipt, Receipts, WriteId, Writer};
 use onecopy_wire::{NodeId, Term, Version};
 use serde::{Deserialize, Serialize};
 
@@ -43,14 +43,14 @@ struct StoredReceipt {
 }
 
 impl From<WriteId> for StoredWrite {
-    fn from(WriteId { node, number, confirmed_below }: WriteId) -> Self {
-        Self { node: node.0, number, confirmed_below, fingerprint: [0; 8] }
+    fn from(WriteId { node, number, confirmed_below, fingerprint }: WriteId) -> Self {
+        Self { node: node.0, number, confirmed_below, fingerprint: fingerprint.0 }
     }
 }
 
 impl From<StoredWrite> for WriteId {
-    fn from(StoredWrite { node, number, confirmed_below, .. }: StoredWrite) -> Self {
-        Self { node: NodeId(node), number, confirmed_below }
+    fn from(StoredWrite { node, number, confirmed_below, fingerprint }: StoredWrite) -> Self {
+        Self { node: NodeId(node), number, confirmed_below, fingerprint: Fingerprint(fingerprint) }
     }
 }
 
@@ -60,9 +60,13 @@ impl From<&ShardState> for StoredState {
             node: node.0,
             confirmed_below: writer.confirmed_below,
             latest: writer.latest.0,
-            receipts: Vec::from_iter(writer.unconfirmed.iter().map(|&(number, version)| {
-                StoredReceipt { number, version: version.0, fingerprint: [0; 8] }
-            })),
+            receipts: Vec::from_iter(writer.unconfirmed.iter().map(
+                |&Receipt { number, fingerprint, version }| StoredReceipt {
+                    number,
+                    version: version.0,
+                    fingerprint: fingerprint.0,
+                },
+            )),
         };
         let (writers, forgotten) = receipts.parts();
         Self {
@@ -79,7 +83,12 @@ impl From<&ShardState> for StoredState {
 impl From<StoredState> for ShardState {
     fn from(stored: StoredState) -> Self {
         let writer = |StoredWriter { node, confirmed_below, latest, receipts }| {
-            let unconfirmed = receipts.iter().map(|it| (it.number, Version(it.version))).collect();
+            let receipt = |StoredReceipt { number, version, fingerprint }| Receipt {
+                number,
+                fingerprint: Fingerprint(fingerprint),
+                version: Version(version),
+            };
+            let unconfirmed = receipts.into_iter().map(receipt).collect();
             (NodeId(node), Writer { confirmed_below, unconfirmed, latest: Version(latest) })
         };
         let writers = stored.writers.into_iter().map(writer).collect();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use onecopy_protocol::disk::{Disk, ShardState, Stored};
 use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::peer::Record;
-use onecopy_wire::receipts::WriteId;
+use onecopy_wire::receipts::{Fingerprint, WriteId};
 use onecopy_wire::{
     BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Term, Version, VolumeId, crc32c,
 };
@@ -52,7 +52,8 @@ impl Change {
                 let block = seed.map(bytes);
                 let content = block.as_ref().map(Content::of);
                 let (number, confirmed_below) = (version.0, version.0.saturating_sub(20));
-                let id = WriteId { node: NodeId(number % 3), number, confirmed_below };
+                let fingerprint = Fingerprint((!number).to_le_bytes());
+                let id = WriteId { node: NodeId(number % 3), number, confirmed_below, fingerprint };
                 let record = match self {
                     Self::Write(..) => Record::Write { addr, version, id, content },
                     _ => Record::Copy { addr, version, content },

@@ -1,6 +1,6 @@
 //! Orders writes: each gets a version once, and goes to both disks and the holder at the same time.
 
-use onecopy_wire::receipts::{Attempt, WriteId};
+use onecopy_wire::receipts::{Attempt, Fingerprint, WriteId};
 use onecopy_wire::session::{Demand, Failure, Reply, Request, Write};
 use onecopy_wire::{BlockAddr, LogicalTime, Version};
 
@@ -11,6 +11,15 @@ use crate::guard::Guard;
 use crate::server::host::Cx;
 use crate::server::nodes::Caller;
 use crate::versions;
+
+fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
+    let Write { number, confirmed_below, content, if_version, .. } = *write;
+    let fingerprint = match Guard::ReceiptNamesWrite.holds() {
+        true => Fingerprint::of(caller.addr, content.map(|it| it.checksum), if_version),
+        false => Fingerprint::default(),
+    };
+    WriteId { node: caller.sender.node, number, confirmed_below, fingerprint }
+}
 
 impl Primary {
     /// `refusal` is the answer if the block is in no volume.
@@ -25,13 +34,8 @@ impl Primary {
         if self.phase != Phase::Open || !self.hand_over.allows_writes() || cx.host.is_fileless {
             return cx.turn_away(caller, Reply::Busy);
         }
-        let Write { number, confirmed_below, .. } = write;
-        let id = WriteId { node: caller.sender.node, number, confirmed_below };
-        let earlier = match Guard::RetryAppliesOnce.holds() {
-            true => cx.disk.state(self.shard).receipts.find(id, write.retry_after),
-            false => Attempt::None,
-        };
-        let reply = match earlier {
+        let id = id_of(caller, &write);
+        let reply = match self.earlier_attempt(cx, id, write.retry_after) {
             Attempt::None => refusal.or_else(|| {
                 let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
                 self.order(cx, caller, (id, arrival), write)
@@ -48,6 +52,15 @@ impl Primary {
         if let Some(reply) = reply {
             cx.host.counters.busy += u64::from(reply == Reply::Busy);
             cx.reply(caller, None, reply);
+        }
+    }
+
+    /// A first attempt has none, even if a restored node has made the very same write before.
+    fn earlier_attempt(&self, cx: &Cx<'_>, id: WriteId, retry_after: Option<Version>) -> Attempt {
+        let after = retry_after.or((!Guard::OnlyRetryHasReceipt.holds()).then_some(self.start));
+        match after.filter(|_| Guard::RetryAppliesOnce.holds()) {
+            Some(after) => cx.disk.state(self.shard).receipts.find(id, after),
+            None => Attempt::None,
         }
     }
 
