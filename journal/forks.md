@@ -48,8 +48,11 @@ the table. Everything that a database links now uses bare futexes (`rustix-futex
 
 SQLite's two global lists are changed only while forks are held up. The list of clients used to stay locked during a connect.
 
+Rust's own threads take a global lock for a moment as they start and end, in a Rust program. A fork in that moment would hang the child's
+first thread, and a call to the coordinators ends threads just after it returns. So the library calls `pthread_create` itself, where it also
+blocks their signals.
+
 ## What stays
 
-- In a Rust program, the standard library takes a global lock for a moment as any thread starts or ends. A fork in that moment
-  can hang the child's first thread. The C libraries do not install that part of the runtime.
+- Inside a transaction that it inherited, SQLite can answer from its private pages without calling the VFS.
 - A bare `clone` or `_Fork` runs no handler. Its child is refused its handles, but keeps the sockets.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fmt, io, mem};
 
@@ -14,6 +13,7 @@ use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_process::sync::Mutex;
+use onecopy_process::thread::{self, Thread};
 use onecopy_protocol::node::{Node, NodeSettings};
 use onecopy_protocol::server::Population;
 use onecopy_wire::NodeId;
@@ -46,7 +46,7 @@ pub(crate) struct Shared {
     id: NodeId,
     pub credential: Credential,
     pub control: Control,
-    threads: Mutex<Option<(JoinHandle<()>, MapLink)>>,
+    threads: Mutex<Option<(Thread, MapLink)>>,
 }
 
 impl Client {
@@ -167,13 +167,9 @@ fn engine(
 }
 
 impl Shared {
-    fn spawn(
-        &self,
-        name: &str,
-        work: impl FnOnce(&Hub) + Send + 'static,
-    ) -> Result<JoinHandle<()>> {
+    fn spawn(&self, name: &str, work: impl FnOnce(&Hub) + Send + 'static) -> Result<Thread> {
         let hub = Arc::clone(&self.hub);
-        let thread = onecopy_process::thread::spawn(name, move || work(&hub));
+        let thread = thread::spawn(name, move || work(&hub));
         thread.map_err(Error::system("start a thread"))
     }
 
@@ -188,16 +184,10 @@ impl Shared {
         self.hub.close();
         let threads = self.threads.lock().take();
         // The background thread gets here itself if a task that it woke drops the last handle.
-        if let Some((background, _link)) = threads
-            && !is_this_thread(&background)
-        {
-            let _ = background.join();
+        if let Some((background, _link)) = threads {
+            background.join();
         }
     }
-}
-
-fn is_this_thread(handle: &JoinHandle<()>) -> bool {
-    handle.thread().id() == thread::current().id()
 }
 
 impl Drop for Shared {
@@ -205,7 +195,7 @@ impl Drop for Shared {
         if self.hub.is_inherited() {
             // Their drops would join threads that are not here, and hang the parent's sockets up.
             mem::forget((Arc::clone(&self.hub), self.threads.get_mut().take()));
-        } else if self.threads.get_mut().as_ref().is_some_and(|it| !is_this_thread(&it.0)) {
+        } else if self.threads.get_mut().as_ref().is_some_and(|it| !it.0.is_current()) {
             self.hub.finish_writes(LAST_WRITES);
         }
         self.close();

@@ -1,15 +1,88 @@
-//! Threads that leave signals to the application.
+//! Threads that leave signals to the application, and that a forked child can always start.
+//!
+//! The standard library's take a global lock as they begin and end, which a fork can leave held.
 
-use std::io;
-use std::mem::MaybeUninit;
-use std::thread::{Builder, JoinHandle};
+use std::ffi::{CString, c_int, c_void};
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::panic::{self, AssertUnwindSafe};
+use std::{io, ptr};
 
 /// A thread raises these itself, so no other could take them.
-const OWN_FAULTS: [libc::c_int; 6] =
+const OWN_FAULTS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGSYS, libc::SIGTRAP];
+/// The application's default may be far smaller.
+const MIN_STACK: usize = 2 << 20;
 
-/// Starts a thread on which no signal that is sent to the process is ever delivered.
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+type Work = (CString, Box<dyn FnOnce() + Send>);
+
+/// A thread, which runs on if this is dropped. A child must forget one that it inherits.
+pub struct Thread(libc::pthread_t);
+
+// SAFETY: any thread may join or detach another, and with some C libraries the id is a pointer.
+unsafe impl Send for Thread {}
+
+/// Starts a thread on which no signal that is sent to the process is ever delivered. The system
+/// shows a `name` of up to 15 bytes.
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
+    let work: *mut Work = Box::into_raw(Box::new((CString::new(name)?, Box::new(work))));
+    let (mut id, mut attributes, mut stack) = (MaybeUninit::uninit(), MaybeUninit::uninit(), 0);
+    let attributes = attributes.as_mut_ptr();
+    // SAFETY: the first call fills `attributes`. `run` takes the box over, and only if the thread
+    // starts, which also fills `id`.
+    unsafe {
+        libc::pthread_attr_init(attributes);
+        libc::pthread_attr_getstacksize(attributes, &raw mut stack);
+        libc::pthread_attr_setstacksize(attributes, stack.max(MIN_STACK));
+        let status =
+            without_signals(|| libc::pthread_create(id.as_mut_ptr(), attributes, run, work.cast()));
+        libc::pthread_attr_destroy(attributes);
+        match status {
+            0 => Ok(Thread(id.assume_init())),
+            errno => {
+                drop(Box::from_raw(work));
+                Err(io::Error::from_raw_os_error(errno))
+            }
+        }
+    }
+}
+
+impl Thread {
+    /// Whether it is the caller's own.
+    pub fn is_current(&self) -> bool {
+        // SAFETY: the id is valid until the thread is joined or detached.
+        unsafe { libc::pthread_equal(self.0, libc::pthread_self()) != 0 }
+    }
+
+    /// Waits for its end, unless it is the caller's own.
+    pub fn join(self) {
+        if !self.is_current() {
+            // SAFETY: it has been neither joined nor detached, and now never will be again.
+            unsafe { libc::pthread_join(ManuallyDrop::new(self).0, ptr::null_mut()) };
+        }
+    }
+}
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        // SAFETY: it has been neither joined nor detached.
+        unsafe { libc::pthread_detach(self.0) };
+    }
+}
+
+extern "C" fn run(work: *mut c_void) -> *mut c_void {
+    // SAFETY: `spawn` gave this box up, and the name ends in a zero.
+    let work = unsafe {
+        let (name, work) = *Box::from_raw(work.cast::<Work>());
+        libc::pthread_setname_np(libc::pthread_self(), name.as_ptr());
+        work
+    };
+    // The panic has been reported, and ends only this thread.
+    let _ = panic::catch_unwind(AssertUnwindSafe(work));
+    ptr::null_mut()
+}
+
+/// A thread that `start` makes inherits the mask, so there is no moment at which it lacks it.
+fn without_signals<T>(start: impl FnOnce() -> T) -> T {
     let (mut blocked, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
     // SAFETY: the first call fills `blocked`, and the last `before`. With these arguments none fails.
     unsafe {
@@ -19,9 +92,8 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Joi
         }
         libc::pthread_sigmask(libc::SIG_BLOCK, blocked.as_ptr(), before.as_mut_ptr());
     }
-    // It inherits the mask, so there is no moment at which it lacks it.
-    let thread = Builder::new().name(name.into()).spawn(work);
+    let started = start();
     // SAFETY: `before` was filled above.
-    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), std::ptr::null_mut()) };
-    thread
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), ptr::null_mut()) };
+    started
 }

@@ -1,12 +1,13 @@
 //! SQLite's five lock levels across nodes: waiting for them, and keeping them alive.
 
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use onecopy_client::Volume;
 use onecopy_net::clock;
 use onecopy_process::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
+use onecopy_process::thread::Thread;
 use onecopy_wire::Time;
 
 use crate::control::{Holder, Level};
@@ -41,7 +42,7 @@ struct State {
 
 pub struct Lock {
     shared: Arc<(Mutex<State>, Condvar)>,
-    keeper: Option<JoinHandle<()>>,
+    keeper: Option<Thread>,
 }
 
 impl Lock {
@@ -150,7 +151,7 @@ impl Drop for Lock {
     fn drop(&mut self) {
         self.shared.0.lock().usage = Use::Closed;
         self.shared.1.notify_one();
-        self.keeper.take().map(JoinHandle::join);
+        self.keeper.take().into_iter().for_each(Thread::join);
     }
 }
 
