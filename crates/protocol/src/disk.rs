@@ -104,6 +104,13 @@ pub struct Condition {
     pub is_unconfirmed: bool,
 }
 
+impl Condition {
+    /// See [`Cause::Disputed`].
+    pub fn is_disputed(self) -> bool {
+        self.flaw.is_some_and(|flaw| flaw.cause == Cause::Disputed)
+    }
+}
+
 /// A write of the last commit before a crash, whose bytes could not be read when the store opened.
 /// Nothing shows that the commit ever finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

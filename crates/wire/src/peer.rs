@@ -45,6 +45,8 @@ pub enum Supply<'a> {
     Confirmed(#[serde(borrow)] Option<Content<'a>>),
     /// Bytes that only a CRC vouches for.
     Unconfirmed(#[serde(borrow)] Content<'a>),
+    /// Its own bytes differed from another holder's, and nothing showed which were right.
+    Disputed,
     /// It has another version, or cannot read this one.
     Nothing,
 }

@@ -36,9 +36,7 @@ impl Mirror {
         let condition = cx.disk.condition(self.shard, addr);
         let comparison = match content {
             _ if cx.disk.version(self.shard, addr) != version => Comparison::Unknown,
-            _ if condition.flaw.is_some_and(|it| it.cause == Cause::Disputed) => {
-                Comparison::Differs
-            }
+            _ if condition.is_disputed() => Comparison::Differs,
             Some(it) if it.checksum == sample.checksum => Comparison::Same,
             Some(_) if !Guard::UnconfirmedIsCompared.holds() => Comparison::Same,
             Some(_) => Comparison::Differs,

@@ -9,6 +9,7 @@ use super::repair::{Bytes, Ended, Shortfall, Wanted};
 use super::shard::{Role, Shard};
 use super::shards::Shards;
 use crate::disk::{Cause, Flaw, Loaded};
+use crate::guard::Guard;
 
 impl Shards {
     pub(super) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
@@ -86,13 +87,27 @@ impl Shard {
                 }
                 self.walk_owed(cx);
             }
-            (_, Some(content)) => self.finish_load(cx, load, Ok(content)),
-            (_, None) => {
-                if !self.repairs.take_over(cx, &self.entry, load) {
+            (_, Some(content)) if !self.needs_comparing(cx, load) => {
+                self.finish_load(cx, load, Ok(content));
+            }
+            (_, content) => {
+                let unconfirmed = content.flatten().map(|content| content.checksum);
+                if !self.repairs.take_over(cx, &self.entry, load, unconfirmed) {
                     self.finish_load(cx, load, Err(Shortfall::NoAnswer));
                 }
             }
         }
+    }
+
+    /// Whether the bytes may be another page that passes the block's CRC, and someone could tell.
+    /// The scrub makes its own comparison.
+    fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
+        let (shard, mut sources) = (self.entry.shard, self.entry.sources_of(cx.host.me.server));
+        cx.disk.damage(shard).unconfirmed > 0
+            && cx.disk.condition(shard, load.addr).is_unconfirmed
+            && !matches!(load.purpose, Purpose::Scrub(_))
+            && sources.any(|id| cx.host.live_partner(id).is_some())
+            && Guard::UnconfirmedIsCompared.holds()
     }
 
     fn end_search(&mut self, cx: &mut Cx<'_>, ended: Option<Ended<'_>>) {

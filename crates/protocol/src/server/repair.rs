@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Record, Supply};
-use onecopy_wire::{BlockAddr, Content, ServerId, Time, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
 use super::device::{Load, Purpose};
 use super::host::Cx;
-use crate::disk::{Cause, Flaw, Loaded};
+use crate::disk::{Flaw, Loaded};
 use crate::guard::Guard;
 
 /// How often one search asks the others and reads its own disk again.
@@ -51,6 +51,8 @@ pub(super) type Ended<'a> = (SmallVec<[Load; 1]>, Bytes<'a>);
 #[derive(Default)]
 struct Search {
     loads: SmallVec<[Load; 1]>,
+    /// Of this disk's bytes, if they were read and only a CRC vouches for them.
+    unconfirmed: Option<Checksum>,
     rounds: u8,
     /// Those who have yet to answer in this round.
     asked: SmallVec<[ServerId; 4]>,
@@ -76,11 +78,20 @@ impl Repairs {
         (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
     }
 
-    /// Keeps a failed load until a search has ended. Says whether there was room.
-    pub fn take_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, load: Load) -> bool {
+    /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
+    /// there was room.
+    pub fn take_over(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        load: Load,
+        unconfirmed: Option<Checksum>,
+    ) -> bool {
         let has_room = self.searches.len() < MAX_SEARCHES;
         if has_room {
-            self.search(cx, entry, (load.addr, load.version)).loads.push(load);
+            let search = self.search(cx, entry, (load.addr, load.version));
+            search.loads.push(load);
+            search.unconfirmed = unconfirmed.or(search.unconfirmed);
         }
         has_room
     }
@@ -124,17 +135,27 @@ impl Repairs {
         wanted: Wanted,
         is_current: bool,
     ) -> Option<Ended<'a>> {
-        let flaw = cx.disk.condition(entry.shard, wanted.0).flaw;
-        let is_disputed = flaw.is_some_and(|flaw| flaw.cause == Cause::Disputed);
+        let (addr, version) = wanted;
+        if self.is_contradicted(cx, entry, wanted, supply) {
+            if !is_current {
+                return Some((self.searches.remove(&wanted)?.loads, Err(Shortfall::NoAnswer)));
+            }
+            cx.dispute(entry.shard, addr);
+        }
+        let condition = cx.disk.condition(entry.shard, addr);
         let bytes = match supply {
             Supply::Confirmed(content) => Some(content),
-            Supply::Unconfirmed(content) if !is_disputed => Some(Some(content)),
-            Supply::Unconfirmed(_) | Supply::Nothing => None,
+            Supply::Unconfirmed(_) if condition.is_disputed() => {
+                cx.tell_partner(sender, &PeerMessage::Supply(addr, version, Supply::Disputed));
+                None
+            }
+            Supply::Unconfirmed(content) => Some(Some(content)),
+            Supply::Disputed | Supply::Nothing => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
-            let is_owed = is_current && flaw.is_some() || !Guard::MendYieldsToWrite.holds();
+            let is_owed =
+                is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
             if is_owed && cx.disk.has_room() {
-                let (addr, version) = wanted;
                 tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block");
                 cx.apply(entry.shard, &Record::Copy { addr, version, content });
                 cx.host.counters.repairs += 1;
@@ -174,6 +195,26 @@ impl Repairs {
             None => Err(search.give_up(cx, entry, wanted.0, is_current)),
         };
         Some((self.searches.remove(&wanted)?.loads, bytes))
+    }
+
+    /// Whether this disk's copy is unconfirmed, and the answer shows that another differs from it.
+    fn is_contradicted(
+        &self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+        wanted: Wanted,
+        supply: Supply<'_>,
+    ) -> bool {
+        let own = self.searches.get(&wanted).and_then(|search| search.unconfirmed);
+        let differs = match supply {
+            Supply::Confirmed(Some(theirs)) | Supply::Unconfirmed(theirs) => {
+                own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
+            }
+            Supply::Disputed => true,
+            Supply::Confirmed(None) | Supply::Nothing => false,
+        };
+        let condition = cx.disk.condition(entry.shard, wanted.0);
+        differs && condition.is_unconfirmed && !condition.is_disputed()
     }
 
     fn search(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) -> &mut Search {

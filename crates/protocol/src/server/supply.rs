@@ -10,14 +10,16 @@ use crate::disk::Loaded;
 
 impl Cx<'_> {
     pub fn on_want(&mut self, entry: &ShardEntry, to: ServerId, addr: BlockAddr, version: Version) {
+        let condition = self.disk.condition(entry.shard, addr);
         // Coordinators that have forgotten a term give its versions to other bytes.
         if self.disk.version(entry.shard, addr) != version
             || self.disk.state(entry.shard).is_ahead_of(entry)
         {
             self.tell_partner(to, &PeerMessage::Supply(addr, version, Supply::Nothing));
+        } else if condition.is_disputed() {
+            self.tell_partner(to, &PeerMessage::Supply(addr, version, Supply::Disputed));
         } else if !self.host.device.is_swamped() {
-            let is_confirmed = !self.disk.condition(entry.shard, addr).is_unconfirmed;
-            let purpose = Purpose::Supply { to, is_confirmed };
+            let purpose = Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed };
             self.load(entry.shard, Load { addr, version, term: entry.term, purpose });
         }
     }

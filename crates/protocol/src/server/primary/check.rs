@@ -102,13 +102,6 @@ impl Primary {
         self.check.mirrored = Some(damage);
     }
 
-    /// Whether a move must wait. Its copies would be taken as confirmed.
-    pub(super) fn awaits_comparison(&self, cx: &Cx<'_>) -> bool {
-        !self.check.has_compared
-            && self.has_mirror(cx)
-            && cx.disk.damage(self.shard).unconfirmed > 0
-    }
-
     /// Takes as many steps of a pass as the budget allows.
     pub(super) fn pump_check(&mut self, cx: &mut Cx<'_>) {
         let has_mirror = self.has_mirror(cx);

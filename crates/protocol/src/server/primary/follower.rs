@@ -138,7 +138,6 @@ impl Primary {
                 && cx.host.partners[&peer].can_take_resync()
                 && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
                 && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
-                && !self.awaits_comparison(cx)
                 && let Some(member) = cx.host.live_partner(peer)
             {
                 self.begin_resync(cx, entry, member);
