@@ -40,6 +40,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The disk of server {{ $labels.server }} has stopped answering.
+      - alert: OnecopyFilesGone
+        expr: onecopy_files_gone == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The files of server {{ $labels.server }} have gone. Leave it running, and start its partners.
+      - alert: OnecopyMapRefused
+        expr: onecopy_map_refused == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Server {{ $labels.server }} refuses the coordinators' map, so it cannot fail over.
       - alert: OnecopyUnprotected
         expr: max(onecopy_unprotected_shards) > 0
         for: 5m

@@ -105,6 +105,16 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
         ("database_nodes", "Database nodes that are connected", nodes),
         ("disk_full", "Whether its disk has no room for writes", status.disk_full.into()),
         ("disk_hung", "Whether its disk has stopped answering", status.disk_hung.into()),
+        (
+            "files_gone",
+            "Whether its files were deleted or unmounted",
+            status.files_gone.is_some().into(),
+        ),
+        (
+            "map_refused",
+            "Whether it refuses the coordinators' map",
+            status.refused_map.is_some().into(),
+        ),
     ] {
         metrics.gauge(name, help, level);
     }
