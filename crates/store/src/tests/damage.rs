@@ -151,6 +151,39 @@ fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed
 }
 
 #[test]
+fn a_torn_write_names_the_version_that_it_replaced_even_if_its_commit_ends_a_sweep() {
+    let medium = Medium::of(Image::default());
+    let (mut driver, addr) = (Driver::on(&medium), block(0));
+    while medium.image().newest_head().start.offset == 0 {
+        driver.write([0]);
+    }
+    let (mut image, version) = (medium.image(), driver.model.blocks[&addr].0);
+    image.unreadable.extend(image.slots_of(Target::Block(addr)));
+    let torn = Medium::of(image).open().unwrap().torn(addr.shard(SHARDS));
+    assert_eq!(torn, [Torn { addr, version, replaced: Version(version.0 - 1) }]);
+}
+
+/// A torn commit leaves a page that follows the one before it, in the slots of the page that later does.
+#[test]
+fn the_page_of_a_torn_commit_does_not_pass_for_one_whose_write_was_lost() {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    (0..300).for_each(|number| driver.set(block(number), false));
+    driver.wait();
+    let (torn, slots) = (medium.image(), medium.image().pages().remove(0));
+
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    // Entries of the same lengths, so that they decode as well.
+    (0..300).for_each(|number| driver.set(block(number ^ 1), false));
+    driver.idle();
+    let mut image = medium.image();
+    assert_eq!(image.pages()[0], slots);
+    *image.bytes(slots[0]) = (*torn.durable[&slots[0]]).clone();
+    assert_eq!(damaged_blocks(image, &driver.model), 0);
+}
+
+#[test]
 fn damage_is_no_torn_tail_once_another_commit_or_a_quiet_moment_has_followed() {
     let sequels: [fn(&mut Driver); 2] = [|driver| driver.write([1]), Driver::idle];
     for (sequel, writes) in sequels.into_iter().flat_map(|sequel| [(sequel, 1), (sequel, 2)]) {

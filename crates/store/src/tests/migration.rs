@@ -59,6 +59,19 @@ fn a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attemp
     }
 }
 
+/// A block that moves into the slot of a torn one may have the same CRC, and make its commit whole.
+#[test]
+fn the_head_of_a_torn_commit_is_gone_before_any_free_slot_is_written() {
+    let mut image = sample::killed();
+    image.bytes(written_last(&image).1).0[0] ^= 1;
+    let medium = Medium::of(image);
+    medium.take_steps();
+    medium.open().unwrap();
+    let steps = medium.take_steps();
+    let first = steps.iter().find(|it| it.unsynced.iter().any(|write| write.0 > 1)).unwrap();
+    assert!(first.durable[&0].0 == first.durable[&1].0);
+}
+
 #[test]
 fn rot_stays_rot_even_in_a_block_that_has_to_move() {
     let (mut image, model) = (sample::killed(), sample::model(KILLED_CHANGES));
@@ -178,10 +191,10 @@ fn it_needs_only_a_few_free_slots_and_without_them_leaves_format_1() {
 
 #[test]
 fn tiers_stay_paired_and_their_blocks_stay_unconfirmed_as_they_move() {
-    let (dir, model) = (sample::extract(), sample::model(TIERS_CHANGES));
+    let (dir, model) = (sample::tiers(), sample::model(TIERS_CHANGES));
     let blocks = Vec::from_iter(with_bytes(&model));
     for confirmed in [0, 0, blocks.len() / 2, blocks.len()] {
-        let mut rig = Rig::open(&dir.path().join("tiers"), model.clone(), 1 << 20);
+        let mut rig = Rig::open(dir.path(), model.clone(), 1 << 20);
         for &(addr, seed) in &blocks[..confirmed] {
             rig.tiers.confirm(addr.shard(SHARDS), addr, checksum(&bytes(seed)));
         }

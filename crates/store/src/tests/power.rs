@@ -125,6 +125,21 @@ fn a_block_that_is_never_published_outlives_a_sweep() {
 }
 
 #[test]
+fn a_slot_that_its_own_commit_gave_up_is_kept_until_the_next_is_durable() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let mut driver = Driver::on(&medium);
+    driver.write([0, 0]);
+    driver.poll(Duration::ZERO);
+    driver.set(block(1), true);
+    let allowed = Allowed::of(&driver);
+    medium.take_steps();
+    driver.wait();
+    let step = medium.take_steps().remove(0);
+    let image = step.cut(&mut rng, |at| if at == 0 { 1.0 } else { 0.0 });
+    allowed.check(&image, &mut rng);
+}
+
+#[test]
 fn a_head_without_its_block_does_not_show_the_slots_last_tenant() {
     let medium = Medium::of(Image::default());
     let mut driver = Driver::on(&medium);

@@ -1,16 +1,19 @@
 //! Files that release 0.2.0's store wrote, and what they hold.
 //!
 //! `killed` took the first 2,400 changes of [`history`], four to a commit, and its last is not
-//! sealed. `tiers` took 1,457, with 32 blocks of flash, and was closed.
+//! sealed. `flash` and `disk` took 1,457, with 32 blocks of flash, and were closed.
 
-use std::process::Command;
+use std::fs;
+use std::io::Read;
 
+use lzma_rust2::XzReader;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ShardId, Version, VolumeId};
 use tempfile::TempDir;
 
 use super::medium::Image;
 use super::model::{Change, Model, PLAIN};
-use crate::device::{Buffer, Slot};
+use crate::DISK_DIR;
+use crate::device::{Buffer, FILE_NAME, Slot};
 
 pub const KILLED_CHANGES: u64 = 2400;
 pub const TIERS_CHANGES: u64 = 1457;
@@ -35,17 +38,25 @@ pub fn model(changes: u64) -> Model {
     model.migrated()
 }
 
-/// A directory with both samples.
-pub fn extract() -> TempDir {
+/// In this process: a child would hold the locks of other tests' stores until it runs its program.
+fn unpack(packed: &[u8]) -> Vec<u8> {
+    let mut file = Vec::new();
+    XzReader::new(packed, false).read_to_end(&mut file).unwrap();
+    file
+}
+
+pub fn tiers() -> TempDir {
     let [_, dir] = super::directories();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/samples/format-1.tar.gz");
-    let arguments = ["--extract", "--no-same-owner", "--file", archive];
-    assert!(Command::new("tar").current_dir(&dir).args(arguments).status().unwrap().success());
+    let disk = dir.path().join(DISK_DIR);
+    fs::create_dir(&disk).unwrap();
+    fs::write(dir.path().join(FILE_NAME), unpack(include_bytes!("samples/format-1-flash.xz")))
+        .unwrap();
+    fs::write(disk.join(FILE_NAME), unpack(include_bytes!("samples/format-1-disk.xz"))).unwrap();
     dir
 }
 
 pub fn killed() -> Image {
-    let file = std::fs::read(extract().path().join("killed/blocks")).unwrap();
+    let file = unpack(include_bytes!("samples/format-1-killed.xz"));
     let (slots, _) = file.as_chunks::<BLOCK_SIZE>();
     Image::of(slots.iter().copied().map(Buffer), slots.len() as Slot)
 }
