@@ -1,0 +1,96 @@
+# Late writes
+
+## The problem
+
+A write that a dead node left in a socket could land after its successor's. With 0.2.0 we froze both servers, had a
+gateway send 96 writes, killed and reaped it, and wrote the same blocks through another. In five rounds, 256 of the 480
+acknowledged writes were overwritten. An NBD client that sent 32 MiB and hung up undid its successor's write 6 times of 6.
+Both counts are now 0.
+
+No check had seen it, because it is linearizable: a write without an answer may take effect at any time. It still corrupts
+a file system or a restarted database. And the message of "outcome unknown" told the caller to read the block, which
+proved nothing on any other node.
+
+## The options
+
+Only the last was built.
+
+| way | why not |
+|---|---|
+| The successor has the old node barred, as Ceph does | It must know whom to bar, and remember to. It does nothing for a write that a live node gave up. |
+| A deadline in each write | The successor would have to wait it out, and it needs clocks that agree. |
+| Ask the sender about every write | A round trip for each. |
+| Make every write conditional on a version | A read before each blind write, and a hot row starves the slow. |
+| **Ask only if a rival has arrived since the sender last heard from the server** | |
+
+The argument is short. The logical time in a write was heard before its node died. A rival that began after the death arrives
+after that time. If the write arrives first, it keeps its place. If it arrives second, it is challenged, and the answer would
+have to be sent after the death.
+
+## What changed from the plan
+
+**A connection is the join.** The plan had a new node join each shard, and wait for the shard's earlier writes. We went
+through three forms of that on paper. A request of its own costs the first read of each shard a round trip. A message sent ahead
+hides `NotPrimary` and `DiskBehind` from a reader that waits for it. A flag on the read makes it wait for writes of other blocks,
+which may be stuck behind a frozen holder for a lease. But every connection of a restarted program is younger than the death. So the hello
+is the rival, and a read waits only for a write of its own block that is older than its connection. The node keeps no state for it.
+
+That also made a node's own reads final after "outcome unknown". Either the write is still in flight on the same connection, and
+the read queues behind it, or the connection or the term is new.
+
+**One clock for a server, not for a shard.** Any reply then refreshes all the shards that the server leads. Rivals are named
+by connection and not by node, so a node with several endpoints, or with pipelined writes, needs no new rule.
+
+**Versions would not do as the time.** They are free, since every read carries one. But a held write, a settle and a discard
+of an unwritten block have none, and an index that forgets discarded blocks would have to keep theirs. So a primary remembers
+the last writes of 4,096 to 8,192 blocks, and takes all older ones as rivals of every block. It leaves out the sender's own there too,
+or a deep queue from one node would challenge itself.
+
+**Quiet nodes are told the time.** A node with nothing cached renews nothing, so its first write after any change would have been
+challenged. That message must not count as an answer: a node whose packets no longer reach the server would never dial again.
+
+**A conflict is no rival.** It changes nothing. Counting it would have had the losers of a `write_if` race challenge the winner.
+
+**A settle is an ordinary request on one block of each shard.** It inherits retries, deadlines, rights and every refusal.
+
+**Trim had a hole of its own.** The gateway skips blocks that read as zeros, so nothing reached the server that a dead client's
+write could have met. Each trim now settles its shards before it looks.
+
+## Wrong guesses
+
+- A settle answered with its block's version even if the volume was deleted while it waited, and so showed a written block as
+  unwritten. The simulator found that in its first 1,000 seeds with moves.
+- One or two of the gateway tests failed in most parallel runs, with the gateway vouching for a client that had closed its socket.
+  It had not: another test was between `fork` and `exec`, and held it open. With `shutdown` in place of `close`, 12 runs of 12 passed.
+- Two guard tests passed with their guards off. In one the overtaking write was itself challenged, and in the other the
+  late write was overwritten before anyone read it.
+
+## What it costs
+
+The commit before against the commit with it, in the optimised dev profile: two servers on tmpfs, 25 alternating runs on a
+32-core machine with a load of 20 to 30. Medians, with the quartiles.
+
+| | before | after | round trips added |
+|---|--:|--:|--:|
+| a write with no rival, µs | 51 (47 to 59) | 48 (45 to 53) | 0 |
+| 4,096 of them at once, thousands a second | 87 (79 to 96) | 86 (80 to 93) | 0 |
+| two nodes write one block in turn without reading it, µs | 80 (78 to 87) | 89 (82 to 95) | 1, beside the recall |
+| four nodes write one block flat out, thousands a second | 34 (31 to 40) | 28 (23 to 31) | 1 at most |
+| the same, the slowest node's writes over the fastest's | 0.98 | 0.94 | |
+| four nodes read it and `write_if`, thousands that win a second | 9.9 (8.6 to 10.9) | 9.7 (7.9 to 10.8) | 0 |
+| connect, open a volume and read a block, ms | 5.3 (5.0 to 7.8) | 5.6 (5.2 to 7.4) | 0 |
+
+A start also costs each other node a challenge for the writes that it sends to a server before it next hears from it.
+
+## Receipts
+
+A restored node uses its write numbers again, and a server took such a write for a retry. A first attempt is now never looked up,
+and a receipt holds a 64-bit fingerprint of the block, the bytes and the condition. Checking a receipt against the block instead
+would have needed no new field, but says nothing once the block has been written again. Receipts must fit one frame, so a shard keeps 24,576 where it kept 32,768.
+
+## Left as it is
+
+- A frozen node is not dead. If it wakes before its write's timeout, its caller still waits, and the write may land on a later one.
+  Only an attachment shuts out a node that lives.
+- A dropped future's write runs to its end, as programs rely on.
+- A node whose answers take over a lease can starve on a hot row. It cannot hold a lease either.
