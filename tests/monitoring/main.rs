@@ -157,3 +157,12 @@ fn bad_and_idle_callers_get_a_refusal_and_keep_nobody_out_for_long() {
     let _idle = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
     eventually("it answers again", || answers(address, "/livez?verbose", 200));
 }
+
+/// Damages a block on both of two servers, and lets them find out.
+fn lose_block(cluster: &TestCluster, volume: &onecopy_client::Volume, block: u64) {
+    let addr = onecopy_wire::BlockAddr::new(volume.id(), block);
+    for id in 0..2 {
+        assert!(onecopy_store::damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    }
+    assert!(volume.read(block).is_err());
+}

@@ -1,5 +1,6 @@
 //! The alert rules and the dashboard's queries, in a real Prometheus that scrapes a real cluster.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 
@@ -9,7 +10,7 @@ use onecopy_launch::{Port, Process, Role, spawn_tied};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
-use crate::{get, require_token, targets};
+use crate::{get, lose_block, require_token, targets};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/monitoring/alerts.yml");
 
@@ -114,4 +115,39 @@ fn every_panel_has_figures_and_alerts_follow_faults() {
     }
     [0, 1].into_iter().for_each(|id| cluster.kill(Role::Coordinator(id)));
     ["NoLeader", "NotReady"].into_iter().for_each(|alert| prometheus.expect(alert));
+}
+
+#[test]
+#[ignore = "needs prometheus"]
+fn alerts_follow_damage() {
+    let mut cluster = TestCluster::start(2);
+    let prometheus = Prometheus::start(&mut cluster);
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 1, Placement::Uncached);
+    eventually("both are scraped", || {
+        prometheus.has_a_number_for("count(onecopy_repairs_total) == 2")
+    });
+    let expect_only = |expected: &[&str]| {
+        eventually(&format!("the alerts are {expected:?}"), || {
+            let raised = BTreeSet::from_iter(prometheus.alerts());
+            raised == expected.iter().map(|it| format!("Onecopy{it}")).collect()
+        });
+    };
+    expect_only(&[]);
+
+    lose_block(&cluster, &volume, 7);
+    expect_only(&["BlocksLost", "DiskErrors", "NotReady", "RepairsStalled"]);
+    assert!(prometheus.has_a_number_for("sum(onecopy_lost_blocks) == 1"));
+    fill(&volume, 7..8, 1, Placement::Uncached);
+    expect_only(&["DiskErrors"]);
+
+    if cfg!(debug_assertions) {
+        let fault = cluster.data_dir(server(0)).join("fault");
+        fs::write(&fault, "fail-reads 100").unwrap();
+        assert_holds(&volume, 0..1024, 1);
+        ["DiskFailing", "DamagedBlocks"].into_iter().for_each(|alert| prometheus.expect(alert));
+        fs::remove_file(&fault).unwrap();
+        expect_only(&["DamagedBlocks", "DiskErrors"]);
+    }
 }

@@ -12,6 +12,7 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{Winsize, tcsetwinsize};
 
 use crate::common::{BINARY, TestCluster, eventually, fill, server};
+use crate::lose_block;
 
 #[test]
 fn it_shows_a_hot_block_and_a_failure_at_any_size_and_restores_the_terminal() {
@@ -49,6 +50,11 @@ fn it_shows_a_hot_block_and_a_failure_at_any_size_and_restores_the_terminal() {
         volume.read_many([4242; 500]).unwrap();
         shows("4242 ledger") && shows("HEALTHY")
     });
+    fill(&volume, 7..8, 1, Placement::Uncached);
+    lose_block(&cluster, &volume, 7);
+    eventually("the damage shows", || shows("DEGRADED: 1 block lost") && shows("blocks-lost"));
+    volume.discard(7).unwrap();
+    eventually("it has gone", || shows("HEALTHY"));
     cluster.kill(server(1));
     eventually("the failure shows", || shows("DEGRADED") && shows("1 down"));
     for (rows, columns) in [(1, 8), (5, 20), (14, 50)] {

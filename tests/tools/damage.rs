@@ -1,0 +1,128 @@
+//! Every tool knows of a disk that fails its reads, and of a block that is lost on both disks.
+
+use std::fs;
+
+use onecopy_client::{Error, Failure};
+use onecopy_cluster::Control;
+use onecopy_store::damage_block;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr};
+use serde_json::{Value, json};
+
+use crate::common::{TestCluster, assert_holds, eventually, pattern, server};
+use crate::{WRITTEN, assert_fails, filled, image};
+
+fn warnings(status: &Value) -> Vec<&str> {
+    status["warnings"].as_array().unwrap().iter().map(|it| it["code"].as_str().unwrap()).collect()
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_disk_that_fails_every_read_is_no_copy_until_it_reads_again() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    let fault = cluster.data_dir(server(0)).join("fault");
+    fs::write(&fault, "fail-reads 100").unwrap();
+    eventually("the status knows", || {
+        assert_holds(&volume, WRITTEN, 0);
+        cluster.onecopy("status").json()["damage"]["failing_disks"] == json!([0])
+    });
+
+    let status = cluster.onecopy("status").json();
+    assert_eq!((&status["healthy"], &status["verdict"]), (&json!(false), &json!("degraded")));
+    assert!(
+        status["servers"][0]["state"] == "disk-failing"
+            && warnings(&status).contains(&"disk-failing")
+    );
+    assert!(cluster.onecopy("status --wait 0").fails("not healthy").contains("fail on server 0"));
+    assert!(cluster.onecopy("ok-to-stop 1").fails("do not stop").starts_with("NO"));
+    assert!(cluster.onecopy("audit").fails("damage").starts_with("FAILED"));
+    assert_eq!(cluster.onecopy("lost-blocks").json()["volumes"], json!([]));
+    cluster.onecopy("ok-to-stop 0").ok();
+
+    fs::remove_file(fault).unwrap();
+    cluster.settle();
+    assert_eq!(warnings(&cluster.onecopy("status").json()), ["disk-errors"]);
+    cluster.onecopy("audit").ok();
+    cluster.onecopy("ok-to-stop 1").ok();
+    cluster.kill(server(1));
+    assert_holds(&volume, WRITTEN, 0);
+}
+
+#[test]
+fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
+    const LOST: [u64; 4] = [0, 700, 701, 2047];
+    let mut cluster = TestCluster::start(2);
+    cluster.onecopy("volume create other --size 1MiB").ok();
+    let volume = filled(&cluster);
+    for (block, id) in LOST.into_iter().flat_map(|block| [(block, 0), (block, 1)]) {
+        let addr = BlockAddr::new(volume.id(), block);
+        assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    }
+    let path = cluster.dir().join("image");
+    cluster.onecopy("volume export db").arg(&path).fails("--salvage");
+    assert!(!path.exists());
+
+    let salvage = cluster.onecopy("volume export db --salvage --json").arg(&path).output();
+    assert_fails(&salvage, "not whole");
+    assert_eq!(
+        serde_json::from_slice::<Value>(&salvage.stdout).unwrap()["lost_blocks"],
+        json!(LOST)
+    );
+    let mut expected = image(WRITTEN, 0);
+    expected.resize(32 << 20, 0);
+    LOST.iter().for_each(|&it| expected[it as usize * BLOCK_SIZE..][..BLOCK_SIZE].fill(0));
+    assert!(fs::read(&path).unwrap() == expected);
+
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.stop();
+            cluster.start_all().unwrap();
+            eventually("it serves", || volume.scan(1).is_ok());
+        }
+        eventually("all are known", || {
+            let status = onecopy_inspect::status(cluster.file());
+            status.shards.unprotected.is_empty() && status.damage.lost_blocks == 4
+        });
+        let status = cluster.onecopy("status").json();
+        assert!(status["healthy"] == false && warnings(&status).contains(&"blocks-lost"));
+        assert_eq!(cluster.onecopy("lost-blocks").ok(), "db has lost 4 blocks: 0, 700-701, 2047\n");
+        assert!(cluster.onecopy("audit").fails("damage").contains("4 blocks lost"));
+        cluster.onecopy("ok-to-stop 1").fails("do not stop");
+        assert!(matches!(volume.read(700), Err(Error::Failed { cause: Failure::Corrupt, .. })));
+    }
+
+    // The runbook's ways out.
+    cluster.onecopy("write db 0").stdin(&pattern(0, 0)).ok();
+    volume.discard(700).unwrap();
+    let listed = json!([{ "name": "db", "id": volume.id(), "lost_blocks": [701, 2047] }]);
+    eventually("two are left", || cluster.onecopy("lost-blocks").json()["volumes"] == listed);
+    cluster.onecopy("volume delete db").ok();
+    cluster.settle();
+    cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn a_lost_block_that_has_moved_is_not_exported_as_zeros_and_keeps_the_drained_disk() {
+    let mut cluster = TestCluster::start(3);
+    let volume = filled(&cluster);
+    let addr = BlockAddr::new(volume.id(), 700);
+    let home = Control::new(cluster.file()).map().unwrap().locate(addr).home.map(|it| it.0);
+    for id in home {
+        assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    }
+    cluster.onecopy(&format!("drain {} --wait", home[0])).fails("erase no directory");
+    cluster.onecopy(&format!("ok-to-stop {}", home[0])).fails("do not stop");
+    assert_eq!(cluster.onecopy("lost-blocks").ok(), "db has lost 1 block: 700\n");
+
+    // Only the server that never had its bytes is left to ask.
+    cluster.kill(server(home[1]));
+    cluster.onecopy("volume export db -").fails("block 700");
+    let salvage = cluster.onecopy("volume export db - --salvage").output();
+    assert_fails(&salvage, "lost blocks: 700");
+    assert_eq!(salvage.stdout.len(), 32 << 20);
+
+    cluster.restart(server(home[1])).unwrap();
+    volume.write(700, &pattern(700, 0)).unwrap();
+    let drain = || cluster.onecopy(&format!("drain {} --wait", home[0])).output();
+    eventually("the disk is no longer needed", || drain().status.success());
+}
