@@ -60,6 +60,28 @@ fn every_promise_holds_while_servers_and_coordinators_are_added_and_replaced() {
     assert_eq!(report["resumptions"].as_array().unwrap().len(), 7);
 }
 
+#[test]
+fn every_promise_holds_through_an_operators_accidents() {
+    let kinds = "delete-directory,delete-leader-directory,replace-directory,\
+                 replace-leader-directory,unmounted-host,unmounted-cluster,clone-server";
+    let line =
+        format!("chaos --kinds {kinds} --seed 1 --servers 3 --size 24MiB {LIGHT_LOAD} --dir");
+    let report = Onecopy::new(&line).arg(scratch().path()).json();
+    assert_eq!(report["resumptions"].as_array().unwrap().len(), 7);
+}
+
+#[test]
+fn no_block_is_lost_and_all_damage_is_mended_while_shards_move() {
+    let kinds = "damage,damage-in-drain,damage-in-own-drain,damage-in-growth";
+    let line =
+        format!("chaos --kinds {kinds} --seed 1 --servers 3 --size 24MiB {LIGHT_LOAD} --dir");
+    let report = Onecopy::new(&line).arg(scratch().path()).json();
+    let mut verdicts = report["verdicts"].as_array().unwrap().iter();
+    let mended = verdicts.find(|it| it["promise"] == "all damage mended").unwrap();
+    let examined = mended["examined"].as_str().unwrap();
+    assert!(!examined.contains(" 0 "), "some kind of thing was never damaged: {examined}");
+}
+
 /// Returns once the recording has begun.
 fn record(cluster: &TestCluster, dir: &Path, flags: &str) -> Child {
     let line = format!("chaos record --volume new --duration 5m {LIGHT_LOAD} {flags} --dir");

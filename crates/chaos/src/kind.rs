@@ -95,6 +95,14 @@ pub enum Kind {
     EmptyDiskInChange,
     /// Spoil blocks on a server's disk, and wait for the scrub
     Rot,
+    /// Damage blocks, heads and journal pages in a running server's file
+    Damage,
+    /// The same, while another server is drained
+    DamageInDrain,
+    /// The same, while that server is drained
+    DamageInOwnDrain,
+    /// The same, while a new server is added and that one is drained for good
+    DamageInGrowth,
     /// Hang a server's disk (debug builds only)
     DiskHang,
     /// Fail a server's fsync (debug builds only)
@@ -117,7 +125,14 @@ impl Kind {
 
     /// Whether it needs a third server.
     pub fn moves_shards(self) -> bool {
-        matches!(self, Self::Drain | Self::KillInMove | Self::StayAway)
+        use Kind::*;
+        matches!(self, Drain | KillInMove | StayAway | DamageInDrain | DamageInOwnDrain)
+    }
+
+    /// Whether it leaves damage in a file, which the cluster must mend.
+    pub fn damages(self) -> bool {
+        use Kind::*;
+        matches!(self, Rot | Damage | DamageInDrain | DamageInOwnDrain | DamageInGrowth)
     }
 
     pub fn needs_proxies(self) -> bool {

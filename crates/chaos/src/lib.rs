@@ -5,6 +5,7 @@
 //! the faults and their targets, but not the timing of real processes.
 
 mod clock_sync;
+mod damage;
 mod inject;
 mod kind;
 mod load;

@@ -9,6 +9,7 @@ use onecopy_net::clock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::damage::Damage;
 use crate::inject::Injection;
 use crate::kind::Kind;
 use crate::node_process::NodeProcess;
@@ -59,6 +60,7 @@ pub fn run(options: &LocalOptions) -> Result<Report> {
     let mut report = checked.with_context(|| recovery.to_string())?;
     run.audits.examined = format!("{} scans of every cache and of both mirrors", run.audited);
     report.verdicts.extend([run.audits, recovery].into_iter().chain(steadiness));
+    report.verdicts.extend(run.stage.damage.take().into_iter().flat_map(Damage::verdicts));
     if report.passed() {
         run.stage.clear()?;
     }
@@ -80,6 +82,9 @@ impl Run<'_> {
             let fault = Injection::plan(&mut self.stage, kind, self.options, &mut rng).perform();
             let fault = fault.with_context(|| format!("during {name}"))?;
             let name = format!("{name} ({})", fault.target);
+            if let Some(damage) = self.stage.damage.as_mut().filter(|_| kind.damages()) {
+                damage.check(&self.stage.cluster, &name)?;
+            }
             self.stage.settle().with_context(|| format!("after {name}"))?;
             let (lasted, healed) = (fault.end - fault.start, clock::now() - fault.end);
             eprintln!("{name}: lasted {lasted:.1?}, healed in {healed:.1?}");
@@ -119,7 +124,8 @@ impl Run<'_> {
         let audit = onecopy_inspect::audit(self.stage.cluster.file());
         self.audited += usize::from(audit.unreachable.is_empty());
         if audit.found_damage() {
-            self.audits.violated(|| format!("after {after}:\n  {}", audit.findings.join("\n  ")));
+            self.audits
+                .violated(|| format!("after {after}, {audit}:\n  {}", audit.findings.join("\n  ")));
         }
         let missed = audit.unreachable.first().map(|it| format!("{}: {}", it.node, it.cause));
         self.audits.not_checked = missed.map(|it| format!("the last audit missed {it}"));

@@ -115,7 +115,7 @@ impl Stage {
 }
 
 /// Tries again for as long as a cluster may take to settle.
-fn persist<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+pub fn persist<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
     let started = Instant::now();
     loop {
         match attempt() {

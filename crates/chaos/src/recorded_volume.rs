@@ -119,7 +119,7 @@ pub fn value_in(volume: &Volume, block: u64, page: &Page) -> Option<Value> {
 
 /// Most pages end in their own CRC-32C, as many engines' do. All of those have one CRC-32C, so
 /// anything that told blocks apart by it would confuse them.
-fn bytes_of(stamp: Stamp) -> Block {
+pub fn bytes_of(stamp: Stamp) -> Block {
     let mut bytes = ZERO_BLOCK;
     stamp.fill(&mut bytes);
     if !stamp.write.is_multiple_of(4) {

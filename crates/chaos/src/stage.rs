@@ -12,6 +12,7 @@ use onecopy_net::{clock, copy_log};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::process::Signal;
 
+use crate::damage::Damage;
 use crate::kind::Kind;
 use crate::load::Load;
 use crate::network::{Network, Party};
@@ -34,6 +35,8 @@ pub struct Stage {
     pub leader: Role,
     /// For a node that reaches the cluster directly.
     pub direct: Task,
+    /// In a run that has kinds which damage files.
+    pub damage: Option<Damage>,
     /// No server or coordinator has had a higher one.
     pub highest_id: u32,
     /// Whether the members have changed since some process started.
@@ -61,6 +64,9 @@ impl Stage {
         cluster.start_all()?;
         let leader = settle(&mut cluster)?;
         let direct = create_volume(&cluster, dir, options)?;
+        let at_rest = options.size()? / 2 / BLOCK_SIZE as u64;
+        let damages = kinds.iter().any(|kind| kind.damages());
+        let damage = damages.then(|| Damage::prepare(cluster.file(), at_rest)).transpose()?;
         let node = |party: Party| {
             let (name, cluster_file) = (party.to_string(), network.save_view(&file, party)?);
             NodeProcess::start(Task { name, cluster_file, ..direct.clone() })
@@ -75,6 +81,7 @@ impl Stage {
             recorder,
             leader,
             direct,
+            damage,
             highest_id,
             has_old_files: false,
         })

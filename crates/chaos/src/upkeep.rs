@@ -20,7 +20,7 @@ pub fn hastened(file: &ClusterFile, kinds: &[Kind]) -> ClusterFile {
     if kinds.contains(&Kind::StayAway) {
         file.remirror_after = Duration::from_secs(8);
     }
-    if kinds.contains(&Kind::Rot) {
+    if kinds.iter().any(|kind| kind.damages()) {
         file.scrub_period = Duration::from_secs(3);
     }
     file

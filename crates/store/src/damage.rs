@@ -60,13 +60,14 @@ pub struct Findings {
     pub bookkeeping: u64,
 }
 
-/// For tests: reads all of a store that is stopped or paused, and changes nothing.
+/// For tests: reads all of a store, and changes nothing. If it is in use, damage that was there at
+/// the call and lasts is always found, and now and then some that is none.
 pub fn find_damage(dir: &Path) -> Result<Findings, StoreError> {
     with_device(dir, |device| findings(device))
 }
 
 pub(crate) fn findings(device: &dyn Device) -> Result<Findings, Unusable> {
-    let (catalog, bookkeeping) = match read_heads(device)? {
+    let (before, bookkeeping) = match read_heads(device)? {
         Found::Format1(heads) => (heads.contents(device)?.catalog, 0),
         Found::Current(heads) => {
             let Recovered { head, pages, catalog, .. } = Recovered::read(device, &heads)?;
@@ -77,9 +78,13 @@ pub(crate) fn findings(device: &dyn Device) -> Result<Findings, Unusable> {
     };
     let is_intact =
         |it: Location| load(device, it.slot).is_ok_and(|bytes| it.sum.matches(&bytes.0));
-    let damaged = (catalog.index.blocks())
+    let damaged = (before.index.blocks())
         .filter(|(_, _, place)| place.is_hole() || !place.location().is_none_or(is_intact));
-    Ok(Findings { blocks: damaged.map(|(_, addr, _)| addr).collect(), bookkeeping })
+    let mut damaged = Vec::from_iter(damaged);
+    // The slot of a block that was overwritten meanwhile may be another's by now.
+    let after = catalog(device)?;
+    damaged.retain(|&(shard, addr, place)| after.index.get(shard, addr).version == place.version);
+    Ok(Findings { blocks: damaged.into_iter().map(|(_, addr, _)| addr).collect(), bookkeeping })
 }
 
 /// For tests: flips bits in the stored bytes of a block. Says whether the block has any.

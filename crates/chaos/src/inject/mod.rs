@@ -2,6 +2,7 @@
 
 mod accidents;
 mod changes;
+mod damage;
 
 use std::fs;
 use std::thread::sleep;
@@ -116,6 +117,14 @@ impl<'a> Injection<'a> {
                 self.replace_leader(|it| it.empty_member(without(&coordinators, &[leader])[0]))
             }
             Kind::Rot => self.stage.rot(self.id()),
+            Kind::Damage => self.damage_during(|_| Ok(())),
+            Kind::DamageInDrain => self.damage_during(|it| {
+                let Party::Cluster(other) = without(&servers, &[server])[0] else { unreachable!() };
+                it.server = other;
+                it.drain(&[])
+            }),
+            Kind::DamageInOwnDrain => self.damage_during(|it| it.drain(&[])),
+            Kind::DamageInGrowth => self.damage_during(Self::add_server),
             Kind::DiskHang => self.break_disk("hang"),
             Kind::DiskFailSync => self.break_disk("fail-sync"),
             Kind::DiskFull => self.break_disk("full"),
