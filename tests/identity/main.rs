@@ -3,7 +3,11 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod last_term;
+mod nodes;
 mod servers;
+#[path = "../server/wire.rs"]
+#[allow(dead_code, reason = "these tests use a part of it")]
+mod wire;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;

@@ -53,7 +53,7 @@ impl Wire {
         let mut wire = Self::greet(file, server, caller);
         match wire.receive() {
             Greeting::Welcome(member) => assert_eq!(member.server, server),
-            Greeting::Refused(reason) => panic!("refused: {reason}"),
+            refusal => panic!("{refusal:?}"),
         }
         wire
     }

@@ -65,7 +65,7 @@ impl From<Error> for Fault {
             Error::Attached(_) => Status::Attached,
             Error::Superseded => Status::Superseded,
             Error::QueueFull => Status::QueueFull,
-            Error::Closed | Error::Inherited => Status::Closed,
+            Error::Closed | Error::Inherited | Error::Cloned => Status::Closed,
             Error::Failed { cause, .. } => match cause {
                 Failure::UnknownVolume => Status::UnknownVolume,
                 Failure::OutOfRange { .. } => Status::OutOfRange,

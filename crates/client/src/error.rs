@@ -50,6 +50,12 @@ pub enum Error {
     /// The handle came through `fork`.
     #[error("this handle belongs to the process that forked this one; connect again in the child")]
     Inherited,
+    /// The process is a copy of one that still runs, and its client has closed.
+    #[error(
+        "another running process has this node's id, so this one is a copy of its memory, \
+         as on a cloned machine; stop it, or connect again as a new node"
+    )]
+    Cloned,
     /// Another engine has the volume, and is alive.
     #[error("volume {0:?} is attached to a running engine; stop that one, or ask to take over")]
     Attached(String),

@@ -38,6 +38,9 @@ pub enum NetError {
     /// The server turned the dial down, for this reason.
     #[error("the server refused the connection: {0}")]
     Refused(String),
+    /// Another process with this node's id is connected to the server.
+    #[error("another process with this node's id is connected; was its machine cloned?")]
+    Copy,
     /// The other side closed an open link, for this reason.
     #[error("the other side closed the connection: {}", .0.escape_debug())]
     Dismissed(String),

@@ -71,6 +71,7 @@ pub fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, NetError> 
             let [wanted, actual] = [wanted, member.server].map(Holder::Server);
             Err(AuthError::WrongPeer { wanted, actual }.into())
         }
+        Greeting::Copy => Err(NetError::Copy),
         Greeting::Refused(reason) => Err(NetError::Refused(reason)),
     }
 }

@@ -68,6 +68,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
         }
         ToServer::Attend(_)
         | ToServer::Answer { .. }
+        | ToServer::Present(_)
         | ToServer::CannotReach(_)
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }

@@ -1,4 +1,4 @@
-//! A second machine that runs in a server's name, and the coordinators' choice between the two.
+//! A second machine that runs in another's name, and the coordinators' choice between the two.
 //!
 //! Every dial goes to the original's machine, so the clone reaches others and nobody reaches it.
 
@@ -44,11 +44,36 @@ impl Sim {
         self.world.share_clock(Host::Server(at), Host::Clone);
         self.world.coordinators.bar(Host::Clone);
         let mut server = twin.servers.swap_remove(at);
-        server.resume_as_clone(&mut self.world);
+        server.resume_on(&mut self.world, Host::Clone);
         let silent_until = self.now() + self.world.dice.up_to(LONGEST_SILENCE);
         self.cloned = Some(Cloned { server, silent_until });
         self.world.wake(Host::Clone, Duration::ZERO, Input::Tick);
         Ok(())
+    }
+
+    /// Puts a server's machine back, with its memory, to an earlier moment of the same run. Its
+    /// RAM must have been empty then.
+    pub fn restore_memory(&mut self, mut twin: Self, at: usize) -> Verdict {
+        let host = Host::Server(at);
+        self.world.share_clock(host, Host::Clone);
+        self.inject(&[Fault::Crash(host)])?;
+        self.world.boot(host);
+        self.world.share_clock(Host::Clone, host);
+        self.ruined.extend(self.world.coordinators.map().shards.iter().map(|entry| entry.shard));
+        self.servers[at] = twin.servers.swap_remove(at);
+        self.servers[at].resume_on(&mut self.world, host);
+        self.world.wake(host, Duration::ZERO, Input::Tick);
+        Ok(())
+    }
+
+    /// Starts a node again with the id of another.
+    pub(crate) fn clone_node(&mut self, original: usize, copy: usize) -> Verdict {
+        let Some(id) = self.nodes[original].id().filter(|_| original != copy) else {
+            return Ok(());
+        };
+        self.apply(Fault::Close(copy))?;
+        self.nodes[copy].next_id = Some(id);
+        self.apply(Fault::Start(Host::Node(copy)))
     }
 
     /// An operator removes the clone, once no shard rests on its disk alone.

@@ -89,6 +89,8 @@ pub enum Fault {
     EmptyDisk(usize),
     /// Starts a copy of a server's disk on [`Host::Clone`], with the same address or another.
     CloneDisk(usize, bool),
+    /// The second node starts again, with the id of the first.
+    CloneNode(usize, usize),
     /// An operator stops a server and declares it lost, accepting no loss of data.
     DeclareLost(usize),
     /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
@@ -202,6 +204,7 @@ impl Sim {
             Fault::OldDisk(at) => self.swap_disk(at, self.servers[at].backup.clone()),
             Fault::EmptyDisk(at) => self.swap_disk(at, Image::default()),
             Fault::CloneDisk(at, has_same_address) => self.clone_disk(at, has_same_address)?,
+            Fault::CloneNode(original, copy) => self.clone_node(original, copy)?,
             Fault::DeclareLost(at) => self.declare_lost(at, false)?,
             Fault::WriteOff(at) => self.declare_lost(at, true)?,
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,

@@ -8,8 +8,8 @@ use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use crate::callers::Callers;
-use crate::check::Verdict;
 use crate::check::good_copies::Harmed;
+use crate::check::{Promise, Verdict, ensure};
 use crate::clones::Cloned;
 use crate::config::Config;
 use crate::faults::Fault;
@@ -179,7 +179,16 @@ impl Sim {
             Host::Server(server) if self.servers[server].has_left(&self.world) => {
                 return self.apply(Fault::Crash(host));
             }
-            Host::Server(server) => self.servers[server].start_disk_work(&mut self.world)?,
+            Host::Server(server) => {
+                self.servers[server].answer_held_hellos(&mut self.world);
+                self.servers[server].start_disk_work(&mut self.world)?;
+            }
+            Host::Node(node) if self.nodes[node].is_copy => {
+                let is_twin = |it: &&NodeHost| it.id() == self.nodes[node].id();
+                let is_alone = self.nodes.iter().filter(is_twin).count() == 1;
+                ensure(!is_alone, Promise::Progress, || format!("{host:?} is no copy"))?;
+                return self.apply(Fault::Crash(host));
+            }
             Host::Node(node) => {
                 for (id, outcome) in self.nodes[node].take_completed() {
                     self.judge(node, id, outcome)?;

@@ -104,4 +104,6 @@ pub enum Greeting {
     Refused(String),
     /// Who answered.
     Welcome(Member),
+    /// Another process with the dialling node's id is connected, and has just answered.
+    Copy,
 }

@@ -54,6 +54,8 @@ pub enum ToServer<'a> {
     Inspected(u64, FramePage),
     /// Answered by [`ToNode::Attended`].
     Attend(Attend),
+    /// Answers [`ToNode::RollCall`].
+    Present(u64),
     /// Answers [`ToNode::Challenge`].
     Answer {
         /// The write's request.
@@ -234,6 +236,8 @@ pub enum ToNode<'a> {
     Probe,
     /// Answers [`ToServer::Attend`].
     Attended(Attended),
+    /// Somebody dials in the node's name. Answered by [`ToServer::Present`], with this number.
+    RollCall(u64),
     /// A write may be late, and is held until [`ToServer::Answer`].
     Challenge {
         /// Its request.

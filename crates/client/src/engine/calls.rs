@@ -33,6 +33,8 @@ pub(super) struct Calls {
     wakers: Wakers,
     /// The server that last turned the node away, and why, until it lets it in.
     pub refusal: Option<(ServerId, String)>,
+    /// The node has been found to be a copy of another.
+    pub is_copy: bool,
 }
 
 impl Calls {
@@ -57,6 +59,7 @@ impl Calls {
             (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
                 Err(Error::Refused(format!("cannot use server {server}: {why}")))
             }
+            (Err(Error::Closed), _) if self.is_copy => Err(Error::Cloned),
             (result, _) => result,
         };
         self.wakers.extend(recipient.deliver(result, grant));

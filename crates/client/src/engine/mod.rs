@@ -31,7 +31,7 @@ use waiting::Waiting;
 pub(crate) use world::Identity;
 use world::World;
 
-use crate::{Counters, Options};
+use crate::{Counters, Error, Options};
 
 /// As good as for ever, and still a deadline that can be counted from.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
@@ -128,6 +128,10 @@ impl Engine {
         while let Some((_, server, event)) = self.world.links.next_event(&mut self.inbox) {
             if !self.world.closed {
                 on_event(&mut self.node, &mut self.world, server, event);
+                if self.world.calls.is_copy {
+                    tracing::error!("{}", Error::Cloned);
+                    self.close();
+                }
                 // Before the next message, which may extend a lease.
                 self.deletions.publish(self.node.volumes());
             } else if matches!(event, LinkEvent::Closed(_)) {
@@ -247,6 +251,11 @@ fn on_event(node: &mut Node<AnyFrames>, world: &mut World, server: ServerId, eve
         LinkEvent::Connected(_) => {
             world.note_connected(server);
             return node.on_connected(&mut world.io(), server);
+        }
+        LinkEvent::Closed(error @ NetError::Copy) => {
+            world.note_lost(server, &error);
+            world.calls.is_copy |= node.on_refused_as_copy(&mut world.io(), server);
+            return;
         }
         LinkEvent::Closed(error) => error,
         LinkEvent::Hello(_) => unreachable!("a node accepts no connection"),

@@ -169,6 +169,16 @@ impl<F: Frames + ?Sized> Node<F> {
         has_heard
     }
 
+    /// A dial failed as another process has this node's id there. If this returns true, this one
+    /// is the copy and must be closed. Where each got to some servers first, the one that has the
+    /// lowest stays.
+    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
+        self.on_disconnected(io, server);
+        let lower = self.links.iter_mut().filter(|(id, it)| **id < server && it.state == State::Up);
+        // A copy also believes in the original's connections, until it tries them.
+        lower.map(|(_, link)| link.is_in_doubt = true).count() == 0
+    }
+
     /// Whether the server is connected. If it was never needed before, it is dialled.
     pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
         let link = self.link(server);

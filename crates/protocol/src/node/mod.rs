@@ -145,6 +145,7 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Time(_) => {}
             ToNode::Resume(shard, _) => self.send_waiting(io, |entry| entry.shard == shard),
             ToNode::Attended(answer) => self.on_attended(io, server, answer),
+            ToNode::RollCall(call) => io.net.send(server, &ToServer::Present(call)),
             ToNode::Probe => {
                 let (asked, volumes_revision) = (io.now, self.volumes.revision);
                 io.net.send(server, &ToServer::Renew { asked, volumes_revision });

@@ -9,7 +9,7 @@ use super::{ConnId, Server, ServerIo, Shards};
 use crate::guard::Guard;
 
 impl Server {
-    /// A node said hello. If this returns false, refuse it.
+    /// A node said hello, which is not [held](Self::holds_hello). If this returns false, refuse it.
     pub fn on_node_up(
         &mut self,
         io: &mut ServerIo<'_>,
@@ -99,6 +99,7 @@ impl Shards {
                     shard.on_witness(cx, sender.node, term, seen);
                 }
             }
+            ToServer::Present(call) => cx.host.contests.note_answer(sender.conn, ConnId(call)),
             ToServer::CannotReach(server) => {
                 if let Some(partner) = cx.host.partners.get_mut(&server) {
                     partner.note_complaint(cx.now, sender.node);

@@ -9,6 +9,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
 
+use super::contests::Contests;
 use super::device::Device;
 use super::nodes::Nodes;
 use super::pace::Budget;
@@ -40,6 +41,7 @@ pub(super) struct Host {
     pub ram: Ram,
     pub device: Device,
     pub nodes: Nodes,
+    pub contests: Contests,
     pub partners: BTreeMap<ServerId, Partner>,
     pub counters: Counters,
     pub activity: Activity,
@@ -76,6 +78,7 @@ impl Host {
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
             device: Device::new(),
             nodes: Nodes::default(),
+            contests: Contests::default(),
             partners: BTreeMap::new(),
             counters: Counters::default(),
             activity: Activity::default(),

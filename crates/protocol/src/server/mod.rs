@@ -8,6 +8,7 @@
 mod attendance;
 mod candidate;
 mod compare;
+mod contests;
 mod device;
 mod failed_reads;
 mod fence;
@@ -40,6 +41,7 @@ mod witness;
 
 use std::ops::DerefMut;
 
+pub use contests::Ruling;
 pub use io::{ConnId, ServerIo, ServerNet};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{Member, NodeId, ShardId};
@@ -154,6 +156,7 @@ impl Server {
                 primary.tick(cx);
                 primary.share_favoured(cx, &favoured);
             }
+            cx.close_silent_holders();
             shards.forget_departed_nodes(cx);
         });
     }

@@ -5,8 +5,8 @@ use std::fmt::Display;
 use onecopy_auth::Holder;
 use onecopy_net::{LinkId, NetError};
 use onecopy_protocol::runs::Reach;
-use onecopy_protocol::server::ConnId;
-use onecopy_wire::frame::Caller;
+use onecopy_protocol::server::{ConnId, Ruling};
+use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::{Member, NodeId, ServerId};
 
 use super::EventLoop;
@@ -21,11 +21,41 @@ impl EventLoop {
     }
 
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
+        if let Caller::Node { node, dial, .. } = caller
+            && self.machine.apply(|server, io| server.holds_hello(io, ConnId(link.0), node, dial))
+        {
+            self.held_hellos.insert(link, caller);
+        } else {
+            self.admit(link, caller);
+        }
+    }
+
+    fn admit(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Node { node, dial, label } => self.admit_node(link, node, dial, &label),
             Caller::Server(copy) if copy.server == self.me.server => self.refuse_copy(link),
             Caller::Server(partner) => self.admit_partner(link, partner),
             Caller::Admin => self.admit_tool(link),
+        }
+    }
+
+    /// Answers the hellos that waited for an earlier connection of their node.
+    pub(super) fn answer_held_hellos(&mut self) {
+        while let Some((conn, ruling)) = self.machine.server.next_ruling() {
+            let link = LinkId(conn.0);
+            let is_waiting = self.machine.net.links.tag(link).is_some();
+            match (self.held_hellos.remove(&link).filter(|_| is_waiting), ruling) {
+                (None, _) => {}
+                (Some(caller), Ruling::Reconsider) => self.on_hello(link, caller),
+                (Some(caller), Ruling::Late) => self.admit(link, caller),
+                (Some(_), Ruling::Copy) => {
+                    let at =
+                        self.gate.origin(link).map(|it| format!(" at {it}")).unwrap_or_default();
+                    self.complain(format_args!("refused a copy of a connected database node{at}"));
+                    self.machine.net.links.send(link, &Greeting::Copy);
+                    self.machine.net.links.close(link);
+                }
+            }
         }
     }
 

@@ -34,7 +34,7 @@ impl EventLoop {
             Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),
             Remote::Partner(partner) => decode(body).map(|it| self.on_peer_message(partner, it)),
             Remote::Tool | Remote::Lister => decode(body).map(|query| self.on_query(link, &query)),
-            Remote::Stranger => unreachable!("a hello is answered before the next frame is read"),
+            Remote::Stranger => return self.refuse(link, &"a message came before the greeting"),
         };
         if let Err(malformed) = handled {
             self.refuse(link, &malformed);

@@ -4,6 +4,7 @@ mod connections;
 mod marks;
 mod messages;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -11,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_cluster::OwnRun;
-use onecopy_net::{Inbox, LeaseClock, LinkEvent, Poller, clock};
+use onecopy_net::{Inbox, LeaseClock, LinkEvent, LinkId, Poller, clock};
 use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_protocol::timing::TICK;
 use onecopy_store::{StoreError, Tiers};
+use onecopy_wire::frame::Caller;
 use onecopy_wire::{BlockAddr, Member, Time};
 
 use self::marks::Marks;
@@ -68,6 +70,8 @@ pub struct EventLoop {
     machine: Machine,
     poller: Poller,
     relays: Relays,
+    /// The hellos of nodes that seem to be connected already.
+    held_hellos: BTreeMap<LinkId, Caller>,
     /// The blocks that the present turn's messages are about.
     upcoming: Vec<BlockAddr>,
     /// The highest ticket that the machine knows to be durable.
@@ -100,6 +104,7 @@ impl EventLoop {
             machine,
             poller,
             relays: Relays::default(),
+            held_hellos: BTreeMap::new(),
             upcoming: Vec::new(),
             durable: Ticket::default(),
             copies_taken: 0,
@@ -167,6 +172,7 @@ impl EventLoop {
                 self.poller.step_aside();
             }
         }
+        self.answer_held_hellos();
         // The mirror's write starts before our own, so that the two overlap.
         self.machine.net.links.flush(clock::now());
         self.machine.server.note_hits_sent(|| clock::now() - woke);

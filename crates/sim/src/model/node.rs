@@ -47,11 +47,19 @@ pub struct NodeHost {
     host: Host,
     node: Option<Node<AnyFrames>>,
     outputs: Outputs,
+    /// Its id in its next life, if not a new one.
+    pub next_id: Option<NodeId>,
+    /// It has been found to be a copy of another, and must stop.
+    pub is_copy: bool,
 }
 
 impl NodeHost {
     pub fn new(index: usize) -> Self {
-        Self { host: Host::Node(index), node: None, outputs: Outputs::default() }
+        Self::on(Host::Node(index))
+    }
+
+    fn on(host: Host) -> Self {
+        Self { host, node: None, outputs: Outputs::default(), next_id: None, is_copy: false }
     }
 
     pub fn id(&self) -> Option<NodeId> {
@@ -81,11 +89,11 @@ impl NodeHost {
             Box::new(Pool::new(blocks, shards).expect("a small pool fits"))
         };
         self.node = Some(Node::new(map, world.config.node, frames));
-        self.outputs.id = NodeId(world.dice.any());
+        self.outputs.id = self.next_id.take().unwrap_or_else(|| NodeId(world.dice.any()));
     }
 
     pub fn stop(&mut self) {
-        *self = Self { host: self.host, node: None, outputs: Outputs::default() };
+        *self = Self::on(self.host);
     }
 
     pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
@@ -125,6 +133,15 @@ impl NodeHost {
                 world.trace(self.host, format_args!("connected to {from:?}"));
                 connection.welcomed = true;
                 self.drive(world, |node, io| node.on_connected(io, server));
+            }
+            Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Copy) => {
+                world.trace(self.host, format_args!("refused as a copy by {from:?}"));
+                let mut is_copy = false;
+                self.drive(world, |node, io| {
+                    io.net.disconnect(server);
+                    is_copy = node.on_refused_as_copy(io, server);
+                });
+                self.is_copy = is_copy;
             }
             _ => {
                 world.trace(self.host, format_args!("<- {from:?} closed"));

@@ -1,10 +1,11 @@
 //! The process around a production [`Server`]: its event loop, and the timing of its disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::disk::Loaded;
 use onecopy_protocol::runs::{Reach, Run};
-use onecopy_protocol::server::{Server, ServerIo};
+use onecopy_protocol::server::{Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, Incarnation, Member, ServerId};
@@ -27,6 +28,7 @@ pub struct ServerHost {
     address: String,
     running: Option<(Run, Server)>,
     links: Links,
+    held_hellos: BTreeMap<End, Caller>,
     pub disk: SimDisk,
     /// The runs that have used this very disk.
     pub disk_users: Vec<Incarnation>,
@@ -50,6 +52,7 @@ impl ServerHost {
             address: index.to_string(),
             running: None,
             links: Links::default(),
+            held_hellos: BTreeMap::new(),
             disk: SimDisk::default(),
             disk_users: Vec::new(),
             backup: Image::default(),
@@ -81,9 +84,9 @@ impl ServerHost {
         Self { host: Host::Clone, address, disk, ..Self::new(self.id.0 as usize) }
     }
 
-    /// Goes on running on the spare machine, where every connection that it had is reset.
-    pub fn resume_as_clone(&mut self, world: &mut World) {
-        (self.host, self.syncing) = (Host::Clone, false);
+    /// Goes on running on `host`, where every connection that it had is reset.
+    pub fn resume_on(&mut self, world: &mut World, host: Host) {
+        (self.host, self.syncing) = (host, false);
         for (end, role) in self.links.lose_all() {
             self.on_closed(world, end, Some(role));
         }
@@ -120,6 +123,7 @@ impl ServerHost {
         (self.running, self.links, self.syncing) = (None, Links::default(), false);
         self.is_leaving = false;
         self.stalled.clear();
+        self.held_hellos.clear();
         self.disk.crash(world.dice.below(self.disk.unsynced() + 1));
     }
 
@@ -174,13 +178,14 @@ impl ServerHost {
         let Packet::Frame(bytes) = packet else {
             world.trace(host, format_args!("<- {from:?} closed"));
             self.links.close(world, end);
+            self.held_hellos.remove(&end);
             return self.on_closed(world, end, role);
         };
         match role {
             None => self.greet(world, end, decode::<Hello>(&bytes).caller),
             Some(Role::Dialling(_)) => match decode(&bytes) {
                 Greeting::Welcome(peer) => self.link_up(world, end, peer),
-                Greeting::Refused(_) => self.links.close(world, end),
+                Greeting::Refused(_) | Greeting::Copy => self.links.close(world, end),
             },
             Some(Role::Node) => {
                 let message = decode(&bytes);
@@ -226,7 +231,31 @@ impl ServerHost {
         });
     }
 
+    pub fn answer_held_hellos(&mut self, world: &mut World) {
+        while let Some((conn, ruling)) = self.running.as_mut().and_then(|it| it.1.next_ruling()) {
+            match (self.held_hellos.remove(&conn.into()), ruling) {
+                (None, _) => {}
+                (Some(caller), Ruling::Reconsider) => self.greet(world, conn.into(), caller),
+                (Some(caller), Ruling::Late) => self.admit(world, conn.into(), caller),
+                (Some(_), Ruling::Copy) => {
+                    world.send(conn.into(), &Greeting::Copy);
+                    self.links.close(world, conn.into());
+                }
+            }
+        }
+    }
+
     fn greet(&mut self, world: &mut World, end: End, caller: Caller) {
+        if let Caller::Node { node, dial, .. } = caller
+            && self.drive(world, |it, io| it.holds_hello(io, end.into(), node, dial)) == Some(true)
+        {
+            self.held_hellos.insert(end, caller);
+        } else {
+            self.admit(world, end, caller);
+        }
+    }
+
+    fn admit(&mut self, world: &mut World, end: End, caller: Caller) {
         let (_, server) = self.running.as_ref().expect("it runs");
         if let Caller::Server(Member { server: peer, .. }) = caller
             && !(self.links.expects(peer) && server.may_link(peer))

@@ -1,4 +1,4 @@
-//! A server's disk, or its whole machine, is cloned and runs beside it. Nothing else fails, so no
+//! A node, a server's disk or its whole machine is cloned, and runs beside the original. No
 //! call may fail and the map may not change.
 
 use crate::check::{Promise, Verdict, ensure};
@@ -20,7 +20,11 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, config: Config, load: &Load) -> Verdi
         sim.run_for(age)
     };
     run_up(sim)?;
-    if dice.chance(0.5) {
+    let mut clone = Host::Clone;
+    if config.nodes > 1 && dice.chance(0.3) {
+        clone = Host::Node(1);
+        sim.inject(&[Fault::CloneNode(0, 1)])?;
+    } else if dice.chance(0.5) {
         sim.inject(&[Fault::CloneDisk(at, dice.chance(0.5))])?;
     } else {
         let mut twin = Sim::boot(Config { trace: false, ..config })?;
@@ -29,5 +33,5 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, config: Config, load: &Load) -> Verdi
         sim.clone_memory(twin, at)?;
     }
     sim.run_without_failover(ms(4000))?;
-    ensure(!sim.is_running(Host::Clone), Promise::Progress, || "the clone still runs".into())
+    ensure(!sim.is_running(clone), Promise::Progress, || "the clone still runs".into())
 }

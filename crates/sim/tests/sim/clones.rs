@@ -1,10 +1,10 @@
-//! A copy of a server runs beside the original.
+//! A copy of a server or a node runs beside the original.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
-use onecopy_sim::{Host, Load, Sim, ms};
-use onecopy_wire::session::Placement;
+use onecopy_sim::{Done, Host, Load, Op, Sim, ms};
+use onecopy_wire::session::{Failure, Placement};
 
 use crate::guards::needs;
 use crate::script::*;
@@ -58,4 +58,64 @@ fn a_clone_with_the_last_copy_of_a_shard_stays_until_that_has_a_mirror() {
     sim.repair().unwrap();
     assert_eq!(sim.read(1, BLOCK).unwrap().0, written);
     sim.finish().unwrap();
+}
+
+#[test]
+fn a_lone_primary_that_is_set_back_with_its_memory_refuses() {
+    let alone = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.inject(&[Crash(S1)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(2000)).map(|()| sim)
+    };
+    // A node that saw the lost write tells. With none left, the floor does at the next write.
+    for (op, is_seen) in [(Op::Scan, true), (Op::Write(Placement::Uncached), false)] {
+        needs(Guard::SetBackPrimaryRefuses, Fresh, || {
+            let (twin, mut sim) = (alone()?, alone()?);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            if !is_seen {
+                sim.inject(&[Crash(Host::Node(0))])?;
+            }
+            sim.restore_memory(twin, 0)?;
+            sim.run_for(ms(500))?;
+            sim.excuse(&[Failure::DiskBehind, Failure::OutcomeUnknown]);
+            assert!(matches!(sim.perform(1, BLOCK, op)?, Done::Failed(_)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_node_ends_none_of_the_originals_sessions() {
+    needs(Guard::LiveNodeStays, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.inject(&[Isolate(Host::Node(0)), CloneNode(0, 1)])?;
+        sim.run_for(ms(600))?;
+        sim.write(2, BLOCK, Placement::Uncached)?;
+        // The copy has got in by now, so it is the original that is refused.
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Rejoin(Host::Node(0))])?;
+        sim.call(0, BLOCK, Op::Read)?;
+        sim.run_to(|sim| !sim.is_running(Host::Node(0)))?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn of_two_copies_that_start_at_once_exactly_one_stays() {
+    for_each_timing(200, |config| {
+        let mut sim = Sim::healthy(config)?;
+        let [one, other] = [1, 2].map(Host::Node);
+        sim.inject(&[CloneNode(0, 1), CloneNode(0, 2), Crash(Host::Node(0))])?;
+        // Each gets to another server first.
+        sim.inject(&[Cut(one, S1), Cut(other, S0)])?;
+        sim.run_for(ms(200))?;
+        sim.inject(&[Rejoin(one), Rejoin(other)])?;
+        sim.run_for(ms(3000))?;
+        assert!(sim.is_running(one) && !sim.is_running(other));
+        sim.finish()
+    })
+    .unwrap();
 }
