@@ -1,5 +1,6 @@
 //! `volume`: making, listing, resizing, copying and deleting volumes.
 
+mod delete;
 mod destination;
 mod export;
 mod import;
@@ -120,7 +121,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             if !yes && is_interactive() {
                 confirm(&format!("Delete {name} and all its data?"))?;
             }
-            ("deleted", control.delete_volume(&volume)?)
+            ("deleted", delete::run(&file, &control, &volume)?)
         }
     };
     show::one(done, &volume, global)

@@ -8,6 +8,7 @@ mod allocations;
 mod allocator;
 mod bad_input;
 mod calls;
+mod deletion;
 mod faults;
 mod forks;
 mod futures;

@@ -8,6 +8,7 @@
 mod audit;
 mod census;
 mod damage;
+mod deletion;
 mod findings;
 mod last_copies;
 mod lister;
@@ -26,6 +27,7 @@ mod words;
 
 pub use self::audit::{Audit, audit};
 pub use self::damage::{Damage, damaged_copies};
+pub use self::deletion::{Uninformed, await_deletion};
 pub use self::last_copies::last_copies;
 pub use self::lister::{ListError, Lister, Listing};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};

@@ -170,6 +170,8 @@ pub struct ServerStatus {
     pub member: Member,
     /// How many shards the cluster has.
     pub shard_count: u32,
+    /// The revision of the volumes that it knows.
+    pub volumes_revision: u64,
     /// Its process.
     pub pid: u32,
     /// Where a copy of it was last refused, and how many seconds ago. Untrusted text.

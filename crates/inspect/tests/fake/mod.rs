@@ -212,6 +212,7 @@ impl World {
             member: member(server),
             shard_count: self.map.shards.len() as u32,
             pid: 1,
+            volumes_revision: 0,
             refused_copy: None,
             files_gone: None,
             refused_map: None,

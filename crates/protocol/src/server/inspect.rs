@@ -88,6 +88,7 @@ impl Server {
         ServerStatus {
             member: host.me,
             shard_count: host.shard_count as u32,
+            volumes_revision: host.volumes.revision,
             pid: 0,
             refused_copy: None,
             files_gone: None,
