@@ -25,4 +25,6 @@ mod script;
 mod scrub;
 mod seeds;
 #[cfg(debug_assertions)]
+mod versions;
+#[cfg(debug_assertions)]
 mod witnesses;
