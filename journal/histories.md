@@ -34,6 +34,12 @@ these stops it: a note outside the data directory, a damaged or deleted `map.log
 running process that has seen a map. For the last I tried to think of a probe, but nodes listen on no port. They redial within
 400 ms, so a founding waits 500 ms, once in a cluster's life.
 
+That left a hole, which I saw only when I thought of hosts that lose power a moment apart. The first to fail has an older map. If
+its disk is mounted first, the two empty directories copy that map and go on, and the later disks are then shut out as another
+history. Refusing to start from a minority of disks would close it, but recovery from one good disk is promised, and nobody can tell a
+lost disk from an unmounted one. So the notes also hold the last commit, and a majority of empty directories takes no map that lacks it.
+A note is synced four times a second, so a power cut can still hide a commit. Then an operator must choose, but nothing is erased.
+
 ## Copies
 
 A copy has the same credentials, the same history and, until either side changes the map, the same marks. Authors cannot

@@ -43,6 +43,25 @@ fn hosts_that_ran_before_found_no_cluster_on_empty_directories() {
 }
 
 #[test]
+fn the_host_that_failed_first_and_returns_first_waits_for_the_later_disks() {
+    let mut cluster = filled(TestCluster::start(3));
+    [COORDINATORS[0], server(0)].into_iter().for_each(|role| cluster.kill(role));
+    cluster.onecopy("volume create w --size 4MiB").ok();
+    write(&cluster, "w", 2);
+    start_on_other_disks(&mut cluster);
+    for id in 0..3 {
+        restart_on_other_disk(&mut cluster, Role::Coordinator(id));
+        restart_on_other_disk(&mut cluster, server(id));
+        if id == 0 {
+            expect_warning(&cluster, "coordinator-recovering", "remember a later one");
+        }
+    }
+    supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+    expect(&cluster, "w", 2);
+}
+
+#[test]
 fn a_running_process_keeps_empty_coordinators_from_founding() {
     let mut cluster = filled(TestCluster::start(2));
     COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));

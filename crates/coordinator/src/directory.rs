@@ -3,18 +3,22 @@
 //! One whose files go away may hold the last copy of the map. So it leaves that among the host's
 //! notes before it exits, and its next start takes the note as it would an old disk.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role};
-use onecopy_wire::history::HistoryId;
+use onecopy_wire::history::{HistoryId, Mark};
 
 use crate::Error;
 use crate::image::Image;
 use crate::log_file::{self, Found};
 
 const RESCUED: &str = "map";
+const COMMITTED: &str = "mark";
 
 #[derive(Clone)]
 pub struct Directory {
@@ -48,6 +52,18 @@ impl Directory {
         Some(format!("{} shows that its host has run the cluster before", witness.display()))
     }
 
+    /// How far this coordinator had committed when it last ran on this host, on whatever disk.
+    pub fn remembered(&self) -> Option<Mark> {
+        log_file::take_record(&mut &self.notes.read(COMMITTED)?.1[..])
+    }
+
+    /// Starts to remember that, at `mark`.
+    pub fn remember(&self, mark: Mark) -> io::Result<Memory> {
+        let path = self.notes.write(COMMITTED, &log_file::record(&mark))?;
+        let file = File::options().write(true).open(path)?;
+        Ok(Memory { file, written: mark, unsynced_since: None })
+    }
+
     /// Call it once the directory durably holds a map of `history`.
     pub fn note_history(&mut self, history: HistoryId) {
         if let Err(error) = self.data.bind(history, None) {
@@ -72,6 +88,24 @@ impl Directory {
             }
         };
         Error::Gone { gone, fate }
+    }
+}
+
+/// The host's note of the last commit. It is written at once, and synced a few times a second at most.
+pub struct Memory {
+    file: File,
+    written: Mark,
+    unsynced_since: Option<Instant>,
+}
+
+impl Memory {
+    pub fn advance(&mut self, mark: Mark) -> io::Result<()> {
+        if std::mem::replace(&mut self.written, mark) != mark {
+            self.file.write_all_at(&log_file::record(&mark), 0)?;
+            self.unsynced_since.get_or_insert_with(Instant::now);
+        }
+        let is_due = self.unsynced_since.take_if(|since| since.elapsed() >= DataDir::CHECK_GAP);
+        is_due.map_or(Ok(()), |_| self.file.sync_data())
     }
 }
 

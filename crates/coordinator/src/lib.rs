@@ -58,7 +58,8 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;
     let writer = log_file::start_writer(directory.data.clone())?;
-    let store = Store::new(found, &consensus::voters(file), writer)?;
+    let mut store = Store::new(found, &consensus::voters(file), writer)?;
+    store.remembered = directory.remembered();
     directory.earlier_run().map(|why| store.earlier_run.set(why));
 
     let mut threads = Threads::start(listener, open_files)?;

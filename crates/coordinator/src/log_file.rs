@@ -93,7 +93,7 @@ pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     Some(record)
 }
 
-fn record(content: &impl Serialize) -> Vec<u8> {
+pub fn record(content: &impl Serialize) -> Vec<u8> {
     let mut bytes = frame::framed(content);
     bytes.extend(crc32c(&bytes).to_le_bytes());
     bytes

@@ -1,6 +1,7 @@
 //! Raft's state machine: applies committed entries to the [`Ledger`], and wakes its watchers.
 
 use std::io;
+use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
 use onecopy_auth::Credential;
@@ -12,7 +13,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{
     EntryPayload, Membership, RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership,
 };
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::consensus::{LogId, Types, Vote};
 use crate::image::Image;
@@ -24,6 +25,8 @@ pub struct Machine {
     pub ledger: watch::Sender<Ledger>,
     /// The ledger's.
     pub epoch: watch::Sender<Epoch>,
+    /// Told of every entry that is applied.
+    pub applied: Arc<Notify>,
     pub store: Store,
     /// It is told of every revocation in the ledger.
     pub credential: Credential,
@@ -94,6 +97,7 @@ impl RaftStateMachine<Types> for Machine {
                 ledger.last_change() == ledger.position()
             });
             self.announce_epoch();
+            self.applied.notify_one();
             if let Some(responder) = responder {
                 responder.send(applied);
             }

@@ -52,6 +52,7 @@ pub struct Standing {
     earlier_run: Option<String>,
     cold_start: Option<u64>,
     committed: Option<Mark>,
+    remembered: Option<Mark>,
     /// What it has committed rules out what the asker has.
     contradicts: bool,
     vote: Vote,
@@ -79,6 +80,7 @@ impl Standing {
             earlier_run: node.machine.store.earlier_run.get().cloned(),
             cold_start: node.cold_start.get().copied(),
             committed: image.mark(),
+            remembered: node.machine.store.remembered,
             contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
             last: image.last(),
@@ -167,6 +169,9 @@ impl Recovery<'_> {
         if image.founding().is_none() && Guard::FoundsOnce.holds() {
             self.check_first_founding(&own, &others)?;
         }
+        if Guard::EmptyMajorityWaits.holds() {
+            check_memories(&image, Vec::from_iter(others.iter().chain([&own])))?;
+        }
         // Otherwise a copy could start from the original's disks, and pass for them.
         let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
         vetted.await.into_iter().collect::<Result<(), _>>()?;
@@ -231,6 +236,20 @@ impl Recovery<'_> {
         image.vote = Vote::new(highest.term, highest.node_id);
         Ok(image)
     }
+}
+
+/// A majority of empty directories may hide disks that are yet to be mounted, and that alone hold
+/// the last changes. Going on without those would start a history that shuts them out.
+fn check_memories(image: &Image, all: Vec<&Standing>) -> Result<(), String> {
+    let empty = Vec::from_iter(all.iter().filter(|standing| standing.committed.is_none()));
+    let mut marks = empty.iter().filter_map(|standing| standing.remembered);
+    if empty.len() <= all.len() / 2 || marks.all(|mark| image.holds(mark)) {
+        return Ok(());
+    }
+    Err("most coordinators have no map, and their hosts remember a later one than any that is \
+         left; mount their disks, and restart them; only if those are lost for good, delete the \
+         .mark files among their hosts' notes, which gives up the map's last changes"
+        .into())
 }
 
 /// Whether `image` may replace the node's own.

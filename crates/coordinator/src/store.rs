@@ -6,6 +6,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
+use onecopy_wire::history::Mark;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
@@ -23,6 +24,8 @@ pub struct Store {
     writer: mpsc::Sender<(Change, Done)>,
     /// Why the cluster must have been founded before, though this may be blank.
     pub earlier_run: Arc<OnceLock<String>>,
+    /// How far its host remembers it to have committed.
+    pub remembered: Option<Mark>,
 }
 
 impl Store {
@@ -48,7 +51,7 @@ impl Store {
                 listed: voters.clone(),
             });
         }
-        Ok(Self { image: Arc::new(Mutex::new(image)), writer, earlier_run })
+        Ok(Self { image: Arc::new(Mutex::new(image)), writer, earlier_run, remembered: None })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {

@@ -99,16 +99,23 @@ impl Threads {
     }
 }
 
-/// Returns when the directory has gone. Until then, it notes the history once there is one.
+/// Returns when the directory has gone. Until then, it keeps the host's notes.
 async fn watch(mut directory: Directory, node: Arc<Node>) {
-    let (mut epochs, mut is_noted) = (node.machine.epoch.subscribe(), false);
+    let mut memory = None;
     while directory.data.check().is_ok() {
-        let history = node.machine.ledger.borrow().history;
-        if let Some(history) = history.filter(|_| !is_noted && node.raft().is_ok()) {
-            directory.note_history(history);
-            is_noted = true;
+        let mark =
+            Some(node.machine.ledger.borrow()).filter(|it| it.is_formed()).map(|it| it.mark());
+        if let Some(mark) = mark.filter(|_| node.raft().is_ok()) {
+            let memory = memory.get_or_insert_with(|| {
+                directory.note_history(mark.history);
+                directory.remember(mark).ok()
+            });
+            if let Some(Err(cause)) = memory.as_mut().map(|it| it.advance(mark)) {
+                tracing::warn!("cannot keep this host's note of the last commit: {cause}");
+                *memory = None;
+            }
         }
-        let _ = timeout(DataDir::CHECK_GAP, epochs.changed()).await;
+        let _ = timeout(DataDir::CHECK_GAP, node.machine.applied.notified()).await;
     }
 }
 

@@ -92,6 +92,8 @@ pub enum Guard {
     HistoriesStayApart,
     /// 51: coordinators found no cluster while any of them can tell that there was one.
     FoundsOnce,
+    /// 51: a majority of empty directories takes no map that is older than their hosts remember.
+    EmptyMajorityWaits,
     /// 52: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
     /// 54: a mirror takes no map that lacks what its primary had seen.

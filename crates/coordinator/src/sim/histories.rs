@@ -105,6 +105,29 @@ pub async fn remembered() {
     pass();
 }
 
+/// One machine fails before the others, and so lacks the last volume. All start on empty disks, and
+/// their hosts remember how far they were.
+pub async fn staggered_power_cut() {
+    let mut other = start_and_copy().await;
+    other.erase();
+    let first = with(|world| world.rng.random_range(0..other.disks.len() as u32));
+    let cut_power = |id| {
+        with(|world| {
+            let machine = world.machine(id);
+            let mark = machine.node.as_ref().map(|node| node.machine.ledger.borrow().mark());
+            (machine.has_run, machine.remembered) = (true, mark.or(machine.remembered));
+        });
+        machine::crash(id);
+    };
+    cut_power(first);
+    prove_whole().await;
+    other.disks.keys().copied().for_each(cut_power);
+    other.swap_in(true).await;
+    other.swap_in(false).await;
+    prove_whole().await;
+    pass();
+}
+
 /// A copy of one coordinator runs where nobody dials it, through a storm.
 pub async fn twin() {
     let size = any_size();

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use onecopy_cluster::ClusterFile;
+use onecopy_wire::history::Mark;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -23,6 +24,8 @@ pub struct Machine {
     pub plays: Option<u32>,
     /// Something outside its disk shows that it ran before.
     pub has_run: bool,
+    /// How far its host remembers it to have committed.
+    pub remembered: Option<Mark>,
     /// Earlier states of the disk.
     pub backups: Vec<Vec<u8>>,
     /// Its disk was set back, and it has not voted since.
@@ -43,6 +46,7 @@ impl Machine {
             disk: None,
             plays: None,
             has_run: false,
+            remembered: None,
             backups: Vec::new(),
             has_forgotten: false,
             is_retired: false,
@@ -96,7 +100,8 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     });
     let (writer, changes) = mpsc::channel(log_file::QUEUE);
     scheduler::spawn(Owner::Process(id), write(id, changes));
-    let store = Store::new(found, &consensus::voters(&file), writer)?;
+    let mut store = Store::new(found, &consensus::voters(&file), writer)?;
+    store.remembered = with(|world| world.machines[&id].remembered);
     let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
     has_run.then(|| store.earlier_run.set("its host remembers".into()));
     loop {

@@ -224,6 +224,11 @@ fn one_host_that_remembers_prevents_a_second_founding() {
 }
 
 #[test]
+fn a_disk_that_is_behind_waits_for_the_others_to_be_mounted() {
+    always(histories::staggered_power_cut);
+}
+
+#[test]
 fn a_copy_of_a_coordinator_beside_it_does_no_harm() {
     always(histories::twin);
 }
@@ -239,6 +244,7 @@ fn each_guard_against_another_history_is_missed_when_it_is_off() {
     needs(Guard::HistoriesStayApart, "lost", histories::late_mounts);
     needs(Guard::HistoriesStayApart, "lost", histories::crossed_addresses);
     needs(Guard::FoundsOnce, "founded again", histories::remembered);
+    needs(Guard::EmptyMajorityWaits, "no progress", histories::staggered_power_cut);
     needs(Guard::PeersAreVetted, "two histories", histories::twin);
 }
 
