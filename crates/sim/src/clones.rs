@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{ServerId, Time};
 
@@ -74,6 +75,17 @@ impl Sim {
         self.apply(Fault::Close(copy))?;
         self.nodes[copy].next_id = Some(id);
         self.apply(Fault::Start(Host::Node(copy)))
+    }
+
+    /// Kills a node and, once the servers have forgotten it, starts it with the same id. It then
+    /// uses its write numbers again, as it would on a machine that was restored with its memory.
+    pub fn restore_node(&mut self, node: usize) -> Verdict {
+        let id = self.nodes[node].id();
+        self.apply(Fault::Crash(Host::Node(node)))?;
+        self.run_for(LEASE * 2)?;
+        self.nodes[node].next_id = id;
+        self.apply(Fault::Start(Host::Node(node)))?;
+        self.run_for(LEASE)
     }
 
     /// An operator removes the clone, once no shard rests on its disk alone.

@@ -60,6 +60,33 @@ found_by_seeds! {
     a_server_whose_disk_hangs_leaves: HungDiskFails breaks Progress;
 }
 
+#[test]
+fn a_restored_nodes_write_is_no_retry_even_if_it_is_the_same() {
+    needs(Guard::OnlyRetryHasReceipt, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        for _ in 0..2 {
+            sim.write(1, BLOCK, Placement::Uncached)?;
+            sim.restore_node(0)?;
+            sim.perform(0, BLOCK, Op::Discard)?;
+        }
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_retry_is_not_answered_with_another_writes_receipt() {
+    needs(Guard::ReceiptNamesWrite, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.restore_node(0)?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.restore_node(0)?;
+        // The first attempt never arrives, and the node dials again.
+        sim.inject(&[Detain(Host::Node(0))])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.finish()
+    });
+}
+
 /// A cluster on the fast fence, whose mirror has been in sync for longer than a lease.
 fn fast_fenced() -> Verdict<Sim> {
     let mut config = config();
