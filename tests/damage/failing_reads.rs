@@ -83,9 +83,12 @@ fn a_torn_write_that_only_the_primary_had_leaves_the_acknowledged_version() {
     let slot = disk.chunks(BLOCK_SIZE).position(|slot| slot == pattern(7, 1)).expect("it landed");
     inject(&cluster, primary, &format!("bad-slot {slot}"));
     inject(&cluster, mirror, "");
-    for role in coordinators.into_iter().chain([primary, mirror].map(server)) {
-        cluster.restart(role).unwrap();
-    }
+    coordinators.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    // The primary's first start seals the commit, and it stops again before the mirror is back.
+    cluster.restart(server(primary)).unwrap();
+    eventually("it has started", || report(&cluster, primary as usize)["pid"].is_u64());
+    cluster.kill(server(primary));
+    [primary, mirror].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
     cluster.settle();
     assert!(logs(cluster.dir()).contains("undoing an unacknowledged write"));
     assert_whole(&cluster);

@@ -198,7 +198,7 @@ pub trait Disk {
     /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
     fn damage(&self, shard: ShardId) -> Damage;
 
-    /// The shard's torn writes, as found when the store opened.
+    /// The shard's torn writes, as found when the store opened. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a

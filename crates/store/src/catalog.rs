@@ -30,7 +30,7 @@ pub struct Catalog {
     pub stamps: BTreeMap<StampKind, Stamp>,
     /// See [`Entry::Salvaged`].
     pub is_salvaged: bool,
-    /// As found at the start.
+    /// As found at this start or an earlier one.
     pub torn: Vec<(ShardId, Torn)>,
     staged: FxHashMap<Ticket, Staged>,
     last_staged: FxHashMap<(ShardId, BlockAddr), Ticket>,
@@ -60,7 +60,27 @@ impl Catalog {
             }
             Entry::Stamp(kind, stamp) => drop(self.stamps.insert(kind, stamp)),
             Entry::Salvaged(is_salvaged) => self.is_salvaged = is_salvaged,
+            Entry::Torn { shard, addr, version, replaced } => {
+                let (version, replaced) = (Version(version), Version(replaced));
+                self.torn.push((shard.id(), Torn { addr: BlockAddr(addr), version, replaced }));
+            }
         }
+    }
+
+    /// Forgets the torn writes that have been replaced, and returns entries for the rest. A start
+    /// seals their commit, so the next could not find them again.
+    pub fn repeat_torn(&mut self) -> Vec<Entry> {
+        let mut seen = BTreeSet::new();
+        self.torn.retain(|&(shard, it)| {
+            self.index.get(shard, it.addr).version == it.version && seen.insert(it.addr)
+        });
+        let entry = |&(shard, it): &(ShardId, Torn)| Entry::Torn {
+            shard: shard.into(),
+            addr: it.addr.0,
+            version: it.version.0,
+            replaced: it.replaced.0,
+        };
+        self.torn.iter().map(entry).collect()
     }
 
     pub fn stage(&mut self, ticket: Ticket, block: Staged) {

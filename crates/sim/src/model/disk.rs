@@ -1,6 +1,8 @@
 //! A store that gives what the [`Disk`] contract promises and nothing more, and that reports a
 //! server which breaks its side of that contract.
 
+mod harm;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
@@ -32,7 +34,7 @@ pub struct SimDisk {
     pub unreliability: Unreliability,
     /// The last write of the latest sync.
     pub last_write: Option<(ShardId, Torn)>,
-    /// What the store reports as torn, until the next crash.
+    /// What the store reports as torn.
     pub torn: Option<(ShardId, Torn)>,
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
@@ -110,39 +112,18 @@ impl SimDisk {
         applied.retain(|&(shard, _), version| {
             durable.shard(shard).state.complete_position().is_some_and(|held| *version <= held)
         });
-        let (full, unreliability) = (self.full, self.unreliability);
+        let (full, unreliability, torn) = (self.full, self.unreliability, self.torn);
         let failed_reads = std::mem::take(&mut self.failed_reads);
         let given_up = std::mem::take(&mut self.given_up);
-        *self =
-            Self { full, unreliability, applied, given_up, failed_reads, ..Self::holding(durable) };
-    }
-
-    /// Spoils the durable bytes of a block, if it has any. Tells their version.
-    pub fn harm(&mut self, shard: ShardId, addr: BlockAddr, harm: Harm) -> Option<Version> {
-        let Cell { version, stamp, .. } = self.durable.shard(shard).cell(addr);
-        let spoil = |cell: &mut Cell| {
-            if (cell.version, cell.stamp) == (version, stamp) {
-                cell.harm = Some(harm);
-            }
+        *self = Self {
+            full,
+            torn,
+            unreliability,
+            applied,
+            given_up,
+            failed_reads,
+            ..Self::holding(durable)
         };
-        stamp?;
-        self.durable.shard_mut(shard).update(addr, spoil);
-        let mut unsynced = self.unsynced.iter().filter_map(|staged| staged.block);
-        if !unsynced.any(|(of, cell)| (of, cell.version) == (addr, version)) {
-            self.visible.shard_mut(shard).update(addr, spoil);
-            let unpublished = self.unpublished.values_mut().filter(|it| it.1 == addr);
-            unpublished.for_each(|(_, _, cell)| spoil(cell));
-        }
-        Some(version)
-    }
-
-    /// Leaves the durable blocks as the store's format 1 has them. A crash must follow.
-    pub fn keep_only_crcs(&mut self) {
-        for (shard, addr, cell) in self.durable.cells() {
-            let is_unconfirmed = cell.stamp.is_some() && !cell.is_barred();
-            let condition = Condition { is_unconfirmed, ..cell.condition };
-            self.durable.shard_mut(shard).set(addr, Cell { condition, ..cell });
-        }
     }
 
     pub fn finish_read(&mut self, tag: u64) -> (BlockAddr, Cell) {

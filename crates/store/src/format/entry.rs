@@ -70,14 +70,22 @@ pub enum Entry {
     Stamp(StampKind, Stamp),
     /// Whether entries have been lost, and the other tier has yet to hear of it.
     Salvaged(bool),
+    /// A start could not read this write, and nothing showed that its commit had ever finished.
+    Torn {
+        shard: ShardKey,
+        addr: u64,
+        version: u64,
+        replaced: u64,
+    },
 }
 
 impl Entry {
     pub fn shard(&self) -> Option<ShardKey> {
         match *self {
-            Self::Block { shard, .. } | Self::State { shard, .. } | Self::Stripe { shard, .. } => {
-                Some(shard)
-            }
+            Self::Block { shard, .. }
+            | Self::State { shard, .. }
+            | Self::Stripe { shard, .. }
+            | Self::Torn { shard, .. } => Some(shard),
             Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) => None,
         }
     }

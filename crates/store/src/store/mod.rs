@@ -119,6 +119,11 @@ impl Store {
             growth: Growth::default(),
             failure: None,
         };
+        let torn = store.catalog.repeat_torn();
+        torn.iter().for_each(|entry| store.add_entry(entry));
+        if !torn.is_empty() {
+            store.close_group();
+        }
         store.finish_writing();
         Ok(store)
     }

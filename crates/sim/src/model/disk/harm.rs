@@ -1,0 +1,37 @@
+//! Changes to a disk's blocks that no server asked for.
+
+use onecopy_protocol::disk::Condition;
+use onecopy_wire::{BlockAddr, ShardId, Version};
+
+use super::SimDisk;
+use crate::model::image::{Cell, Harm};
+
+impl SimDisk {
+    /// Spoils the durable bytes of a block, if it has any. Tells their version.
+    pub fn harm(&mut self, shard: ShardId, addr: BlockAddr, harm: Harm) -> Option<Version> {
+        let Cell { version, stamp, .. } = self.durable.shard(shard).cell(addr);
+        let spoil = |cell: &mut Cell| {
+            if (cell.version, cell.stamp) == (version, stamp) {
+                cell.harm = Some(harm);
+            }
+        };
+        stamp?;
+        self.durable.shard_mut(shard).update(addr, spoil);
+        let mut unsynced = self.unsynced.iter().filter_map(|staged| staged.block);
+        if !unsynced.any(|(of, cell)| (of, cell.version) == (addr, version)) {
+            self.visible.shard_mut(shard).update(addr, spoil);
+            let unpublished = self.unpublished.values_mut().filter(|it| it.1 == addr);
+            unpublished.for_each(|(_, _, cell)| spoil(cell));
+        }
+        Some(version)
+    }
+
+    /// Leaves the durable blocks as the store's format 1 has them. A crash must follow.
+    pub fn keep_only_crcs(&mut self) {
+        for (shard, addr, cell) in self.durable.cells() {
+            let is_unconfirmed = cell.stamp.is_some() && !cell.is_barred();
+            let condition = Condition { is_unconfirmed, ..cell.condition };
+            self.durable.shard_mut(shard).set(addr, Cell { condition, ..cell });
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Blocks that the store's format 1 left with only a CRC.
+
+use super::*;
+
+fn migrate(sim: &mut Sim, servers: &[usize]) -> Verdict {
+    servers.iter().try_for_each(|&at| sim.inject(&[Wear(at, Migrate)]))?;
+    sim.repair()
+}
+
+#[test]
+fn blocks_of_format_1_are_compared_and_confirmed_promptly() -> Verdict {
+    for servers in [&[0, 1][..], &[0], &[1]] {
+        let mut sim = filled(config())?;
+        sim.inject(&[Damage(servers[0], BLOCK)])?;
+        migrate(&mut sim, servers)?;
+        assert_eq!(damage(&mut sim, servers[0]).unconfirmed, BLOCKS);
+        sim.run_for(ms(6000))?;
+        assert_eq!([0, 1].map(|at| damage(&mut sim, at)), [Counts::default(); 2]);
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+/// Half of the blocks of one disk are other pages, which pass the CRC of format 1.
+fn with_wrong_pages(config: Config, liar: usize) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(Config { inspections: 0.01, ..config })?;
+    sim.inject(&[Wear(liar, LoseWrites(100))])?;
+    fill(&mut sim).map(|()| sim)
+}
+
+#[test]
+fn two_unconfirmed_copies_that_differ_are_both_owed_even_in_a_move() -> Verdict {
+    let drain_beside = |liar| {
+        let mut sim = with_wrong_pages(config_with_spare(), liar)?;
+        sim.excuse(&[Failure::Corrupt]);
+        migrate(&mut sim, &[0, 1])?;
+        sim.inject(&[Drain(1)])?;
+        sim.run_to(|sim| sim.map().has_retired(ServerId(1)))?;
+        assert_eq!(damage(&mut sim, 0).lost, BLOCKS / 2);
+        blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+        sim.finish()
+    };
+    needs(Guard::UnconfirmedIsCompared, Promise::Saved, || drain_beside(0));
+    drain_beside(1)
+}
+
+#[test]
+fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
+    for liar in [0, 1] {
+        needs(Guard::UnconfirmedIsCompared, Promise::Fresh, || {
+            let mut config = config();
+            config.server.resync_blocks_per_s = 10;
+            let mut sim = with_wrong_pages(config, liar)?;
+            sim.excuse(&[Failure::Corrupt]);
+            migrate(&mut sim, &[0, 1])?;
+            let reads = blocks().map(|addr| sim.call(1, addr, Op::Scan));
+            let mut failed = 0;
+            for read in reads.collect::<Verdict<Vec<_>>>()? {
+                failed += u64::from(sim.wait(read)? == Done::Failed(Failure::Corrupt));
+            }
+            // The other half fail their CRC, and are repaired at that slow pace.
+            sim.run_for(ms(60_000))?;
+            assert_eq!([failed, damage(&mut sim, 1).owed], [BLOCKS / 2; 2]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_confirmed_copy_replaces_an_unconfirmed_one_that_differs() -> Verdict {
+    for liar in [0, 1] {
+        let mut sim = with_wrong_pages(config(), liar)?;
+        migrate(&mut sim, &[liar])?;
+        sim.run_for(ms(6000))?;
+        assert_all_good_on(&sim, [0, 1]);
+        sim.finish()?;
+    }
+    Ok(())
+}
