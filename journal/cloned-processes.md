@@ -29,6 +29,15 @@ and it can never accuse a process that merely redials. A dead process's connecti
 The leader lets one connection for each server watch the map and propose. A quick restart finds that connection closed,
 and waits for nothing. After a power cut the challenge draws a reset from the restarted host. Only a frozen or vanished holder costs 750 ms.
 
+I measured this in network namespaces on one machine, with two servers and the data on tmpfs. The clone had the same
+cluster file and the same IP address, and only the original could be reached there.
+
+| | 0.2.0 | now |
+|---|--:|--:|
+| a killed server listens again after | 29 to 80 ms | 26 to 37 ms |
+| the same after its host vanished with no reset | 30 to 32 ms | 37 to 41 ms |
+| entries that the partner saw change in 5 s beside the clone | 44,312 | 0 |
+
 Two more checks cover an original that the coordinators cannot hear. A starting server dials its own address and the map's,
 and exits if it finds itself. And a partner keeps a link that speaks. A partner's refusal is never fatal: with two judges,
 each could dismiss a different process.
@@ -53,7 +62,8 @@ complained, the partner took them back, and handed them over again. Now a primar
 ## Nodes
 
 A server holds a hello in the name of a connected node, and calls the roll on the old connection. If that stays silent
-it waits a lease, since a hello ends the node's sessions and the original may only be cut off.
+it waits a lease, since a hello ends the node's sessions and the original may only be cut off. My first version then let any hello in, and
+the test of late dials failed: an old dial had closed the connection of a node that was only paused. Such a dial now ends nothing.
 
 The copy is refused, and does not take a fresh id. A fresh id would be right for the cache, but the program above it has
 identities too, such as SQLite's lock holder or an engine's attachment, and only an error stops it from using them twice.

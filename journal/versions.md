@@ -50,7 +50,7 @@ At the end its writes fail with the cause, and 2³⁶ versions are kept back so 
 
 | Counter | Width | What happens |
 |---|--:|---|
-| session id | was 32, now 64 | 250 nodes that each open 8 sessions a second with a server wrapped it in 25 days, and a node voids grants under the id of its last session |
+| session id | was 32, now 64 | 250 nodes that each open 8 sessions a second with a server would wrap it in 25 days, and a node voids grants under the id of its last session |
 | node's lease epoch | 32 | It now wraps on purpose, where a debug build panicked. A wrong answer needs a frame that stays hidden through 2³² sessions |
 | term in the copy log | low 32 | Only the checkers read it |
 | token | 64 | Starts anywhere and wraps, and is compared modulo 2⁶⁴ |
