@@ -174,3 +174,19 @@ fn changes_that_cannot_work_are_refused() {
     }
     assert_eq!(cluster.state, before);
 }
+
+#[test]
+fn shards_move_apart_when_a_server_joins_a_partners_domain() {
+    for (servers, domains) in [(3, 3), (4, 4), (9, 3), (36, 4)] {
+        let mut cluster = Cluster::new(servers, domains);
+        let moved = NewServer { domain: new_server(0, domains).domain, ..new_server(1, domains) };
+        let action = Action::Relocate(vec![moved]);
+        let basis = cluster.state.basis(&action);
+        cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
+        // With as many domains as servers, the check in `propose` allows any pair.
+        cluster.domains = servers;
+        assert!(cluster.settle() > 0);
+        let domain = |id| cluster.state.map().servers.by_id[&id].domain.clone();
+        assert!(cluster.shards().iter().all(|it| domain(it.home[0]) != domain(it.home[1])));
+    }
+}

@@ -87,6 +87,8 @@ pub enum Fault {
     OldDisk(usize),
     /// Cuts a server's power, and gives it an empty disk.
     EmptyDisk(usize),
+    /// Deletes a running server's files, and tells it. It has them until it stops.
+    Unlink(usize),
     /// Starts a copy of a server's disk on [`Host::Clone`], with the same address or another.
     CloneDisk(usize, bool),
     /// The second node starts again, with the id of the first.
@@ -168,7 +170,10 @@ impl Sim {
             Fault::PowerCut(host) => self.stop(host, false),
             Fault::Close(node) => self.close(node),
             Fault::Leave(at) if world.is_awake(Host::Server(at)) => self.servers[at].leave(world),
-            Fault::Leave(_) => {}
+            Fault::Unlink(at) if world.is_awake(Host::Server(at)) => {
+                self.servers[at].lose_files(world)
+            }
+            Fault::Leave(_) | Fault::Unlink(_) => {}
             Fault::Drain(at) => self.change_servers(None, Some(at))?,
             Fault::Add(at) => self.change_servers(Some(at), None)?,
             Fault::Replace(old, new) => self.change_servers(Some(new), Some(old))?,
@@ -248,6 +253,11 @@ impl Sim {
     }
 
     pub(crate) fn stop(&mut self, host: Host, powered: bool) {
+        if let Host::Server(at) = host
+            && std::mem::take(&mut self.servers[at].is_fileless)
+        {
+            return self.swap_disk(at, Image::default());
+        }
         self.world.halt(host, powered);
         match host {
             Host::Server(server) => self.servers[server].stop(&mut self.world),

@@ -35,6 +35,8 @@ pub struct ServerHost {
     /// An older state of the disk, to put back later.
     pub backup: Image,
     pub is_leaving: bool,
+    /// Its disk ends with its process.
+    pub is_fileless: bool,
     pub reads_stall: bool,
     pub syncs_stall: bool,
     /// It syncs one record at a time, slowly.
@@ -57,6 +59,7 @@ impl ServerHost {
             disk_users: Vec::new(),
             backup: Image::default(),
             is_leaving: false,
+            is_fileless: false,
             reads_stall: false,
             syncs_stall: false,
             crawls: false,
@@ -108,6 +111,11 @@ impl ServerHost {
 
     pub fn leave(&mut self, world: &mut World) {
         self.is_leaving = self.drive(world, Server::leave).is_some();
+    }
+
+    pub fn lose_files(&mut self, world: &mut World) {
+        self.is_fileless = self.drive(world, Server::evacuate).is_some();
+        self.is_leaving |= self.is_fileless;
     }
 
     pub fn jump_clock(&mut self, world: &mut World) {

@@ -13,6 +13,7 @@ mod disks;
 #[cfg(debug_assertions)]
 mod fast_fence;
 #[cfg(debug_assertions)]
+mod files;
 mod guards;
 #[cfg(debug_assertions)]
 mod late_writes;

@@ -1,0 +1,70 @@
+//! A running server whose files are deleted.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::{Crash, EmptyDisk, Start, Unlink};
+use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
+
+use crate::script::*;
+
+fn await_exit(sim: &mut Sim, server: usize) -> Verdict<bool> {
+    sim.run_until(ms(20_000), |sim| sim.status(server).is_none())
+}
+
+#[test]
+fn either_server_leaves_at_once_when_its_partner_is_in_sync() -> Verdict {
+    for_each_timing(20, |config| {
+        let mut sim = busy(config, Load::default())?;
+        for server in [0, 1] {
+            sim.inject(&[Unlink(server)])?;
+            assert!(sim.run_until(ms(1000), |sim| sim.status(server).is_none())?);
+            sim.inject(&[Start(Host::Server(server))])?;
+            sim.await_health()?;
+        }
+        sim.finish()
+    })
+}
+
+/// The partner's disk is replaced, before or after the deletion. Says whether every write is left
+/// once the server has exited, or has been restarted for want of that.
+fn keeps_the_last_copy(config: Config, server: usize, is_alone: bool) -> Verdict<bool> {
+    let (mut sim, partner) = (busy(config, Load::default())?, 1 - server);
+    sim.excuse(&OUTAGE);
+    sim.inject(&[EmptyDisk(partner)])?;
+    sim.run_for(ms(if is_alone { 3000 } else { 0 }))?;
+    sim.inject(&[Unlink(server)])?;
+    sim.run_for(ms(3000))?;
+    sim.inject(&[Start(Host::Server(partner))])?;
+    if !await_exit(&mut sim, server)? {
+        return Ok(false);
+    }
+    sim.finish().map(|()| true)
+}
+
+#[test]
+fn a_last_copy_reaches_the_partner_before_its_server_exits() -> Verdict {
+    for_each_timing(40, |config| {
+        let (server, is_alone) = (config.seed as usize % 2, config.seed % 4 < 2);
+        assert!(keeps_the_last_copy(config, server, is_alone)?, "it never exited");
+        Ok(())
+    })
+}
+
+/// Says whether the partner's good disk is still in sync after the other has lost its files and died.
+fn spares_an_absent_partner() -> Verdict<bool> {
+    let mut sim = busy(config(), Load::default())?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Unlink(0), Crash(S1)])?;
+    sim.run_for(ms(3000))?;
+    sim.inject(&[Crash(S0)])?;
+    if !sim.in_sync().contains(&S1) {
+        return Ok(false);
+    }
+    sim.finish().map(|()| true)
+}
+
+#[test]
+fn no_write_comes_to_rest_on_deleted_files_alone() -> Verdict {
+    assert!(spares_an_absent_partner()?);
+    assert!(!Guard::FilelessServerEvacuates.without(spares_an_absent_partner)?);
+    Ok(())
+}
