@@ -152,7 +152,7 @@ pub enum Guard {
     AttachedNeverBorrows,
     /// 24: flash never fills RAM for an attached volume.
     AttachedNeverReloaded,
-    /// 50: a server tells a node of a deleted volume before it extends a lease.
+    /// 70: a server tells a node of a deleted volume before it extends a lease.
     DeletionPrecedesLease,
     /// 40: a write is challenged if another connection has written its block since.
     ChallengeAfterWrite,
