@@ -33,7 +33,9 @@ to try again, which on a disk that fails every read only fails again.
 | The leaver asks the holders before it frees | It has no link to them, and they would refuse its dial. |
 | The map lists former holders, and the holders read everything afterwards | Built. One rule covers all of those. |
 
-The price is one more read of the shard on each holder, and one more change to the map, for each move.
+The price is one more read of the shard on each holder, and one more change to the map, for each move. Draining one of three
+servers with a 256 MiB volume, at the default `resync_rate`, took 1.9 s in 0.2.0 and takes 3.3 s (one run each, on a shared machine).
+With 3,084 blocks rotted on another server, 0.2.0 could no longer export the volume. Now the image is equal, after 3.1 s.
 
 A former holder's refusal may be a passing error, so no number of refusals proves a block lost. The first sketch freed the copy
 after some rounds. Now the two questions are apart: the drain ends once everyone has been asked, and the copy stays for as long as
@@ -59,3 +61,14 @@ If the replaced version is itself above the mirror's position, nobody has it, an
 - That reads on trial always find something to read. Seed 3572 moved a failing disk's last block away, and it never led again.
 - That two unconfirmed copies could settle a difference by the usual repair. Whichever marked itself first would have taken the
   other's bytes, right or wrong. A disputed block now takes only a confirmed copy.
+- That a prompt pass after an upgrade was enough, if moves waited for it. Both servers restart for an upgrade, so the primary began
+  alone and copied wrong pages to the newcomer before it had a mirror to wait for. Callers could read them too. Now every load of an
+  unconfirmed block is compared first, and nothing waits for the pass.
+- That the store need only report torn writes in memory. Its start seals the commit, so a second restart before the mirror's return
+  hid the acknowledged version behind a hole. They now go in the journal.
+
+## Left open
+
+- The older bytes that a hole keeps, and those of a disputed block, are not freed, but no command reads them.
+- An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
+- An unconfirmed copy that fails a read is repaired from the other unconfirmed copy, with nothing to compare.

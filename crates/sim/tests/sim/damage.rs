@@ -6,13 +6,13 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
-use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Host, Load, Op, Plan, Promise, Sim, Verdict, ms};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::{Answer, Damage as Counts, Duty, Query};
 use onecopy_wire::session::{Failure, Placement};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
-use crate::guards::needs;
+use crate::guards::{needs, some_seed_needs};
 use crate::script::*;
 
 const BLOCKS: u64 = 100;
@@ -185,6 +185,21 @@ fn a_disk_that_fails_every_read_hands_over_stays_a_mirror_and_leads_again_when_w
     sim.finish()?;
     assert!(!sim.status(0).unwrap().fails_reads);
     Ok(())
+}
+
+#[test]
+fn a_failing_disk_that_has_nothing_left_to_read_leads_again() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Wear(0, FailReads(100))])?;
+    scan(&mut sim, BLOCK)?;
+    sim.run_to(|sim| sim.in_sync() == [S1, S0])?;
+    sim.inject(&[DeleteVolume(1)])?;
+    sim.finish()
+}
+
+#[test]
+fn random_moves_lose_a_last_copy_if_nobody_keeps_it() {
+    some_seed_needs(Guard::FormerHolderKeepsBlocks, Promise::Saved, Plan::FIRST_WITH_MOVES);
 }
 
 /// Both lose their power while a write has reached only the primary, where it is torn.
