@@ -96,6 +96,20 @@ fn a_tier_that_lost_a_page_leaves_no_shard_complete_even_after_a_crash_at_its_st
     }
 }
 
+#[test]
+fn what_flash_forgot_to_drop_does_not_hide_the_disks_copy() {
+    for page in 0..3 {
+        let [_, dir] = directories();
+        let mut rig = Rig::filled(dir.path(), 0);
+        (0..1000).for_each(|number| rig.write([number]));
+        rig.tiers.close().unwrap();
+        assert_eq!(damage(dir.path(), Target::Page(page), 2).unwrap(), 2);
+        let mut rig = Rig::open(dir.path(), rig.model, rig.counter);
+        (0..1000).for_each(|number| rig.read(block(number)));
+        rig.settle();
+    }
+}
+
 fn assert_stays_complete_once_resynced(dir: &Path) {
     let mut rig = Rig::open(dir, Default::default(), 1 << 20);
     shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), true)));
