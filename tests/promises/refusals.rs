@@ -132,7 +132,15 @@ fn coordinators_that_lost_the_map_erase_nothing() {
         rig.empty_disk(coordinator);
     }
     everyone.iter().for_each(|&process| rig.spawn(process));
+    let refusal = rig.cli.run("volume create trial --size 1MiB").unwrap_err();
+    assert!(refusal.contains("no coordinator has a readable map"), "{refusal}");
+
+    // They found a second cluster only if no host and no running process remembers the first.
+    rig.kill(&everyone);
+    fs::remove_dir_all(rig.path(Server(0), "data").with_file_name("credentials/state")).unwrap();
+    coordinators.iter().for_each(|&process| rig.spawn(process));
     rig.cli.ok("volume create trial --size 1MiB");
+    [Server(0), Server(1)].into_iter().for_each(|process| rig.spawn(process));
     sleep(Duration::from_secs(2));
     rig.cli.ok("volume delete trial");
     sleep(Duration::from_secs(2));
