@@ -1,5 +1,6 @@
 //! Callers that use NBD, the library and the command line, and record every call.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +17,15 @@ use crate::rig::{Cli, Process};
 
 pub const BLOCK: usize = 8192;
 pub const VOLUME: &str = "promises";
+/// The blocks that every caller uses.
 const BLOCKS: u64 = 2048;
+/// Those that pass from dead writers to their successors.
+pub const INHERITED: Range<u64> = BLOCKS..BLOCKS + 512;
+/// Those that one node writes in a known order.
+pub const ORDERED: Range<u64> = INHERITED.end..INHERITED.end + 64;
+/// Those that nobody touches during a fault, so that damage to them lasts.
+pub const COLD: Range<u64> = ORDERED.end..ORDERED.end + 1024;
+pub const WHOLE: Range<u64> = FIRST_WHOLE..COLD.end;
 /// Blocks come in stripes of this many, which share a shard.
 const STRIPE: u64 = 16;
 /// The blocks before this one are used by the sector.
@@ -43,10 +52,17 @@ fn some_block() -> u64 {
     if random_bool(0.4) { hot_block() } else { random_range(FIRST_WHOLE..BLOCKS) }
 }
 
-/// The value, then words that depend on both the value and their place in the volume.
+/// The value, then words that depend on both the value and their place in the volume. Three blocks
+/// in four end in their own CRC-32C, so that the CRC of the whole is the same for all of them.
 pub fn bytes_of(register: Register, value: u64) -> Vec<u8> {
     let word = |at: u64| if at == 0 { value } else { value.wrapping_mul(register.offset + at + 1) };
-    (0..register.length as u64).step_by(8).flat_map(|at| word(at).to_le_bytes()).collect()
+    let words = (0..register.length as u64).step_by(8);
+    let mut bytes = Vec::from_iter(words.flat_map(|at| word(at).to_le_bytes()));
+    if register.length == BLOCK && !value.is_multiple_of(4) {
+        let (body, tail) = bytes.split_at_mut(BLOCK - 4);
+        tail.copy_from_slice(&onecopy_wire::crc32c(body).to_le_bytes());
+    }
+    bytes
 }
 
 pub fn decode(register: Register, bytes: &[u8]) -> Outcome {
@@ -54,9 +70,9 @@ pub fn decode(register: Register, bytes: &[u8]) -> Outcome {
     if bytes == bytes_of(register, value) { Outcome::Read(value) } else { Outcome::Torn }
 }
 
-/// Makes the volume, and gives each block's shard.
+/// Makes the volume, and gives the shard of each block that every caller uses.
 pub fn make_volume(cli: &Cli) -> Vec<u64> {
-    cli.ok(&format!("volume create {VOLUME} --size {}KiB", BLOCKS * 8));
+    cli.ok(&format!("volume create {VOLUME} --size {}KiB", WHOLE.end * 8));
     let shard = |block| cli.json(&format!("where {VOLUME} {block}"))["shard"].as_u64().unwrap();
     (0..BLOCKS / STRIPE).flat_map(|stripe| [shard(stripe * STRIPE); STRIPE as usize]).collect()
 }
@@ -72,19 +88,24 @@ pub fn open_with(file: &Path, volume: &str, options: Options) -> Volume {
 /// Reads every register through a new node.
 pub fn final_reads(file: &Path) -> Vec<Call> {
     let (volume, mut caller) = (open(file), Caller::new(Process::Library));
-    for register in (0..SECTORS).map(sector).chain((FIRST_WHOLE..BLOCKS).map(block)) {
+    for register in (0..SECTORS).map(sector).chain(WHOLE.map(block)) {
         let (number, at) = (register.offset / BLOCK as u64, register.offset as usize % BLOCK);
         caller.read(register, || Some(volume.read(number).ok()?[at..][..register.length].to_vec()));
     }
     caller.record.calls
 }
 
-fn new_value() -> u64 {
-    static VALUES: AtomicU64 = AtomicU64::new(1);
-    VALUES.fetch_add(1, Relaxed)
+pub fn new_value() -> u64 {
+    new_values(1).start
 }
 
-fn kind_of<T>(write: Result<T, Error>) -> fn(u64) -> Outcome {
+pub fn new_values(count: u64) -> Range<u64> {
+    static VALUES: AtomicU64 = AtomicU64::new(1);
+    let first = VALUES.fetch_add(count, Relaxed);
+    first..first + count
+}
+
+pub fn kind_of<T>(write: Result<T, Error>) -> fn(u64) -> Outcome {
     match write {
         Ok(_) => Outcome::Wrote,
         Err(Error::Conflict { .. }) => Outcome::Refused,
@@ -94,7 +115,7 @@ fn kind_of<T>(write: Result<T, Error>) -> fn(u64) -> Outcome {
 }
 
 pub struct Caller {
-    node: Process,
+    pub node: Process,
     pub record: Record,
 }
 
@@ -198,6 +219,16 @@ impl Caller {
         for ((number, value), result) in values.into_iter().zip(results) {
             let (node, register, outcome) = (self.node, block(number), kind_of(result)(value));
             self.record.calls.push(Call { node, register, start, end, outcome });
+        }
+    }
+
+    pub fn read_batch(&mut self, volume: &Volume, numbers: &[u64]) {
+        let reads = numbers.iter().map(|&number| Request::Read(number));
+        let (start, results, end) = (now(), volume.batch(reads), now());
+        for (register, result) in numbers.iter().map(|&number| block(number)).zip(results) {
+            let page = result.ok().and_then(|response| response.into_page());
+            let outcome = page.map_or(Outcome::ReadFailed, |page| decode(register, &page[..]));
+            self.record.calls.push(Call { node: self.node, register, start, end, outcome });
         }
     }
 

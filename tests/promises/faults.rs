@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::callers::{BLOCK, open_with};
 use crate::judge::{Excused, Outage, now};
-use crate::rig::Process::{self, Coordinator, Far, Gateway, Library, Server};
+use crate::rig::Process::{self, Coordinator, Doomed, Far, Gateway, Heir, Library, Server};
 use crate::rig::{GATEWAYS, Rig};
 use crate::switch::Harm;
 use Fault::*;
@@ -69,7 +69,7 @@ impl Fault {
             CutNode => vec![Library],
             _ => vec![server],
         };
-        let is_node = |it| matches!(it, Gateway(_) | Library | Far);
+        let is_node = |it| matches!(it, Gateway(_) | Library | Far | Doomed | Heir);
         let node = victims.iter().copied().find(|&it| is_node(it));
         let excused = node.map_or(Excused::Nobody, Excused::Node);
         let name = format!("{self:?} {victims:?}");
@@ -136,7 +136,7 @@ fn kill(rig: &mut Rig, victims: &[Process], hold: Duration, change_disk: fn(&Rig
     }
 }
 
-fn freeze(rig: &Rig, victims: &[Process], hold: Duration) {
+pub fn freeze(rig: &Rig, victims: &[Process], hold: Duration) {
     victims.iter().for_each(|&victim| rig.signal(victim, Signal::STOP));
     sleep(hold);
     victims.iter().for_each(|&victim| rig.signal(victim, Signal::CONT));

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::callers::BLOCK;
+use crate::late::{self, Final};
 use crate::rig::{Process, is_clean};
 
 const FAILOVER: Duration = Duration::from_secs(5);
@@ -31,7 +33,7 @@ pub enum Outcome {
     ReadFailed,
     Wrote(u64),
     Refused(u64),
-    /// It failed, and may take effect at any later time.
+    /// It failed, and may still take effect, but only as [`late`] allows.
     MayHaveWritten(u64),
     /// It failed, and the error says that it changed nothing.
     WriteFailed(u64),
@@ -61,9 +63,23 @@ pub struct Record {
     pub calls: Vec<Call>,
     /// For each value that a `write_if` wrote, the one at whose version it did so.
     pub swaps: HashMap<u64, u64>,
+    /// For each value, those that its node began to write to the same block before it.
+    pub forerunners: HashMap<u64, Vec<u64>>,
+    pub finals: Vec<Final>,
     pub audits: Vec<Value>,
     /// How many copies each answer of `where` listed.
     pub copies: Vec<usize>,
+}
+
+impl Record {
+    pub fn merge(&mut self, part: Self) {
+        self.calls.extend(part.calls);
+        self.swaps.extend(part.swaps);
+        self.forerunners.extend(part.forerunners);
+        self.finals.extend(part.finals);
+        self.copies.extend(part.copies);
+        self.audits.extend(part.audits);
+    }
 }
 
 #[derive(Debug)]
@@ -105,10 +121,11 @@ impl Outage {
     fn resume(
         &self,
         calls: &[Call],
-        shard_of: &impl Fn(Register) -> u64,
+        shard_of: &impl Fn(Register) -> Option<u64>,
         shards: usize,
     ) -> Duration {
-        let during = || calls.iter().filter(|it| it.end >= self.start && !self.excuses(it));
+        let counts = |call: &&Call| call.end >= self.start && shard_of(call.register).is_some();
+        let during = || calls.iter().filter(counts).filter(|it| !self.excuses(it));
         let mut first_writes = HashMap::new();
         for call in during().filter(|it| it.start >= self.start) {
             if let Outcome::Wrote(_) = call.outcome {
@@ -126,7 +143,8 @@ impl Outage {
     }
 }
 
-/// Prints the figures, and gives the broken promises. `shards` has each block's shard.
+/// Prints the figures, and gives the broken promises. `shards` has the shard of each block that
+/// every caller uses.
 pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String> {
     let mut broken = Vec::new();
     let mut histories = BTreeMap::<_, Vec<_>>::new();
@@ -135,19 +153,22 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
         histories.entry(call.register).or_default().push(call);
         let fails = call.outcome.is_error();
         failed += usize::from(fails);
-        if !outages.iter().any(|outage| outage.excuses(call)) {
+        if call.node != Process::Doomed && !outages.iter().any(|outage| outage.excuses(call)) {
             longest = longest.max(call.end - call.start);
             broken.extend(fails.then(|| format!("error: {call:?}")));
             broken.extend((call.end - call.start > FAILOVER).then(|| format!("slow: {call:?}")));
         }
     }
     broken.truncate(20);
-    let verdicts = histories.values().map(|calls| linearize(calls, &record.swaps));
+    let verdicts = histories.values().map(|calls| {
+        late::check_overwrites(calls, &record.forerunners)?;
+        linearize(calls, &record.swaps, &late::deadlines(calls, &record.finals))
+    });
     broken.extend(verdicts.filter_map(Result::err).take(20));
     let findings = record.audits.iter().filter(|audit| !is_clean(audit));
     broken.extend(findings.map(|audit| format!("audit: {audit}")).take(3));
 
-    let shard_of = |register: Register| shards[register.offset as usize / crate::callers::BLOCK];
+    let shard_of = |register: Register| shards.get(register.offset as usize / BLOCK).copied();
     let shard_count = shards.iter().collect::<HashSet<_>>().len();
     let mut resumes = Vec::new();
     for outage in
@@ -170,6 +191,7 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
     );
     let busiest = histories.values().map(Vec::len).max().unwrap_or(0);
     println!("{busiest} calls on the busiest block, {} conditional writes", record.swaps.len());
+    println!("{}", late::figures(record));
     let (answers, audits) = (record.copies.len(), record.audits.len());
     println!("{answers} answers of `where`, {cached} with a copy, and {audits} audits");
     if let Some(worst) = resumes.last() {
@@ -216,14 +238,20 @@ fn join_swaps(
 /// Gibbons and Korach's exact test for a register with unique values. A value must be current from
 /// its calls' first end to their last start, or else at some moment between the two. So such spans
 /// may not overlap, nor cover all the moments that another value could have.
-fn linearize(calls: &[&Call], swaps: &HashMap<u64, u64>) -> Result<(), String> {
+fn linearize(
+    calls: &[&Call],
+    swaps: &HashMap<u64, u64>,
+    deadlines: &HashMap<u64, Duration>,
+) -> Result<(), String> {
     let zone = |value, start, first_end| {
         (value, Zone { value, written_from: start, first_end, last_start: start })
     };
     let mut zones = HashMap::from([zone(0, Duration::ZERO, Duration::ZERO)]);
     zones.extend(calls.iter().filter_map(|call| match call.outcome {
         Outcome::Wrote(value) => Some(zone(value, call.start, call.end)),
-        Outcome::MayHaveWritten(value) => Some(zone(value, call.start, Duration::MAX)),
+        Outcome::MayHaveWritten(value) => {
+            Some(zone(value, call.start, *deadlines.get(&value).unwrap_or(&Duration::MAX)))
+        }
         _ => None,
     }));
     for call in calls {

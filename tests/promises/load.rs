@@ -90,12 +90,7 @@ impl Load {
     pub fn stop(self) -> Record {
         self.stop.store(true, Relaxed);
         let mut whole = Record::default();
-        for part in self.threads.into_iter().map(|thread| thread.join().unwrap()) {
-            whole.calls.extend(part.calls);
-            whole.swaps.extend(part.swaps);
-            whole.copies.extend(part.copies);
-            whole.audits.extend(part.audits);
-        }
+        self.threads.into_iter().for_each(|thread| whole.merge(thread.join().unwrap()));
         whole
     }
 }

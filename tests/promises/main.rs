@@ -25,31 +25,43 @@
 //! | A full disk fails writes, and reads go on | Only writes are excused, and only their errors. |
 //! | Without a current disk, a clear refusal | `refusals` |
 //! | Restarts, drains, re-mirroring, new credentials, new coordinators and changed bits cost only a wait | `upkeep`, encrypted and with a disk behind flash |
+//! | No late write, and final reads, after a kill, a hang-up or a timeout | `succession` runs through every fault, and `late` judges it. |
+//! | A node's calls on a block take effect in the order started | `order` runs through every fault. |
+//! | One good copy is never lost, and no read gives other bytes | `damage`. Most blocks end in their own CRC-32C. |
+//! | No cache answers for a deleted volume | `deleted` |
+//! | A lone server that is set back refuses, though no node is left | `lone` |
 //! | Damage that nobody reads is repaired | `scrub` |
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
 
 mod callers;
 mod crowd;
+mod damage;
+mod deleted;
 mod deposed;
 mod faults;
 mod judge;
+mod late;
 mod load;
+mod lone;
 mod nbd;
+mod order;
 mod planted;
 mod refusals;
 mod rig;
 mod scrub;
+mod succession;
 mod switch;
 mod upkeep;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, mem, thread};
 
 use callers::final_reads;
 use crowd::Crowd;
+use damage::Damage;
 use faults::Fault;
 use judge::{Outage, now};
 use load::Load;
@@ -64,25 +76,37 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn promises_hold_through_faults() {
+    succession::play_if_asked();
     let faults = Fault::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
     check(Rig::start(SERVERS), faults, Fault::inject);
 }
 
 #[test]
 fn promises_hold_through_upkeep() {
+    succession::play_if_asked();
     let work = Upkeep::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
     check(Rig::start_with(SERVERS, upkeep::SETTINGS), work, Upkeep::perform);
+}
+
+#[test]
+fn promises_hold_through_damage() {
+    succession::play_if_asked();
+    let damage = Damage::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
+    check(Rig::start(SERVERS), damage, Damage::inflict);
 }
 
 /// Injects each fault under load, aimed at a random server, and judges the record.
 fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outage) {
     let seed = setting("PROMISES_SEED").unwrap_or(1);
+    println!("seed {seed}");
     let shards = callers::make_volume(&rig.cli);
     let sockets: Vec<_> = (0..GATEWAYS).map(|id| rig.start_gateway(id)).collect();
     let mut load = Load::start(&rig, &sockets);
     load.sweep(&shards);
     load.hoard(&rig.cli);
     let crowd = Crowd::gather(&mut load, &sockets);
+    succession::start(&mut load, &mut rig, &sockets[0]);
+    order::start(&mut load, &rig);
 
     let mut dice = StdRng::seed_from_u64(seed);
     let (mut outages, mut broken) = (Vec::new(), Vec::new());
@@ -96,6 +120,7 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
         }
     }
     let mut record = load.stop();
+    record.merge(mem::take(&mut rig.caller.record));
     broken.extend(rig.cli.audit().err());
     broken.extend(rig.stopped_by_themselves());
     if broken.is_empty() {

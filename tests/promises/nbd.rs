@@ -31,11 +31,20 @@ impl Nbd {
         self.request(1, register, bytes)
     }
 
-    fn request(&mut self, command: u8, register: Register, payload: &[u8]) -> io::Result<()> {
+    /// Sends a write, and leaves its answer unread.
+    pub fn post(&mut self, register: Register, bytes: &[u8]) -> io::Result<()> {
+        self.send(1, register, bytes)
+    }
+
+    fn send(&mut self, command: u8, register: Register, payload: &[u8]) -> io::Result<()> {
         let head = [0x25, 0x60, 0x95, 0x13, 0, 0, 0, command];
         let (offset, length) =
             (register.offset.to_be_bytes(), (register.length as u32).to_be_bytes());
-        self.0.write_all(&[&head[..], &[0; 8], &offset, &length, payload].concat())?;
+        self.0.write_all(&[&head[..], &[0; 8], &offset, &length, payload].concat())
+    }
+
+    fn request(&mut self, command: u8, register: Register, payload: &[u8]) -> io::Result<()> {
+        self.send(command, register, payload)?;
         let mut reply = [0; 16];
         self.0.read_exact(&mut reply)?;
         match reply[..8] {

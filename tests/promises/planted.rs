@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::callers::{BLOCK, block, bytes_of, decode, final_reads, make_volume};
 use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, WriteFailed, Wrote};
 use crate::judge::{Call, Excused, Outage, Record, judge};
+use crate::late::Final;
 use crate::load::Load;
 use crate::rig::Process::{self, Coordinator, Gateway, Server};
 use crate::rig::{Rig, within_a_minute};
@@ -56,6 +57,40 @@ fn a_conditional_write_over_another_value_is_caught() {
     assert_eq!(check(&[(2, 1), (3, 1)], &in_turn), "swapped");
     assert_eq!(check(&[(2, 1), (3, 2)], &[&in_turn[..], &[(7, 8, Read(1))]].concat()), "stale");
     assert_eq!(check(&[(3, 1)], &[in_turn[0], (3, 7, Wrote(2)), in_turn[2]]), "");
+}
+
+#[test]
+fn late_writes_are_caught() {
+    let check = |finals: &[(u64, u64)], calls: &[_]| {
+        let (time, register) = (Duration::from_secs, block(0));
+        let finals = finals.iter().map(|it| Final { register, start: time(it.0), end: time(it.1) });
+        let rest = Record { finals: finals.collect(), copies: vec![1], ..Record::default() };
+        verdict_with(rest, calls, Some(Excused::Everyone))
+    };
+    let dead = (1, 3, MayHaveWritten(1));
+    assert_eq!(check(&[], &[dead, (4, 5, Wrote(2)), (6, 7, Read(1))]), "undone");
+    assert_eq!(
+        check(&[], &[dead, (2, 5, Wrote(2)), (6, 7, Read(1))]),
+        "",
+        "begun before the death"
+    );
+    assert_eq!(check(&[], &[dead, (4, 8, Wrote(2)), (6, 7, Read(1))]), "");
+
+    let lands_between = [dead, (6, 7, Read(0)), (8, 9, Read(1))];
+    assert_eq!(check(&[(4, 5)], &lands_between), "stale", "a final read was not");
+    assert_eq!(check(&[(2, 5)], &lands_between), "", "settled before the death");
+    assert_eq!(check(&[(4, 5)], &lands_between[..2]), "", "it never lands");
+    assert_eq!(check(&[(4, 5)], &[dead, (8, 9, Read(1))]), "");
+}
+
+#[test]
+fn writes_out_of_order_are_caught() {
+    let check = |last| {
+        let rest =
+            Record { forerunners: [(2, vec![1])].into(), copies: vec![1], ..Record::default() };
+        verdict_with(rest, &[(1, 4, Wrote(1)), (2, 3, Wrote(2)), (5, 6, Read(last))], None)
+    };
+    assert_eq!([check(1), check(2)], ["undone", ""]);
 }
 
 #[test]

@@ -13,10 +13,10 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::callers::VOLUME;
+use crate::callers::{Caller, VOLUME};
 use crate::nbd::Nbd;
 use crate::switch::Switch;
-use Process::{Coordinator, Far, Gateway, Library, Server};
+use Process::{Coordinator, Doomed, Far, Gateway, Heir, Library, Server};
 
 pub const SERVERS: usize = 4;
 pub const GATEWAYS: usize = 3;
@@ -30,6 +30,10 @@ pub enum Process {
     Library,
     /// Another, behind a slow network.
     Far,
+    /// Writers that are killed, hang up or give up. Their own calls may fail.
+    Doomed,
+    /// Those that take over from them.
+    Heir,
 }
 
 #[derive(Clone)]
@@ -96,6 +100,8 @@ pub fn within_a_minute(mut condition: impl FnMut() -> bool) -> bool {
 pub struct Rig {
     pub cli: Cli,
     pub switch: Switch,
+    /// The calls that faults make.
+    pub caller: Caller,
     dir: TempDir,
     settings: &'static str,
     members: Vec<(Process, SocketAddr)>,
@@ -106,7 +112,8 @@ impl Rig {
     /// A rig for gateways alone.
     pub fn beside(cli: Cli) -> Self {
         let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
-        Self { cli, switch, dir, settings: "", members: Vec::new(), running: HashMap::new() }
+        let (caller, members, running) = (Caller::new(Heir), Vec::new(), HashMap::new());
+        Self { cli, switch, caller, dir, settings: "", members, running }
     }
 
     pub fn start(servers: usize) -> Self {
@@ -142,12 +149,18 @@ impl Rig {
         }
         let file = self.path(process, "toml");
         if !file.exists() {
-            let route = |to, address| {
-                if to == process { address } else { self.switch.relay(process, to, address) }
-            };
-            fs::write(&file, self.cluster_file(route)).unwrap();
+            self.write_file_of(process);
         }
         file
+    }
+
+    fn write_file_of(&self, process: Process) {
+        let route = |to, address| {
+            if to == process { address } else { self.switch.relay(process, to, address) }
+        };
+        let draft = self.path(process, "draft");
+        fs::write(&draft, self.cluster_file(route)).unwrap();
+        fs::rename(draft, self.path(process, "toml")).unwrap();
     }
 
     pub fn address(&self, process: Process) -> SocketAddr {
@@ -170,6 +183,7 @@ impl Rig {
         for &process in self.running.keys() {
             fs::remove_file(self.path(process, "toml")).ok();
         }
+        [Doomed, Heir].into_iter().for_each(|node| self.write_file_of(node));
         Coordinator(id)
     }
 
@@ -287,5 +301,7 @@ fn role(process: Process) -> (&'static str, usize) {
         Gateway(id) => ("nbd", id),
         Library => ("library", 0),
         Far => ("library", 1),
+        Doomed => ("library", 2),
+        Heir => ("library", 3),
     }
 }

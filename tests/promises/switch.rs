@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::{random_bool, random_range};
 
+use crate::judge::now;
 use crate::rig::Process;
 
 type Routes = Box<dyn Fn(Process, Process) -> bool + Send>;
@@ -23,16 +24,27 @@ pub enum Harm {
 }
 
 #[derive(Clone, Default)]
-pub struct Switch(Arc<Mutex<Option<(Harm, Routes)>>>);
+pub struct Switch(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    harm: Option<(Harm, Routes)>,
+    /// A process that is cut off whatever the harm, and until when.
+    held: Option<(Process, Duration)>,
+}
 
 impl Switch {
     /// Harms what goes from one process to another wherever `routes(from, to)` holds.
     pub fn harm(&self, harm: Harm, routes: impl Fn(Process, Process) -> bool + Send + 'static) {
-        *self.0.lock().unwrap() = Some((harm, Box::new(routes)));
+        self.0.lock().unwrap().harm = Some((harm, Box::new(routes)));
     }
 
     pub fn heal(&self) {
-        *self.0.lock().unwrap() = None;
+        self.0.lock().unwrap().harm = None;
+    }
+
+    pub fn hold(&self, process: Process, until: Duration) {
+        self.0.lock().unwrap().held = Some((process, until));
     }
 
     /// Gives the address at which `from` reaches `to`, which listens on `address`.
@@ -56,7 +68,11 @@ impl Switch {
     }
 
     fn harm_on(&self, from: Process, to: Process) -> Option<Harm> {
-        self.0.lock().unwrap().as_ref().filter(|it| it.1(from, to)).map(|it| it.0)
+        let state = self.0.lock().unwrap();
+        if state.held.is_some_and(|(held, until)| [from, to].contains(&held) && now() < until) {
+            return Some(Harm::Cut);
+        }
+        state.harm.as_ref().filter(|it| it.1(from, to)).map(|it| it.0)
     }
 
     fn wait(&self, from: Process, to: Process) {
@@ -95,7 +111,8 @@ impl Switch {
             } else {
                 sink.write_all(bytes)
             };
-            if sent.is_err() {
+            // What a dead writer has sent is still to be delivered.
+            if sent.is_err() && to != Process::Doomed {
                 return sink.shutdown(Shutdown::Both);
             }
         }

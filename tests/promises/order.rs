@@ -1,0 +1,48 @@
+//! A narrow node starts many writes of a few blocks, and awaits them in another order.
+
+use std::task::{Context, Poll, Waker};
+use std::thread::sleep;
+use std::time::Duration;
+
+use onecopy_client::{Options, Volume};
+use rand::random_range;
+use rand::seq::SliceRandom;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::callers::{Caller, ORDERED, VOLUME, block, bytes_of, kind_of, new_value, open_with};
+use crate::judge::{Call, now};
+use crate::load::Load;
+use crate::rig::Process::Heir;
+use crate::rig::Rig;
+
+pub fn start(load: &mut Load, rig: &Rig) {
+    let options = Options { max_in_flight: 3, ..Options::default() };
+    let volume = open_with(&rig.file_of(Heir), VOLUME, options);
+    let runtime = Builder::new_current_thread().build().unwrap();
+    load.repeat(Heir, move |caller| round(caller, &volume, &runtime));
+}
+
+fn round(caller: &mut Caller, volume: &Volume, runtime: &Runtime) {
+    let numbers = [(); 3].map(|()| random_range(ORDERED));
+    let writes = [(); 12].map(|()| (numbers[random_range(0..3)], new_value()));
+    let (start, mut futures) = (now(), Vec::new());
+    for (turn, &(number, value)) in writes.iter().enumerate() {
+        let earlier = writes[..turn].iter().filter(|it| it.0 == number).map(|it| it.1);
+        caller.record.forerunners.insert(value, earlier.collect());
+        let mut future = Box::pin(async move {
+            kind_of(volume.write_async(number, &bytes_of(block(number), value)).await)(value)
+        });
+        let first_poll = future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        futures.push((block(number), first_poll, future));
+    }
+    futures.shuffle(&mut rand::rng());
+    for (register, first_poll, future) in futures {
+        let outcome = match first_poll {
+            Poll::Ready(outcome) => outcome,
+            Poll::Pending => runtime.block_on(future),
+        };
+        caller.record.calls.push(Call { node: Heir, register, start, end: now(), outcome });
+    }
+    caller.read_batch(volume, &numbers);
+    sleep(Duration::from_millis(10));
+}
