@@ -102,6 +102,19 @@ fn the_map_outlives_the_deletion_of_every_coordinators_directory() {
 }
 
 #[test]
+fn the_map_outlives_a_backup_that_is_copied_over_every_running_coordinators_log() {
+    let mut cluster = TestCluster::start(2);
+    let logs = COORDINATORS.map(|role| cluster.data_dir(role).join("map.log"));
+    let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
+    cluster = filled(cluster);
+    logs.iter().zip(backups).for_each(|(log, backup)| fs::write(log, backup).unwrap());
+    COORDINATORS.iter().for_each(|&role| expect_exit(&mut cluster, role, "was overwritten"));
+    supervise(&mut cluster);
+    assert!(cluster.onecopy("volume list").json().to_string().contains("\"v\""));
+    expect(&cluster, "v", 1);
+}
+
+#[test]
 fn a_coordinator_writes_nothing_into_a_directory_that_takes_the_place_of_its_own() {
     let mut cluster = filled(TestCluster::start(2));
     let [data, other, moved] =

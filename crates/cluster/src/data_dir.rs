@@ -179,6 +179,11 @@ impl DataDir {
         self.held.lock().hold(self.path.join(name)).map_err(|cause| self.failed(name, cause))
     }
 
+    /// From now on, a held file that is shorter than this counts as overwritten.
+    pub fn expect_length(&self, name: &str, least: u64) {
+        self.held.lock().expect_length(&self.path.join(name), least);
+    }
+
     /// Replaces one of its files and holds the new one, unless the path leads elsewhere by now.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<(), DataDirError> {
         let (mut held, path) = (self.held.lock(), self.path.join(name));

@@ -29,25 +29,38 @@ impl Gone {
     }
 }
 
-/// Each file stays open, so that no other can be given its inode's number.
+#[derive(Debug)]
+struct Held {
+    /// It stays open, so that no other can be given its inode's number.
+    _file: File,
+    inode: (u64, u64),
+    least_length: u64,
+}
+
 #[derive(Debug, Default)]
-pub(crate) struct HeldFiles(BTreeMap<PathBuf, (File, (u64, u64))>);
+pub(crate) struct HeldFiles(BTreeMap<PathBuf, Held>);
 
 impl HeldFiles {
     /// Takes the file that is at `path` now for the right one.
     pub fn hold(&mut self, path: PathBuf) -> io::Result<()> {
         let file = File::open(&path)?;
         let found = file.metadata()?;
-        self.0.insert(path, (file, (found.dev(), found.ino())));
+        self.0
+            .insert(path, Held { _file: file, inode: (found.dev(), found.ino()), least_length: 0 });
         Ok(())
     }
 
+    pub fn expect_length(&mut self, path: &Path, least: u64) {
+        self.0.get_mut(path).expect("it is held").least_length = least;
+    }
+
     pub fn check(&self) -> Result<(), Gone> {
-        self.0.iter().try_for_each(|(path, (_, inode))| match fs::metadata(path) {
-            Ok(found) if (found.dev(), found.ino()) == *inode => Ok(()),
-            Ok(_) => {
+        self.0.iter().try_for_each(|(path, held)| match fs::metadata(path) {
+            Ok(found) if (found.dev(), found.ino()) != held.inode => {
                 Err(Gone { path: path.clone(), how: "was replaced, unmounted or mounted over" })
             }
+            Ok(found) if found.len() < held.least_length => Err(Gone::overwritten(path.clone())),
+            Ok(_) => Ok(()),
             Err(error) => Gone::if_missing(path, &error),
         })
     }

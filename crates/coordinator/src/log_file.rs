@@ -137,7 +137,7 @@ pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)>> {
     let (sender, mut queue) = mpsc::channel::<(Change, Done)>(QUEUE);
     thread::Builder::new().name("map-log".into()).spawn(move || {
-        let (path, mut writer) = (dir.path().join(NAME), Writer { dir, file: None });
+        let (path, mut writer) = (dir.path().join(NAME), Writer { dir, file: None, length: 0 });
         let mut batch = Vec::new();
         while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
             let result = writer.write(batch.iter().map(|(change, _)| change));
@@ -157,6 +157,7 @@ pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)
 struct Writer {
     dir: Arc<DataDir>,
     file: Option<File>,
+    length: u64,
 }
 
 impl Writer {
@@ -171,13 +172,20 @@ impl Writer {
                     self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
                     let file = File::options().append(true).open(self.dir.path().join(NAME))?;
                     self.dir.check().map_err(io::Error::other)?;
-                    self.file = Some(file);
+                    (self.file, self.length) = (Some(file), bytes.len() as u64);
                 }
             }
             is_awaited |= matches!(change, Change::Add(_));
         }
         let file = self.file.as_mut().expect("recovery replaced the file first");
+        // Records must not follow those of a backup that was copied over it, shorter or longer.
+        if file.metadata()?.len() != self.length {
+            self.dir.expect_length(NAME, u64::MAX);
+            return Err(io::Error::other("it was overwritten"));
+        }
         file.write_all(&added)?;
+        self.length += added.len() as u64;
+        self.dir.expect_length(NAME, self.length);
         if is_awaited {
             file.sync_data()?;
             // A write to a file that no start would find is not durable.
