@@ -88,6 +88,12 @@ we built the records on ring again (the tag `try-ring-records`), and the two too
 There the wait is the same, and about 30% over a clear hit's, and ring does a fifth more hits. On the Xeon AWS-LC won both. It
 stays, as newer processors of both makers have AVX-512. On another host of the Zen 3 kind, a hit went from 23 to 45.
 
+### One library after all
+
+The 28 ms belong to AWS-LC's generator alone, and a handshake needs random bytes in just two places: its nonce and its X25519 key.
+rustls lets both be supplied, so they now come from the kernel, and ring is gone. `volume list` took 9.2 ms with ring and 10.2
+without (medians of 40 runs in turn, on a busy Zen 5). Only issuing a credential still seeds the generator.
+
 ## Strangers who flood
 
 `cargo test --test security pests -- --nocapture`: one thread dials as fast as it can, keeps 3,000 connections, and finishes no

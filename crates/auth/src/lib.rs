@@ -12,6 +12,7 @@ mod credential;
 pub mod durable;
 mod error;
 mod pass;
+mod provider;
 pub mod random;
 mod register;
 mod stream;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
+use aws_lc_rs::digest::{Context, SHA256};
 use onecopy_wire::{ClusterId, NodeId, Serial, ServerId};
-use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 use x509_parser::oid_registry::Oid;
 

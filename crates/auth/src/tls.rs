@@ -4,8 +4,6 @@ use std::error::Error;
 use std::sync::Arc;
 
 use rustls::client::Resumption;
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -14,6 +12,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Pass;
 use crate::calendar::Calendar;
+use crate::provider::provider;
 
 /// The host name in the certificate of every server and coordinator. Addresses change, so a
 /// dialler goes by the holder instead.
@@ -67,12 +66,4 @@ impl Settings {
         });
         Ok(Self { pass, dialling, accepting })
     }
-}
-
-#[allow(deprecated, reason = "it has no post-quantum key exchange, as docs/security.md says")]
-fn provider() -> CryptoProvider {
-    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    // The default is P-384, which costs a server several times as much.
-    let kx_groups = vec![ring::kx_group::X25519];
-    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }

@@ -1,7 +1,4 @@
 //! The protection of one record, as in RFC 8446, section 5.2.
-//!
-//! The cipher is AWS-LC's, which uses AVX-512 and writes to another buffer than it reads. All else
-//! stays with ring, because AWS-LC takes 28 ms over a process's first random number.
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
