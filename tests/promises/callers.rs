@@ -27,7 +27,7 @@ pub const ORDERED: Range<u64> = INHERITED.end..INHERITED.end + 64;
 pub const COLD: Range<u64> = ORDERED.end..ORDERED.end + 1024;
 pub const WHOLE: Range<u64> = FIRST_WHOLE..COLD.end;
 /// Blocks come in stripes of this many, which share a shard.
-const STRIPE: u64 = 16;
+pub const STRIPE: u64 = 16;
 /// The blocks before this one are used by the sector.
 const FIRST_WHOLE: u64 = 2;
 const SECTORS: u64 = FIRST_WHOLE * 16;

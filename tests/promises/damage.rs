@@ -1,20 +1,26 @@
-//! One server's file is damaged under load, so every block keeps one good copy.
+//! Servers' files are damaged under load, so that every block keeps one good copy.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use rustix::process::Signal;
 
-use crate::callers::{BLOCK, COLD, WHOLE, open};
-use crate::faults::freeze;
+use crate::callers::{BLOCK, COLD, STRIPE, VOLUME, WHOLE, open};
+use crate::faults::{Fault, freeze};
 use crate::judge::{Excused, Outage, now};
 use crate::rig::Process::{self, Heir, Server};
 use crate::rig::{Rig, SERVERS};
 use Damage::*;
+
+pub const SETTINGS: &str = r#"remirror_after = "8s""#;
+const ABSENCE: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
@@ -30,90 +36,162 @@ pub enum Damage {
     Scribble,
     /// While it is dead, its file loses its second half.
     Truncate,
+    /// Each cold block rots on one of its servers. One is drained, and any is killed in the middle.
+    SplitInDrain,
+    /// The same rot, and a server stays away until others have its shards.
+    SplitInAbsence,
+    /// The same rot, and any fault that keeps every disk.
+    SplitInFault,
     /// No damage: all servers stall again and again, and dead writers' bytes wait in their sockets.
     Stalls,
 }
 
 impl Damage {
-    pub const ALL: [Self; 7] =
-        [RotInDrain, LostWrites, Stalls, Scribble, Misplaced, RotAndKillInDrain, Truncate];
+    #[rustfmt::skip]
+    pub const ALL: [Self; 10] = [
+        RotInDrain, LostWrites, Stalls, Scribble, SplitInDrain, Misplaced, RotAndKillInDrain,
+        SplitInAbsence, Truncate, SplitInFault,
+    ];
 
-    /// Damages server `id`, reads what nobody else does, and leaves no damage behind.
+    /// Does the damage, reads what nobody else does, and leaves no damage behind.
     pub fn inflict(self, rig: &mut Rig, id: usize) -> Outage {
-        let (server, other) = (Server(id), (id + random_range(1..SERVERS)) % SERVERS);
-        let path = rig.path(server, "data").join("blocks");
-        let before = fs::read(&path).unwrap();
+        let before = fs::read(file_of(rig, id)).unwrap();
         rewrite(rig, COLD);
+        if let SplitInDrain | SplitInAbsence | SplitInFault = self {
+            split_rot(rig);
+        }
+        let (name, start) = (format!("{self:?} {:?}", Server(id)), now());
+        let outage = if let SplitInFault = self {
+            let keeps_disks = |it: &Fault| !matches!(it, Fault::EmptyDisk | Fault::FullDisk);
+            let fault = Fault::ALL.into_iter().filter(keeps_disks).choose(&mut rand::rng());
+            fault.unwrap().inject(rig, id)
+        } else {
+            self.perform(rig, id, &before);
+            Outage { name, start, end: now(), excused: Excused::Nobody }
+        };
+        // If it stays unhealthy, the reads say what is lost.
+        rig.cli.run("status --wait 1m").ok();
+        read_cold(rig);
+        rewrite(rig, WHOLE);
+        outage
+    }
 
-        let start = now();
+    /// `before` is the server's file from before the last writes of the cold blocks.
+    fn perform(self, rig: &mut Rig, id: usize, before: &[u8]) {
+        let (server, other) = (Server(id), (id + random_range(1..SERVERS)) % SERVERS);
         match self {
-            RotInDrain | RotAndKillInDrain => {
-                spoil_blocks(rig, server, |_, slot| slot[random_range(0..BLOCK)] ^= 1);
-                if let RotAndKillInDrain = self {
-                    rig.cli.ok(&format!("drain {other}"));
-                    sleep(Duration::from_millis(random_range(0..300)));
-                    rig.kill(&[server]);
-                    rig.spawn(server);
-                }
+            RotInDrain => {
+                spoil_blocks(rig, id, |_, slot| flip_bit(slot));
                 drain_and_erase(rig, other);
             }
-            LostWrites => spoil_blocks(rig, server, |at, slot| {
+            RotAndKillInDrain => {
+                spoil_blocks(rig, id, |_, slot| flip_bit(slot));
+                kill_in_drain(rig, server, other);
+            }
+            SplitInDrain => kill_in_drain(rig, Server(random_range(0..SERVERS)), other),
+            SplitInAbsence if random_bool(0.5) => freeze(rig, &[server], ABSENCE),
+            SplitInAbsence => {
+                rig.kill(&[server]);
+                sleep(ABSENCE);
+                rig.spawn(server);
+            }
+            LostWrites => spoil_blocks(rig, id, |at, slot| {
                 slot.copy_from_slice(before.get(at..at + BLOCK).unwrap_or(&[0; BLOCK]));
             }),
             Misplaced => {
                 let mut neighbour = [0; BLOCK];
-                spoil_blocks(rig, server, |_, slot| slot.swap_with_slice(&mut neighbour));
+                spoil_blocks(rig, id, |_, slot| slot.swap_with_slice(&mut neighbour));
                 drain_and_erase(rig, id);
             }
-            Scribble | Truncate => {
-                rig.kill(&[server]);
-                let file = File::options().write(true).open(&path).unwrap();
-                let length = file.metadata().unwrap().len();
-                if let Truncate = self {
-                    file.set_len(length / 2).unwrap();
-                } else {
-                    let slots = (0..length).step_by(BLOCK).filter(|_| random_bool(0.2));
-                    slots.for_each(|at| file.write_all_at(&[0x5a; BLOCK], at).unwrap());
-                }
-                rig.spawn(server);
-            }
+            Scribble => spoil_file(rig, id, |file, length| {
+                let slots = (0..length).step_by(BLOCK).filter(|_| random_bool(0.2));
+                slots.for_each(|at| file.write_all_at(&[0x5a; BLOCK], at).unwrap());
+            }),
+            Truncate => spoil_file(rig, id, |file, length| file.set_len(length / 2).unwrap()),
             Stalls => (0..12).for_each(|_| {
                 freeze(rig, &Vec::from_iter((0..SERVERS).map(Server)), Duration::from_millis(200));
                 sleep(Duration::from_millis(100));
             }),
+            SplitInFault => unreachable!(),
         }
-        rig.cli.settle().ok();
-        let volume = open(&rig.file_of(Heir));
-        Vec::from_iter(COLD).chunks(64).for_each(|it| rig.caller.read_batch(&volume, it));
-        rewrite(rig, WHOLE);
-        Outage { name: format!("{self:?} {server:?}"), start, end: now(), excused: Excused::Nobody }
     }
 }
 
 fn rewrite(rig: &mut Rig, blocks: Range<u64>) {
     let volume = open(&rig.file_of(Heir));
     Vec::from_iter(blocks).chunks(64).for_each(|it| rig.caller.write_batch(&volume, it));
-    // Now none is in any RAM, so that the next read of each goes to a disk.
+    // This takes them out of storage RAM, so that the next read of nearly all goes to a disk.
+    read_cold(rig);
+}
+
+fn read_cold(rig: &mut Rig) {
+    let volume = open(&rig.file_of(Heir));
     Vec::from_iter(COLD).chunks(64).for_each(|it| rig.caller.read_batch(&volume, it));
 }
 
-/// Changes every slot that looks like a block of ours, given its offset, while the server is paused.
-fn spoil_blocks(rig: &Rig, server: Process, mut spoil: impl FnMut(usize, &mut [u8])) {
-    let path = rig.path(server, "data").join("blocks");
-    rig.signal(server, Signal::STOP);
-    let (file, mut disk) =
-        (File::options().write(true).open(&path).unwrap(), fs::read(path).unwrap());
-    let mut spoiled = 0;
-    for (at, slot) in (0..).step_by(BLOCK).zip(disk.chunks_exact_mut(BLOCK)) {
-        let word = |index: usize| u64::from_le_bytes(slot.as_chunks().0[index]);
-        if word(0) != 0 && word(2).wrapping_sub(word(1)) == word(0).wrapping_mul(8) {
-            spoil(at, slot);
-            file.write_all_at(slot, at as u64).unwrap();
+fn file_of(rig: &Rig, id: usize) -> PathBuf {
+    rig.path(Server(id), "data").join("blocks")
+}
+
+fn flip_bit(slot: &mut [u8]) {
+    slot[random_range(0..BLOCK)] ^= 1;
+}
+
+/// The block whose bytes a slot seems to hold.
+fn tenant(slot: &[u8]) -> Option<u64> {
+    let word = |index: usize| u64::from_le_bytes(slot.as_chunks().0[index]);
+    let is_ours = word(0) != 0 && word(2).wrapping_sub(word(1)) == word(0).wrapping_mul(8);
+    is_ours.then(|| word(1) / word(0) / BLOCK as u64)
+}
+
+fn split_rot(rig: &Rig) {
+    let mut victims = HashMap::new();
+    for first in COLD.step_by(STRIPE as usize) {
+        let place = rig.cli.json(&format!("where {VOLUME} {first}"));
+        let holders = ["primary", "mirror"].map(|it| place[it].as_u64().expect(it) as usize);
+        victims.extend((first..first + STRIPE).map(|it| (it, holders[random_range(0..2)])));
+    }
+    for id in 0..SERVERS {
+        spoil_blocks(rig, id, |_, slot| {
+            if tenant(slot).and_then(|number| victims.get(&number)) == Some(&id) {
+                flip_bit(slot);
+            }
+        });
+    }
+}
+
+/// Lets `spoil` change each slot that holds a block, given its offset, while the server is paused.
+fn spoil_blocks(rig: &Rig, id: usize, mut spoil: impl FnMut(usize, &mut [u8])) {
+    let file = File::options().write(true).open(file_of(rig, id)).unwrap();
+    rig.signal(Server(id), Signal::STOP);
+    let (disk, mut spoiled) = (fs::read(file_of(rig, id)).unwrap(), 0);
+    let slots = (0..).step_by(BLOCK).zip(disk.chunks_exact(BLOCK));
+    for (at, slot) in slots.filter(|(_, slot)| tenant(slot).is_some()) {
+        let mut bytes = slot.to_vec();
+        spoil(at, &mut bytes);
+        if bytes != slot {
+            file.write_all_at(&bytes, at as u64).unwrap();
             spoiled += 1;
         }
     }
-    rig.signal(server, Signal::CONT);
-    assert!(spoiled > 100, "blocks are stored as they are");
+    rig.signal(Server(id), Signal::CONT);
+    assert!(spoiled > 50, "blocks are stored as they are");
+}
+
+/// Lets `spoil` change the file, given its length, while the server is dead.
+fn spoil_file(rig: &mut Rig, id: usize, spoil: impl FnOnce(&File, u64)) {
+    rig.kill(&[Server(id)]);
+    let file = File::options().write(true).open(file_of(rig, id)).unwrap();
+    spoil(&file, file.metadata().unwrap().len());
+    rig.spawn(Server(id));
+}
+
+fn kill_in_drain(rig: &mut Rig, victim: Process, drained: usize) {
+    rig.cli.ok(&format!("drain {drained}"));
+    sleep(Duration::from_millis(random_range(0..300)));
+    rig.kill(&[victim]);
+    rig.spawn(victim);
+    drain_and_erase(rig, drained);
 }
 
 fn drain_and_erase(rig: &mut Rig, id: usize) {

@@ -92,7 +92,7 @@ fn promises_hold_through_upkeep() {
 fn promises_hold_through_damage() {
     succession::play_if_asked();
     let damage = Damage::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
-    check(Rig::start(SERVERS), damage, Damage::inflict);
+    check(Rig::start_with(SERVERS, damage::SETTINGS), damage, Damage::inflict);
 }
 
 /// Injects each fault under load, aimed at a random server, and judges the record.

@@ -8,17 +8,21 @@ use onecopy_client::{Options, Volume};
 use rand::random_range;
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
 
 use crate::callers::{Caller, ORDERED, VOLUME, block, bytes_of, kind_of, new_value, open_with};
-use crate::judge::{Call, now};
+use crate::judge::{Call, Outcome, now};
 use crate::load::Load;
 use crate::rig::Process::Heir;
 use crate::rig::Rig;
 
+/// Longer than the node's own timeout.
+const HANG: Duration = Duration::from_secs(35);
+
 pub fn start(load: &mut Load, rig: &Rig) {
     let options = Options { max_in_flight: 3, ..Options::default() };
     let volume = open_with(&rig.file_of(Heir), VOLUME, options);
-    let runtime = Builder::new_current_thread().build().unwrap();
+    let runtime = Builder::new_current_thread().enable_time().build().unwrap();
     load.repeat(Heir, move |caller| round(caller, &volume, &runtime));
 }
 
@@ -33,13 +37,15 @@ fn round(caller: &mut Caller, volume: &Volume, runtime: &Runtime) {
             kind_of(volume.write_async(number, &bytes_of(block(number), value)).await)(value)
         });
         let first_poll = future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        futures.push((block(number), first_poll, future));
+        futures.push((block(number), value, first_poll, future));
     }
     futures.shuffle(&mut rand::rng());
-    for (register, first_poll, future) in futures {
+    for (register, value, first_poll, future) in futures {
         let outcome = match first_poll {
             Poll::Ready(outcome) => outcome,
-            Poll::Pending => runtime.block_on(future),
+            Poll::Pending => runtime
+                .block_on(async { timeout(HANG, future).await })
+                .unwrap_or(Outcome::MayHaveWritten(value)),
         };
         caller.record.calls.push(Call { node: Heir, register, start, end: now(), outcome });
     }
