@@ -66,6 +66,8 @@ If the replaced version is itself above the mirror's position, nobody has it, an
   unconfirmed block is compared first, and nothing waits for the pass.
 - That the store need only report torn writes in memory. Its start seals the commit, so a second restart before the mirror's return
   hid the acknowledged version behind a hole. They now go in the journal.
+- That a resync's copies of uncommitted writes were harmless, as they come from memory. With two writes to one block, the first took
+  the newcomer back from the second for a moment, and that was its last good copy (seed 2,000,021,504). Only the last is sent now.
 
 ## Left open
 

@@ -161,6 +161,22 @@ fn reads_that_fail_during_a_resync_are_tried_again_after_a_restart_too() {
 }
 
 #[test]
+fn a_resync_never_takes_a_block_back_to_an_earlier_uncommitted_write() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    // The block's holder cannot answer, so both writes are durable and neither commits.
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.inject(&[Freeze(Host::Node(0))])?;
+    for node in [1, 2] {
+        sim.call(node, BLOCK, Op::Write(Placement::Uncached))?;
+    }
+    sim.run_for(ms(50))?;
+    sim.inject(&[Damage(0, BLOCK), Crash(S1), Start(S1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+    assert_eq!(sim.counters(0).resync_copies, 1);
+    sim.finish()
+}
+
+#[test]
 fn a_lone_disk_is_scrubbed_and_repaired_by_its_returning_mirror() -> Verdict {
     let mut config = config();
     config.server.scrub_period = ms(1000);

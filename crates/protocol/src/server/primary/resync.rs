@@ -14,6 +14,7 @@ use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
 use super::Primary;
 use super::follower::{Follower, Standing};
+use super::log::Pending;
 use crate::disk::Stored;
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
@@ -77,8 +78,11 @@ impl Primary {
         cx.host.partner_mut(self.partner).pace = Pace::default();
         let is_relief = cx.host.partners[&to].disk_full;
         self.may_relieve &= !is_relief;
-        // These are neither on the stream nor yet in the digests.
-        let pending = || self.log.pending().filter(|_| !is_relief);
+        // These are neither on the stream nor yet in the digests. An earlier write to the same block
+        // could replace the newcomer's copy of the last, which may be the only good one.
+        let is_last =
+            |it: &&Pending| self.transits.writes(it.caller.addr).last() == Some(&it.version);
+        let pending = || self.log.pending().filter(is_last).filter(|_| !is_relief);
         let in_flight = pending().count() as u32;
         let resync = Resync {
             attempt,
