@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::{fs, io, thread};
 
 use onecopy_client::Placement;
-use onecopy_cluster::{Address, ClusterFile, Control};
+use onecopy_cluster::{Address, ClusterFile, Control, ServerEntry};
 use onecopy_inspect::{ServerState, status};
 use onecopy_launch::{LocalCluster, Role};
 use onecopy_protocol::guard::Guard;
@@ -187,11 +187,19 @@ fn a_server_starts_on_a_record_that_is_torn_and_on_one_that_is_destroyed_within_
 #[test]
 fn a_server_that_cannot_write_its_record_stops() {
     let mut cluster = filled(TestCluster::start(2));
-    // Its log must stay under the limit, and the record's second slot is past it.
-    fs::write(cluster.log_path(server(0)), "").unwrap();
-    let pid = Pid::from_raw(cluster.pid(server(0)).unwrap() as i32);
+    // The limit would fail the store's writes too, but a server without shards makes none.
+    let (spare, mut file) = (server(2), cluster.file().clone());
+    let address = cluster.provide(spare).unwrap();
+    file.servers.push(ServerEntry { id: ServerId(2), address, domain: None, metrics: None });
+    cluster.set_file(file).unwrap();
+    cluster.restart(spare).unwrap();
+    let log = cluster.log_path(spare).to_owned();
+    eventually("it listens", || fs::read_to_string(&log).unwrap().contains("listens on"));
+
+    // The record's second slot is past it.
+    let pid = Pid::from_raw(cluster.pid(spare).unwrap() as i32);
     prlimit(pid, Resource::Fsize, Rlimit { current: Some(4096), maximum: Some(4096) }).unwrap();
     cluster.onecopy("volume create w --size 4MiB").ok();
-    expect_exit(&mut cluster, server(0), "map.seen");
+    expect_exit(&mut cluster, spare, "map.seen");
     write(&cluster, "w", 1);
 }
