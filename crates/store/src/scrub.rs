@@ -52,7 +52,13 @@ pub struct Check {
 impl Check {
     /// Blocks.
     pub fn run(self, device: &dyn Device) -> Self {
-        Self { bad_copies: bad_copies(device, self.expected), ..self }
+        let count = || bad_copies(device, self.expected);
+        // What spoiled one copy may have taken the other just after that was read.
+        let bad_copies = match count() {
+            1 => count().max(1),
+            none_or_both => none_or_both,
+        };
+        Self { bad_copies, ..self }
     }
 }
 
