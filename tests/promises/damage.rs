@@ -19,7 +19,9 @@ use crate::rig::Process::{self, Heir, Server};
 use crate::rig::{Rig, SERVERS};
 use Damage::*;
 
-pub const SETTINGS: &str = r#"remirror_after = "8s""#;
+/// With most blocks on a disk behind flash, and with one tier.
+pub const SETTINGS: [&str; 2] =
+    ["remirror_after = '8s'\nflash_cache = '2MiB'", "remirror_after = '8s'"];
 const ABSENCE: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,8 @@ pub enum Damage {
     Scribble,
     /// While it is dead, its file loses its second half.
     Truncate,
+    /// In a debug build, a tenth of its reads fail while it restarts and another server is drained.
+    FailingReads,
     /// Each cold block rots on one of its servers. One is drained, and any is killed in the middle.
     SplitInDrain,
     /// The same rot, and a server stays away until others have its shards.
@@ -48,14 +52,14 @@ pub enum Damage {
 
 impl Damage {
     #[rustfmt::skip]
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         RotInDrain, LostWrites, Stalls, Scribble, SplitInDrain, Misplaced, RotAndKillInDrain,
-        SplitInAbsence, Truncate, SplitInFault,
+        SplitInAbsence, Truncate, SplitInFault, FailingReads,
     ];
 
     /// Does the damage, reads what nobody else does, and leaves no damage behind.
     pub fn inflict(self, rig: &mut Rig, id: usize) -> Outage {
-        let before = fs::read(file_of(rig, id)).unwrap();
+        let before = fs::read(files_of(rig, id).next().unwrap()).unwrap();
         rewrite(rig, COLD);
         if let SplitInDrain | SplitInAbsence | SplitInFault = self {
             split_rot(rig);
@@ -76,7 +80,7 @@ impl Damage {
         outage
     }
 
-    /// `before` is the server's file from before the last writes of the cold blocks.
+    /// `before` is the server's first file from before the last writes of the cold blocks.
     fn perform(self, rig: &mut Rig, id: usize, before: &[u8]) {
         let (server, other) = (Server(id), (id + random_range(1..SERVERS)) % SERVERS);
         match self {
@@ -87,6 +91,12 @@ impl Damage {
             RotAndKillInDrain => {
                 spoil_blocks(rig, id, |_, slot| flip_bit(slot));
                 kill_in_drain(rig, server, other);
+            }
+            FailingReads => {
+                let fault = rig.path(server, "data").join("fault");
+                fs::write(&fault, "fail-reads 10").unwrap();
+                kill_in_drain(rig, server, other);
+                fs::remove_file(fault).unwrap();
             }
             SplitInDrain => kill_in_drain(rig, Server(random_range(0..SERVERS)), other),
             SplitInAbsence if random_bool(0.5) => freeze(rig, &[server], ABSENCE),
@@ -129,8 +139,9 @@ fn read_cold(rig: &mut Rig) {
     Vec::from_iter(COLD).chunks(64).for_each(|it| rig.caller.read_batch(&volume, it));
 }
 
-fn file_of(rig: &Rig, id: usize) -> PathBuf {
-    rig.path(Server(id), "data").join("blocks")
+fn files_of(rig: &Rig, id: usize) -> impl Iterator<Item = PathBuf> + use<> {
+    let data = rig.path(Server(id), "data");
+    ["disk/blocks", "blocks"].map(|name| data.join(name)).into_iter().filter(|it| it.exists())
 }
 
 fn flip_bit(slot: &mut [u8]) {
@@ -162,27 +173,32 @@ fn split_rot(rig: &Rig) {
 
 /// Lets `spoil` change each slot that holds a block, given its offset, while the server is paused.
 fn spoil_blocks(rig: &Rig, id: usize, mut spoil: impl FnMut(usize, &mut [u8])) {
-    let file = File::options().write(true).open(file_of(rig, id)).unwrap();
     rig.signal(Server(id), Signal::STOP);
-    let (disk, mut spoiled) = (fs::read(file_of(rig, id)).unwrap(), 0);
-    let slots = (0..).step_by(BLOCK).zip(disk.chunks_exact(BLOCK));
-    for (at, slot) in slots.filter(|(_, slot)| tenant(slot).is_some()) {
-        let mut bytes = slot.to_vec();
-        spoil(at, &mut bytes);
-        if bytes != slot {
-            file.write_all_at(&bytes, at as u64).unwrap();
-            spoiled += 1;
+    let mut spoiled = 0;
+    for path in files_of(rig, id) {
+        let (file, disk) =
+            (File::options().write(true).open(&path).unwrap(), fs::read(path).unwrap());
+        let slots = (0..).step_by(BLOCK).zip(disk.chunks_exact(BLOCK));
+        for (at, slot) in slots.filter(|(_, slot)| tenant(slot).is_some()) {
+            let mut bytes = slot.to_vec();
+            spoil(at, &mut bytes);
+            if bytes != slot {
+                file.write_all_at(&bytes, at as u64).unwrap();
+                spoiled += 1;
+            }
         }
     }
     rig.signal(Server(id), Signal::CONT);
     assert!(spoiled > 50, "blocks are stored as they are");
 }
 
-/// Lets `spoil` change the file, given its length, while the server is dead.
-fn spoil_file(rig: &mut Rig, id: usize, spoil: impl FnOnce(&File, u64)) {
+/// Lets `spoil` change each file, given its length, while the server is dead.
+fn spoil_file(rig: &mut Rig, id: usize, spoil: impl Fn(&File, u64)) {
     rig.kill(&[Server(id)]);
-    let file = File::options().write(true).open(file_of(rig, id)).unwrap();
-    spoil(&file, file.metadata().unwrap().len());
+    for path in files_of(rig, id) {
+        let file = File::options().write(true).open(path).unwrap();
+        spoil(&file, file.metadata().unwrap().len());
+    }
     rig.spawn(Server(id));
 }
 

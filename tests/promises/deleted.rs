@@ -31,8 +31,7 @@ fn answers_afterwards(volume: &Volume, is_deleted: &AtomicBool) -> bool {
 fn nothing_answers_for_a_deleted_volume() {
     let rig = Rig::start(2);
     let cuts: [fn(Process) -> bool; 3] = [|_| false, |it| matches!(it, Coordinator(_)), |_| true];
-    let rounds = crate::setting("PROMISES_ROUNDS").unwrap_or(1) as usize;
-    for (value, is_cut) in (1..).zip(cuts.repeat(rounds)) {
+    for (value, is_cut) in (1..).zip(cuts.repeat(crate::rounds())) {
         let file = ClusterFile::load(rig.file_of([Library, Far][value as usize % 2])).unwrap();
         let client = Client::connect(&file, Options::default()).unwrap();
         rig.cli.ok("volume create v --size 1MiB");

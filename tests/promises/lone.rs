@@ -13,9 +13,8 @@ use crate::rig::{Rig, within_a_minute};
 
 #[test]
 fn a_lone_server_that_is_set_back_serves_nothing_old() {
-    let rounds = crate::setting("PROMISES_ROUNDS").unwrap_or(1) as usize;
     // With two, only the coordinators can bear witness.
-    [2, 3].repeat(rounds).into_iter().for_each(set_back);
+    [2, 3].repeat(crate::rounds()).into_iter().for_each(set_back);
 }
 
 fn set_back(servers: usize) {

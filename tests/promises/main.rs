@@ -1,9 +1,9 @@
 //! A black-box check of the promises, written from the manual alone. It shares no code with
-//! `onecopy chaos`, and uses only the command line, NBD and the client library.
+//! `onecopy chaos`, and uses only the command line, NBD, the client library and the servers' files.
 //!
 //! ```sh
-//! cargo test --test promises                                                # every fault, once
-//! PROMISES_ROUNDS=3 cargo test --release --test promises -- --show-output   # every fault, 3 times
+//! cargo test --test promises    # every fault, once
+//! PROMISES_ROUNDS=4 PROMISES_SEED=$RANDOM cargo test --test promises -- --show-output    # 12 minutes
 //! ```
 //!
 //! | promise | what checks it |
@@ -74,25 +74,32 @@ fn setting(name: &str) -> Option<u64> {
     env::var(name).ok().map(|text| text.parse().unwrap_or_else(|_| panic!("{name} takes a number")))
 }
 
+fn rounds() -> usize {
+    setting("PROMISES_ROUNDS").unwrap_or(1) as usize
+}
+
 #[test]
 fn promises_hold_through_faults() {
     succession::play_if_asked();
-    let faults = Fault::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
+    let faults = Fault::ALL.repeat(rounds());
     check(Rig::start(SERVERS), faults, Fault::inject);
 }
 
 #[test]
 fn promises_hold_through_upkeep() {
     succession::play_if_asked();
-    let work = Upkeep::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
+    let work = Upkeep::ALL.repeat(rounds());
     check(Rig::start_with(SERVERS, upkeep::SETTINGS), work, Upkeep::perform);
 }
 
 #[test]
 fn promises_hold_through_damage() {
     succession::play_if_asked();
-    let damage = Damage::ALL.repeat(setting("PROMISES_ROUNDS").unwrap_or(1) as usize);
-    check(Rig::start_with(SERVERS, damage::SETTINGS), damage, Damage::inflict);
+    // The kinds of disk share the rounds.
+    for settings in damage::SETTINGS.into_iter().take(rounds()) {
+        let damage = Damage::ALL.repeat(rounds().div_ceil(2));
+        check(Rig::start_with(SERVERS, settings), damage, Damage::inflict);
+    }
 }
 
 /// Injects each fault under load, aimed at a random server, and judges the record.

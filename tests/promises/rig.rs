@@ -190,7 +190,7 @@ impl Rig {
     /// Lets no file of a server grow past `bytes`.
     pub fn limit_files(&self, process: Process, bytes: Option<u64>) {
         let limit = Rlimit { current: bytes, maximum: None };
-        prlimit(Some(Pid::from_child(&self.running[&process])), Resource::Fsize, limit).unwrap();
+        prlimit(Some(self.pid(process)), Resource::Fsize, limit).unwrap();
     }
 
     pub fn log(&self, process: Process) -> String {
@@ -222,8 +222,12 @@ impl Rig {
         socket
     }
 
+    pub fn pid(&self, process: Process) -> Pid {
+        Pid::from_child(&self.running[&process])
+    }
+
     pub fn signal(&self, process: Process, signal: Signal) {
-        kill_process(Pid::from_child(&self.running[&process]), signal).unwrap();
+        kill_process(self.pid(process), signal).unwrap();
     }
 
     /// Asks it to stop, and sees it do so in good order.
@@ -261,10 +265,7 @@ impl Rig {
     /// Copies a dead process's disk, for `set_disk_back`.
     pub fn save_disk(&self, process: Process) {
         let (data, saved) = (self.path(process, "data"), self.path(process, "saved"));
-        fs::create_dir_all(&saved).unwrap();
-        for file in fs::read_dir(data).unwrap().flatten() {
-            fs::copy(file.path(), saved.join(file.file_name())).unwrap();
-        }
+        assert!(Command::new("cp").arg("-rT").args([data, saved]).status().unwrap().success());
     }
 
     pub fn empty_disk(&self, process: Process) {

@@ -9,17 +9,22 @@ use std::time::Duration;
 
 use onecopy_client::{Client, ClusterFile, Options, Placement, Request, Volume};
 use rand::{random_bool, random_range};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::callers::{Caller, INHERITED, VOLUME, block, bytes_of, new_values, open, open_with};
+use crate::callers::{
+    Caller, INHERITED, VOLUME, block, bytes_of, kind_of, new_values, open, open_with,
+};
 use crate::judge::{Call, Outcome, now};
 use crate::late::Final;
 use crate::load::Load;
 use crate::nbd::Nbd;
 use crate::rig::Process::{self, Doomed, Gateway, Heir};
-use crate::rig::{GATEWAYS, Rig};
+use crate::rig::{GATEWAYS, Rig, within_a_minute};
 use crate::switch::Switch;
 
 const WRITER: &str = "PROMISES_DOOMED_WRITER";
+/// In place of a doomed writer's first value.
+const DISCARDS: u64 = 0;
 /// The gateway whose clients hang up. No fault aims at it.
 const ABANDONED: Process = Gateway(GATEWAYS);
 
@@ -38,7 +43,9 @@ pub fn play_if_asked() {
     let placement = if random_bool(0.3) { Placement::Keep } else { Placement::Evict };
     for (&number, value) in numbers.iter().zip(first..) {
         let bytes = bytes_of(block(number), value);
-        queue.submit(&volume, value, Request::Write(number, &bytes, placement.into())).unwrap();
+        let write = Request::Write(number, &bytes, placement.into());
+        let request = if first == DISCARDS { Request::Discard(number) } else { write };
+        queue.submit(&volume, value, request).unwrap();
     }
     queue.flush();
     println!("sent");
@@ -58,6 +65,7 @@ struct Succession {
     doomed_file: PathBuf,
     heir_file: PathBuf,
     gateways: [(Process, PathBuf); 2],
+    abandoned: Pid,
     standby: Volume,
     impatient: Volume,
     held_until: Duration,
@@ -71,35 +79,42 @@ pub fn start(load: &mut Load, rig: &mut Rig, socket: &Path) {
         test: thread::current().name().unwrap().into(),
         switch: rig.switch.clone(),
         gateways: [(ABANDONED, rig.start_gateway(GATEWAYS)), (Gateway(0), socket.into())],
+        abandoned: rig.pid(ABANDONED),
         standby: open_with(&heir_file, VOLUME, Options::default()),
         impatient: open_with(&doomed_file, VOLUME, impatient),
         held_until: Duration::ZERO,
         doomed_file,
         heir_file,
     };
+    // So that only a discard makes them zeros.
+    succession.overwrite(&mut rig.caller);
     load.repeat(Heir, move |caller| succession.run(caller));
 }
 
 impl Succession {
     fn run(&mut self, caller: &mut Caller) {
         caller.node = Doomed;
-        let ending = random_range(0..4);
+        let (ending, writes) = (random_range(0..8), random_bool(0.5));
         match ending {
-            0 => self.give_up(caller),
-            1 => self.hang_up(caller),
-            _ => self.die(caller).unwrap_or_default(),
+            0 | 1 => self.give_up(caller),
+            2 | 3 => self.hang_up(caller),
+            4 => drop(self.kill_writer(DISCARDS)),
+            _ => self.die(caller),
         }
-
-        let (writes, start) = (random_bool(0.5), now());
-        match random_range(0..4) {
-            _ if ending == 0 && random_bool(0.3) => {
-                take_over(caller, &self.impatient, writes, start)
-            }
+        let is_own_heir = ending == 0;
+        match random_range(0..6) {
+            // The discards are not in the record, so nobody may see them.
+            _ if ending == 4 => self.overwrite(caller),
+            _ if is_own_heir => take_over(caller, &self.impatient, writes, now()),
             0 => self.start_anew(caller, writes),
-            1 => self.connect_anew(caller, writes),
+            1 | 2 => self.connect_anew(caller, writes),
+            3 => return self.discard(caller),
             _ => self.stand_by(caller, writes),
         }
+        self.read_at_last(caller);
+    }
 
+    fn read_at_last(&self, caller: &mut Caller) {
         sleep(self.held_until.saturating_sub(now()) + Duration::from_millis(100));
         caller.node = Heir;
         caller.read_batch(&self.standby, &numbers());
@@ -125,36 +140,78 @@ impl Succession {
         for (register, value) in numbers().into_iter().map(block).zip(values.clone()) {
             nbd.post(register, &bytes_of(register, value)).unwrap();
         }
+        if random_bool(0.5) {
+            // The gateway wakes to find requests in the socket of a client that is gone.
+            let (gateway, until) = (self.abandoned, self.held_until);
+            kill_process(gateway, Signal::STOP).unwrap();
+            thread::spawn(move || {
+                sleep(until.saturating_sub(now()));
+                kill_process(gateway, Signal::CONT).ok();
+            });
+        }
         sleep(Duration::from_millis(random_range(0..10)));
         drop(nbd);
         record_writes(caller, start, values.map(Outcome::MayHaveWritten));
     }
 
-    /// Gives nothing if the writer could not connect.
-    fn die(&mut self, caller: &mut Caller) -> Option<()> {
+    fn die(&mut self, caller: &mut Caller) {
+        let (start, values) = (now(), new_values(numbers().len() as u64));
+        let Some(acknowledged) = self.kill_writer(values.start) else { return };
+        let outcome = |value| match acknowledged.contains(&value) {
+            true => Outcome::Wrote(value),
+            false => Outcome::MayHaveWritten(value),
+        };
+        record_writes(caller, start, values.map(outcome));
+    }
+
+    /// Gives the values that were acknowledged to it, or nothing if it could not connect.
+    fn kill_writer(&mut self, first_value: u64) -> Option<Vec<u64>> {
         let mut command = Command::new(env::current_exe().unwrap());
         command.args(["--exact", &self.test, "--nocapture"]).env(WRITER, &self.doomed_file);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut writer = command.spawn().unwrap();
         let mut lines = BufReader::new(writer.stdout.take().unwrap()).lines().map_while(Result::ok);
         if !lines.any(|line| line == "ready") {
-            return writer.wait().map(drop).ok();
+            writer.wait().unwrap();
+            return None;
         }
         sleep(Duration::from_millis(random_range(0..100)));
         self.hold(Doomed);
-        let (start, values) = (now(), new_values(numbers().len() as u64));
-        writeln!(writer.stdin.as_mut().unwrap(), "{}", values.start).unwrap();
+        writeln!(writer.stdin.as_mut().unwrap(), "{first_value}").unwrap();
         assert!(lines.any(|line| line == "sent"));
         sleep(Duration::from_millis(random_range(0..10)));
         writer.kill().and_then(|()| writer.wait()).unwrap();
+        Some(lines.filter_map(|line| line.parse().ok()).collect())
+    }
 
-        let acknowledged = Vec::from_iter(lines.filter_map(|line| line.parse::<u64>().ok()));
-        let outcome = |value| match acknowledged.contains(&value) {
-            true => Outcome::Wrote(value),
-            false => Outcome::MayHaveWritten(value),
-        };
-        record_writes(caller, start, values.map(outcome));
-        Some(())
+    fn overwrite(&self, caller: &mut Caller) {
+        caller.node = Heir;
+        let is_written = within_a_minute(|| {
+            let first = caller.record.calls.len();
+            caller.write_batch(&self.standby, &numbers());
+            !caller.record.calls[first..].iter().any(|call| call.outcome.is_error())
+        });
+        assert!(is_written, "the standby cannot write");
+    }
+
+    /// Each discard is recorded as the write of a value, for which zeros stand until the overwrite.
+    fn discard(&self, caller: &mut Caller) {
+        caller.node = Heir;
+        let (start, values) = (now(), new_values(numbers().len() as u64));
+        let results = self.standby.batch(numbers().into_iter().map(Request::Discard));
+        record_writes(
+            caller,
+            start,
+            values.clone().zip(results).map(|(it, result)| kind_of(result)(it)),
+        );
+        let first = caller.record.calls.len();
+        self.read_at_last(caller);
+        for (read, value) in caller.record.calls[first..].iter_mut().zip(values) {
+            if read.outcome == Outcome::Read(0) {
+                read.outcome = Outcome::Read(value);
+            }
+        }
+        self.overwrite(caller);
     }
 
     /// A restarted program.
@@ -233,6 +290,6 @@ fn record_finals(caller: &mut Caller, first_call: usize, start: Duration) {
 fn record_writes(caller: &mut Caller, start: Duration, outcomes: impl Iterator<Item = Outcome>) {
     let end = now();
     for (register, outcome) in numbers().into_iter().map(block).zip(outcomes) {
-        caller.record.calls.push(Call { node: Doomed, register, start, end, outcome });
+        caller.record.calls.push(Call { node: caller.node, register, start, end, outcome });
     }
 }
