@@ -88,6 +88,11 @@ A restored node uses its write numbers again, and a server took such a write for
 and a receipt holds a 64-bit fingerprint of the block, the bytes and the condition. Checking a receipt against the block instead
 would have needed no new field, but says nothing once the block has been written again. Receipts must fit one frame, so a shard keeps 24,576 where it kept 32,768.
 
+That left a restored node that repeats the very same write, and loses its first attempt: the retry found the old receipt, and was
+acknowledged without being applied. Counting only receipts past the version that the node had seen does not help, as it sends the first
+attempt on its old connection, with what it knew at the snapshot. A random number for each write would cost a system call. The
+fingerprint now includes 32 bits of the node's clock in nanoseconds, which it has already read, for 5 more bytes on the wire.
+
 ## Left as it is
 
 - A frozen node is not dead. If it wakes before its write's timeout, its caller still waits, and the write may land on a later one.

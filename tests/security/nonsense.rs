@@ -32,6 +32,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
     let write = |content| Write {
         number: 5,
         confirmed_below: 2,
+        moment: 0,
         retry_after: Some(version),
         heard: LogicalTime(3),
         if_version: None,

@@ -21,6 +21,7 @@ fn write_zeros() -> Action<'static> {
     Action::Write(Write {
         number: 1,
         confirmed_below: 0,
+        moment: 0,
         retry_after: None,
         heard: LogicalTime::default(),
         if_version: None,

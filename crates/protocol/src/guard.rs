@@ -40,6 +40,8 @@ pub enum Guard {
     OnlyRetryHasReceipt,
     /// 8: a receipt counts only for a write of the same block, bytes and condition.
     ReceiptNamesWrite,
+    /// 8: a receipt also names the moment at which its write was first sent.
+    ReceiptNamesMoment,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
     /// 10: a node's lease runs out.
@@ -128,6 +130,8 @@ pub enum Guard {
     HoldersReadFirst,
     /// 65: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
+    /// 67: a disk on which several blocks have turned out damaged is read in full.
+    DamagedDiskIsReread,
     /// 61: a repair never overwrites a later write.
     MendYieldsToWrite,
     /// 60: a block that a disk owes is asked for until it is repaired.
@@ -184,7 +188,7 @@ pub enum Guard {
 
 #[cfg(all(feature = "sabotage", debug_assertions))]
 thread_local! {
-    static DISABLED: std::cell::Cell<Option<Guard>> = const { std::cell::Cell::new(None) };
+    static DISABLED: std::cell::Cell<[Option<Guard>; 2]> = const { std::cell::Cell::new([None; 2]) };
 }
 
 impl Guard {
@@ -192,16 +196,17 @@ impl Guard {
     #[inline]
     pub fn holds(self) -> bool {
         #[cfg(all(feature = "sabotage", debug_assertions))]
-        if DISABLED.get() == Some(self) {
+        if DISABLED.get().contains(&Some(self)) {
             return false;
         }
         true
     }
 
-    /// Runs `test` with this guard off on the current thread.
+    /// Runs `test` with this guard off on the current thread. Two calls may nest, for a guard that
+    /// another backs up.
     #[cfg(all(feature = "sabotage", debug_assertions))]
     pub fn without<T>(self, test: impl FnOnce() -> T) -> T {
-        let before = DISABLED.replace(Some(self));
+        let before = DISABLED.replace([Some(self), DISABLED.get()[0]]);
         let result = test();
         DISABLED.set(before);
         result

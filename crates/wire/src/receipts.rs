@@ -19,14 +19,20 @@ pub struct WriteId {
     pub fingerprint: Fingerprint,
 }
 
-/// A 64-bit hash of what a write does.
+/// A 64-bit hash of what a write does, and when it was first sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 8]);
 
 impl Fingerprint {
     /// `content` is `None` for a discard.
-    pub fn of(addr: BlockAddr, content: Option<Checksum>, if_version: Option<Version>) -> Self {
+    pub fn of(
+        addr: BlockAddr,
+        content: Option<Checksum>,
+        if_version: Option<Version>,
+        moment: u32,
+    ) -> Self {
         let kind = u64::from(content.is_some()) << 1 | u64::from(if_version.is_some());
+        let kind = u64::from(moment) << 2 | kind;
         let words = [kind, addr.0, content.unwrap_or_default().0, if_version.unwrap_or_default().0];
         Self(checksum(words.map(u64::to_le_bytes).as_flattened()).0.to_le_bytes())
     }

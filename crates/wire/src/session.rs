@@ -129,6 +129,9 @@ pub struct Write<'a> {
     pub number: u64,
     /// See [`crate::receipts::WriteId`].
     pub confirmed_below: u64,
+    /// The low bits of the node's clock, in nanoseconds, at the first attempt. A restored node may
+    /// repeat all the rest.
+    pub moment: u32,
     /// In a retry, a version that the shard had reached before the first attempt.
     pub retry_after: Option<Version>,
     /// The last that the node had heard on this connection while the write's caller still waited.
@@ -145,8 +148,18 @@ pub struct Write<'a> {
 impl Write<'_> {
     /// The same write, with its bytes elsewhere.
     pub fn with_content(self, content: Option<Content<'_>>) -> Write<'_> {
-        let Self { number, confirmed_below, retry_after, heard, if_version, placement, .. } = self;
-        Write { number, confirmed_below, retry_after, heard, if_version, placement, content }
+        let Self { number, confirmed_below, moment, retry_after, .. } = self;
+        let Self { heard, if_version, placement, .. } = self;
+        Write {
+            number,
+            confirmed_below,
+            moment,
+            retry_after,
+            heard,
+            if_version,
+            placement,
+            content,
+        }
     }
 }
 

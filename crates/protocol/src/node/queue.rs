@@ -21,6 +21,7 @@ pub(super) struct Waiter<P> {
 #[derive(Clone, Copy)]
 pub(super) struct SentWrite {
     pub number: u64,
+    pub moment: u32,
     pub checksum: Checksum,
     /// A version that the shard had reached before the first attempt.
     pub after: Version,

@@ -221,6 +221,7 @@ impl<F: Frames + ?Sized> Node<F> {
             let checksum = page.as_deref().map(|bytes| checksum(bytes)).unwrap_or_default();
             SentWrite {
                 number,
+                moment: io.now.0 as u32,
                 checksum,
                 after: shard.seen.max(shard.entry.floor),
                 open_attempts: 0,
@@ -229,6 +230,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let write = Write {
             number: sent.number,
             confirmed_below: self.shard(shard).unconfirmed[0],
+            moment: sent.moment,
             retry_after: (sent.open_attempts > 0).then_some(sent.after),
             heard: self.link(server).time,
             if_version,

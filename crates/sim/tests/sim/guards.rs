@@ -62,13 +62,31 @@ found_by_seeds! {
 
 #[test]
 fn a_restored_nodes_write_is_no_retry_even_if_it_is_the_same() {
-    needs(Guard::OnlyRetryHasReceipt, Fresh, || {
+    let scenario = || {
         let mut sim = Sim::healthy(config())?;
         for _ in 0..2 {
             sim.write(1, BLOCK, Placement::Uncached)?;
             sim.restore_node(0)?;
             sim.perform(0, BLOCK, Op::Discard)?;
         }
+        sim.finish()
+    };
+    // As for a restored clock that shows the very same time again.
+    Guard::ReceiptNamesMoment.without(|| needs(Guard::OnlyRetryHasReceipt, Fresh, scenario));
+}
+
+#[test]
+fn a_restored_nodes_retry_of_the_same_write_does_not_find_the_old_receipt() {
+    needs(Guard::ReceiptNamesMoment, Fresh, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.restore_node(0)?;
+        sim.perform(0, BLOCK, Op::Discard)?;
+        sim.write(1, BLOCK, Placement::Uncached)?;
+        sim.restore_node(0)?;
+        // The first attempt never arrives, and the node dials again.
+        sim.inject(&[Detain(Host::Node(0))])?;
+        sim.perform(0, BLOCK, Op::Discard)?;
         sim.finish()
     });
 }

@@ -14,8 +14,9 @@ use crate::versions;
 
 fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
     let Write { number, confirmed_below, content, if_version, .. } = *write;
+    let moment = if Guard::ReceiptNamesMoment.holds() { write.moment } else { 0 };
     let fingerprint = match Guard::ReceiptNamesWrite.holds() {
-        true => Fingerprint::of(caller.addr, content.map(|it| it.checksum), if_version),
+        true => Fingerprint::of(caller.addr, content.map(|it| it.checksum), if_version, moment),
         false => Fingerprint::default(),
     };
     WriteId { node: caller.sender.node, number, confirmed_below, fingerprint }
