@@ -80,7 +80,7 @@ pub struct Ledger {
     /// The same, oldest change first.
     by_change: BTreeSet<(Position, ShardId)>,
     /// Indexed by shard id: when the servers that it involves last changed, and to which.
-    shard_moved: Vec<(Position, [Option<ServerId>; 5])>,
+    shard_moved: Vec<(Position, [Option<ServerId>; 7])>,
     volumes_changed: Position,
     servers_changed: Position,
     revoked_changed: Position,
@@ -262,9 +262,9 @@ impl Ledger {
     }
 }
 
-fn involved(entry: &ShardEntry) -> [Option<ServerId>; 5] {
-    let [first, second] = entry.former.servers;
-    [Some(entry.home[0]), Some(entry.home[1]), entry.newcomer, first, second]
+fn involved(entry: &ShardEntry) -> [Option<ServerId>; 7] {
+    let [a, b, c, d] = entry.former.servers;
+    [Some(entry.home[0]), Some(entry.home[1]), entry.newcomer, a, b, c, d]
 }
 
 #[cfg(test)]

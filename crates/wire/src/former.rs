@@ -4,11 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::ServerId;
 
+/// How many servers an entry lists.
+const LISTED: usize = 4;
+
 /// A shard's former holders. While it lists any, no server frees what it has of the shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Former {
-    /// Those that the holders ask for blocks, the likeliest to have them first.
-    pub servers: [Option<ServerId>; 2],
+    /// Those that the holders ask for blocks, the last to leave first.
+    pub servers: [Option<ServerId>; LISTED],
+    /// One had to be left out, so any server may have blocks of the shard.
+    pub has_overflowed: bool,
     /// The holders have since read all their blocks, and asked for those that they could not.
     pub is_checked: bool,
 }
@@ -34,23 +39,23 @@ impl Former {
         !self.is_empty() && !self.is_checked
     }
 
-    /// Adds a server that held the whole shard.
+    /// Adds a server that may hold some of the shard. In a full list it takes the place of the last
+    /// to leave, since a block that has been owed through all those moves can only be on an earlier one.
     pub fn push_front(&mut self, server: ServerId) {
-        *self = Self::listing([server].into_iter().chain(self.iter()));
-    }
-
-    /// Adds a server that may hold some of it, if there is room.
-    pub fn push_back(&mut self, server: ServerId) {
-        *self = Self::listing(self.iter().chain([server]));
+        self.remove(server);
+        let is_full = self.iter().count() == LISTED;
+        self.servers = listing([server].into_iter().chain(self.iter().skip(is_full.into())));
+        self.has_overflowed |= is_full;
+        self.is_checked = false;
     }
 
     /// Takes out a server that holds the shard again.
     pub fn remove(&mut self, server: ServerId) {
-        let rest = Self::listing(self.iter().filter(|&it| it != server));
-        *self = Self { is_checked: self.is_checked && !rest.is_empty(), ..rest };
+        self.servers = listing(self.iter().filter(|&it| it != server));
+        self.is_checked &= !self.is_empty();
     }
+}
 
-    fn listing(mut servers: impl Iterator<Item = ServerId>) -> Self {
-        Self { servers: std::array::from_fn(|_| servers.next()), is_checked: false }
-    }
+fn listing(mut servers: impl Iterator<Item = ServerId>) -> [Option<ServerId>; LISTED] {
+    std::array::from_fn(|_| servers.next())
 }

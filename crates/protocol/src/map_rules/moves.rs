@@ -30,7 +30,7 @@ pub(super) fn plan(map: &mut ClusterMap, update: &mut MapUpdate) {
             planned.newcomer.into_iter().for_each(|id| planned.former.remove(id));
             // What it was sent may have become a block's last good copy.
             if let Some(dropped) = entry.newcomer.filter(|&id| !planned.involves(id)) {
-                planned.former.push_back(dropped);
+                planned.former.push_front(dropped);
             }
             *entry = ShardEntry { revision: entry.revision + 1, ..planned };
             update.shards.retain(|earlier| earlier.shard != entry.shard);

@@ -35,7 +35,21 @@ impl MapState {
             let NewServer { id, address, domain } = new.clone();
             servers.by_id.insert(id, Seat { address, domain, ..Seat::default() });
         }
-        self.replace_servers(servers, update)
+        let moving = self.replace_servers(servers, update)?;
+        drain.iter().for_each(|&id| self.list_as_former(id, update));
+        Ok(moving)
+    }
+
+    /// Has the shards whose lists have left a former holder out ask this server too.
+    fn list_as_former(&mut self, server: ServerId, update: &mut MapUpdate) {
+        for entry in self.map.shards.iter_mut().filter(|it| it.former.has_overflowed) {
+            if !entry.involves(server) && !entry.former.contains(server) {
+                entry.former.push_front(server);
+                entry.revision += 1;
+                update.shards.retain(|earlier| earlier.shard != entry.shard);
+                update.shards.push(*entry);
+            }
+        }
     }
 
     pub(super) fn relocate(
@@ -83,6 +97,9 @@ impl MapState {
         let Some(seat) = self.map.servers.by_id.get_mut(&server) else { return };
         if std::mem::replace(&mut seat.is_absent, is_absent) != is_absent {
             self.publish_servers(update);
+            if !is_absent {
+                self.list_as_former(server, update);
+            }
         }
     }
 
