@@ -43,6 +43,23 @@ any block is owed. That costs one shard's space until the operator rewrites the 
 
 What remains is a race that nothing can close: both holders' copies may rot just after they were read.
 
+The list first held the last two to leave. On running servers, one was away with the only good copies of 40 blocks while its shards
+moved three times. It was never asked when it returned, and `drain --wait` said to erase it. No bounded list is enough, and an entry must
+stay small. So a full list keeps the earliest, since later holders only ever had holes, and notes that it has left one out. From then on
+a drain lists its server again, so the advice to erase always follows a question to that disk.
+
+## Damage that nobody has met
+
+With three quarters of a running server's file cut off, `status` went back to `healthy` within seconds, while over 1,200 of its 2,000 blocks
+were unreadable. Reads on trial take a region's first block, so they soon met only those that they had got repaired. In another run
+both disks of a pair had shown dozens of errors, and 24 blocks that nobody had read were lost to the next fault.
+
+| option | verdict |
+|---|---|
+| Choose trial blocks at random | Keeps `disk-failing` on for longer, but a disk with half its blocks gone never counts as failing. |
+| Have the primary run its check | It would have to hear of the mirror's errors, and would read the sound disk too. |
+| The server reads its own disk, after eight failures | Built. One bad sector starts nothing. |
+
 ## The torn write
 
 | option | verdict |
@@ -72,5 +89,8 @@ If the replaced version is itself above the mirror's position, nobody has it, an
 ## Left open
 
 - The older bytes that a hole keeps, and those of a disputed block, are not freed, but no command reads them.
+- A restart forgets a rereading, until eight more reads fail.
+- A write that only the primary has, and that rots after its commit was sealed, is not undone. Nothing on the disk shows that it was never
+  acknowledged. That would take each shard's committed position in the journal.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that fails a read is repaired from the other unconfirmed copy, with nothing to compare.

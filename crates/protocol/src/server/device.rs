@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::failed_reads::FailedReads;
 use super::host::Cx;
+use super::rereading::Rereading;
 use crate::disk::{ShardState, Ticket};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
@@ -49,6 +50,8 @@ pub(super) enum Purpose {
     Retry,
     /// To see whether the disk fails every read.
     Trial,
+    /// To find the damage that nobody has met, on a disk that has shown some.
+    Reread,
 }
 
 /// A read of the disk.
@@ -74,6 +77,7 @@ pub(super) struct Device {
     loads_moved: Time,
     pub is_hung: bool,
     pub failed_reads: FailedReads,
+    pub rereading: Rereading,
     /// As of the last commit.
     pub was_full: bool,
     /// The last ticket at each tick that saw a new one, until it is durable.
@@ -103,6 +107,10 @@ impl Device {
 
     pub fn is_swamped(&self) -> bool {
         self.loads.len() >= MAX_LOADS
+    }
+
+    pub fn is_rereading(&self) -> bool {
+        self.loads.values().any(|(load, _)| load.purpose == Purpose::Reread)
     }
 
     /// Whether work that nobody waits for would not queue ahead of a caller for long.

@@ -53,6 +53,9 @@ impl FailedReads {
 impl Cx<'_> {
     /// Counts a read of a block that was not known to be damaged, or one that succeeded.
     pub fn count_read(&mut self, has_failed: bool) {
+        if has_failed {
+            self.host.device.rereading.note_failure();
+        }
         if self.host.device.failed_reads.note(has_failed) {
             match self.host.device.failed_reads.is_failing {
                 true => tracing::warn!("the disk fails most reads; leaving them to the partners"),

@@ -30,6 +30,7 @@ impl Shards {
         if cx.host.device.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
+        self.reread(cx);
     }
 }
 
@@ -73,6 +74,7 @@ impl Shard {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::Trial, _) => {}
+            (Purpose::Reread, _) => self.reread(cx),
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
                 let ended = self.repairs.on_read_again(cx, &self.entry, wanted, loaded, is_current);
@@ -124,7 +126,11 @@ impl Shard {
             Purpose::Read | Purpose::Reload => primary.on_loaded(cx, load, bytes),
             Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
-            Purpose::Compare(_) | Purpose::Supply { .. } | Purpose::Retry | Purpose::Trial => {
+            Purpose::Compare(_)
+            | Purpose::Supply { .. }
+            | Purpose::Retry
+            | Purpose::Trial
+            | Purpose::Reread => {
                 unreachable!("no primary waits for these")
             }
         }

@@ -9,6 +9,7 @@ use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
 use super::candidate::Candidate;
+use super::cursor::Cursor;
 use super::fence::{Legacy, Witnesses};
 use super::host::Cx;
 use super::mirror::Mirror;
@@ -34,6 +35,8 @@ pub(super) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
     pub repairs: Repairs,
+    /// How far the disk has been read again, if that has not ended for this shard.
+    pub unread: Option<Cursor>,
     me: ServerId,
     stances: Stances,
     witnesses: Witnesses,
@@ -49,6 +52,7 @@ impl Shard {
             entry,
             role: Role::Outside(Candidate::default()),
             repairs: Repairs::default(),
+            unread: None,
             me,
             stances: Stances::new(),
             witnesses: Witnesses::default(),

@@ -72,7 +72,23 @@ fn move_with_unnoticed_damage() -> Verdict {
 
 #[test]
 fn the_holders_read_all_their_blocks_before_a_former_one_frees_its_own() {
-    needs(Guard::HoldersReadFirst, Promise::Saved, move_with_unnoticed_damage);
+    move_with_unnoticed_damage().unwrap();
+    // Otherwise the stayer finds all its damage once the copying has met some.
+    Guard::DamagedDiskIsReread
+        .without(|| needs(Guard::HoldersReadFirst, Promise::Saved, move_with_unnoticed_damage));
+}
+
+#[test]
+fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
+    needs(Guard::DamagedDiskIsReread, Promise::Progress, || {
+        let mut sim = filled(config())?;
+        sim.inject(&[Wear(0, Rot(60))])?;
+        blocks().take(30).try_for_each(|addr| scan(&mut sim, addr).map(drop))?;
+        sim.run_for(ms(3000))?;
+        sim.inject(&[Wear(1, Rot(100))])?;
+        blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
+        sim.finish()
+    });
 }
 
 #[test]
@@ -102,6 +118,45 @@ fn a_server_that_was_replaced_while_away_returns_the_blocks_that_only_it_has() {
         assert_all_good_on(&sim, [0, 2]);
         Ok(())
     });
+}
+
+/// Each server in turn is replaced by the next spare. `keeper` is away by then with the only good copies.
+fn moves_past(keeper: usize, moves: usize) -> Verdict<Sim> {
+    let mut config = Config { servers: moves + 2, ..config() };
+    (config.server.remirror_after, config.server.resync_blocks_per_s) = (ms(2000), 200);
+    let mut sim = filled(config)?;
+    sim.write(0, block(BLOCKS * STRIPE_BLOCKS), Placement::Uncached)?;
+    (3..moves + 2).try_for_each(|spare| sim.inject(&[Drain(spare)]))?;
+    for leaver in 1..=moves {
+        if leaver == keeper {
+            fill(&mut sim)?;
+            sim.inject(&[PowerCut(Host::Server(keeper)), Wear(0, Rot(100))])?;
+        } else if leaver == 1 {
+            // Nothing writes the block past the others again, so it stays lost.
+            sim.inject(&[Wear(0, Rot(100)), Wear(1, Rot(100))])?;
+        }
+        sim.inject(&[if leaver == 1 { Drain(1) } else { Replace(leaver, leaver + 1) }])?;
+        sim.run_to(|sim| sim.map().has_retired(ServerId(leaver as u32)))?;
+    }
+    sim.inject(&[Start(Host::Server(keeper))]).map(|()| sim)
+}
+
+#[test]
+fn the_first_server_to_leave_is_still_asked_after_many_moves() -> Verdict {
+    let mut sim = moves_past(1, 6)?;
+    sim.run_for(ms(10_000))?;
+    assert_all_good_on(&sim, [0, 7]);
+    Ok(())
+}
+
+#[test]
+fn a_drain_asks_a_server_that_a_full_list_has_left_out() -> Verdict {
+    let mut sim = moves_past(4, 6)?;
+    sim.inject(&[Drain(4)])?;
+    sim.run_to(|sim| sim.map().has_retired(ServerId(4)))?;
+    sim.run_for(ms(10_000))?;
+    blocks().for_each(|addr| assert_eq!(sim.good_holders(addr), [0, 4, 7], "{addr:?}"));
+    Ok(())
 }
 
 #[test]

@@ -11,8 +11,8 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::{Change, ShardEntry};
 
 use super::Primary;
-use super::scrub::Cursor;
 use crate::guard::Guard;
+use crate::server::cursor::Cursor;
 use crate::server::host::Cx;
 
 /// How many blocks are read together.

@@ -5,49 +5,17 @@
 use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::peer::{Comparison, Sample, ToMirror};
 use onecopy_wire::session::Demand;
-use onecopy_wire::{BlockAddr, ShardId, Time, Version};
+use onecopy_wire::{BlockAddr, Time, Version};
 
 use super::Primary;
 use crate::disk::Stored;
+use crate::server::cursor::Cursor;
 use crate::server::device::{Load, Purpose};
 use crate::server::host::Cx;
 use crate::server::repair::Bytes;
 
 /// The most blocks of one shard in a tick: 1.25 MiB a second.
 const STEP: usize = 4;
-
-/// A place among a shard's blocks.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Cursor {
-    region: usize,
-    from: BlockAddr,
-}
-
-impl Cursor {
-    /// The next `count` blocks, and the place after them unless the shard has ended.
-    pub fn take(
-        mut self,
-        cx: &Cx<'_>,
-        shard: ShardId,
-        count: usize,
-    ) -> (Vec<Stored>, Option<Self>) {
-        let mut blocks = Vec::new();
-        while blocks.len() < count && self.region < REGIONS {
-            blocks.extend(self.take_in_region(cx, shard, count - blocks.len()));
-        }
-        blocks.retain(|block| !block.discarded);
-        (blocks, Some(self).filter(|it| it.region < REGIONS))
-    }
-
-    fn take_in_region(&mut self, cx: &Cx<'_>, shard: ShardId, count: usize) -> Vec<Stored> {
-        let page = cx.disk.list(shard, self.region, self.from, count);
-        *self = match page.get(count - 1).and_then(|last| last.addr.0.checked_add(1)) {
-            Some(next) => Self { from: BlockAddr(next), ..*self },
-            None => Self { region: self.region + 1, from: BlockAddr(0) },
-        };
-        page
-    }
-}
 
 pub(super) struct Scrub {
     cursor: Cursor,
