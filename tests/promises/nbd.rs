@@ -36,6 +36,10 @@ impl Nbd {
         self.send(1, register, bytes)
     }
 
+    pub fn post_trim(&mut self, range: Register) -> io::Result<()> {
+        self.send(4, range, &[])
+    }
+
     fn send(&mut self, command: u8, register: Register, payload: &[u8]) -> io::Result<()> {
         let head = [0x25, 0x60, 0x95, 0x13, 0, 0, 0, command];
         let (offset, length) =

@@ -12,9 +12,9 @@ use rand::{random_bool, random_range};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::callers::{
-    Caller, INHERITED, VOLUME, block, bytes_of, kind_of, new_values, open, open_with,
+    BLOCK, Caller, INHERITED, VOLUME, block, bytes_of, kind_of, new_values, open, open_with,
 };
-use crate::judge::{Call, Outcome, now};
+use crate::judge::{Call, Outcome, Register, now};
 use crate::late::Final;
 use crate::load::Load;
 use crate::nbd::Nbd;
@@ -94,17 +94,18 @@ pub fn start(load: &mut Load, rig: &mut Rig, socket: &Path) {
 impl Succession {
     fn run(&mut self, caller: &mut Caller) {
         caller.node = Doomed;
-        let (ending, writes) = (random_range(0..8), random_bool(0.5));
+        let (ending, writes) = (random_range(0..9), random_bool(0.5));
         match ending {
             0 | 1 => self.give_up(caller),
             2 | 3 => self.hang_up(caller),
             4 => drop(self.kill_writer(DISCARDS)),
+            5 => self.hang_up_trimming(),
             _ => self.die(caller),
         }
         let is_own_heir = ending == 0;
         match random_range(0..6) {
-            // The discards are not in the record, so nobody may see them.
-            _ if ending == 4 => self.overwrite(caller),
+            // The discards and trims are not in the record, so nobody may see them.
+            _ if matches!(ending, 4 | 5) => self.overwrite(caller),
             _ if is_own_heir => take_over(caller, &self.impatient, writes, now()),
             0 => self.start_anew(caller, writes),
             1 | 2 => self.connect_anew(caller, writes),
@@ -140,6 +141,22 @@ impl Succession {
         for (register, value) in numbers().into_iter().map(block).zip(values.clone()) {
             nbd.post(register, &bytes_of(register, value)).unwrap();
         }
+        self.close(nbd);
+        record_writes(caller, start, values.map(Outcome::MayHaveWritten));
+    }
+
+    /// The gateway does these in several steps: it reads each block, and then patches or discards it.
+    fn hang_up_trimming(&mut self) {
+        let mut nbd = Nbd::connect(&self.gateways[0].1).unwrap();
+        self.hold(ABANDONED);
+        for register in numbers().into_iter().map(block) {
+            nbd.post_trim(Register { length: [512, BLOCK][random_range(0..2)], ..register })
+                .unwrap();
+        }
+        self.close(nbd);
+    }
+
+    fn close(&self, nbd: Nbd) {
         if random_bool(0.5) {
             // The gateway wakes to find requests in the socket of a client that is gone.
             let (gateway, until) = (self.abandoned, self.held_until);
@@ -151,7 +168,6 @@ impl Succession {
         }
         sleep(Duration::from_millis(random_range(0..10)));
         drop(nbd);
-        record_writes(caller, start, values.map(Outcome::MayHaveWritten));
     }
 
     fn die(&mut self, caller: &mut Caller) {
