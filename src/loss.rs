@@ -3,8 +3,9 @@
 use anyhow::{Result, ensure};
 use onecopy_cluster::{ClusterFile, Control, LossReport};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
-use onecopy_inspect::name_some;
-use onecopy_wire::ServerId;
+use onecopy_inspect::{name_some, partner_disks};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
 
 use crate::global::Global;
@@ -20,6 +21,9 @@ pub struct Options {
     /// Go ahead without asking
     #[arg(long, short)]
     yes: bool,
+    /// Give up writes though a partner's disk is missing, and may hold more of them
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(clap::Args)]
@@ -35,38 +39,80 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let DeclareOptions { options, accept_data_loss } = declare;
     let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
     let control = Control::new(&file);
-    let report = control.at_risk(server)?;
+    let (mut report, map) = (control.at_risk(server)?, control.map()?);
+    let disks = partner_disks(&file, &map, server);
     let fate = match accept_data_loss {
         true => "go on from an outdated mirror, LOSING the writes acknowledged since it left",
         false => "stay unavailable until this disk returns, unless you add --accept-data-loss",
     };
-    let survivors = format!("{} shards go on from their mirror, whole", report.survived.len());
-    let stakes = format!("{survivors}\n{}", at_risk(&report, fate));
+    let stakes = declared_stakes(&report, &disks.behind, fate);
     if options.dry_run {
-        return print(global, &report, false, &stakes);
+        return print(global, &with_behind(report, &disks.behind), false, &stakes);
     }
     ensure!(
-        matches!(state(&file, server)?, Down | Silent | Mismatch),
+        is_stopped(&file, &map, server)?,
         "server {server} is running; only a stopped server can be declared lost"
     );
+    if let Some(names) = name_some("server", disks.silent.union(&disks.blank)) {
+        ensure!(
+            !accept_data_loss || options.force,
+            "{names} shows no copy of some shards that are at risk, so all their blocks could be \
+             lost; start it on its own disk, or add --force if that is lost too"
+        );
+    }
     options.agree(&stakes, &format!("Is server {server} stopped, not just cut off or frozen?"))?;
-    let report = control.declare_lost(server, accept_data_loss)?;
+    report = control.declare_lost(server, accept_data_loss)?;
     let next = match report.at_risk.len() {
         stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {fate}"),
+        _ if !disks.behind.is_empty() => {
+            format!("keep the disk of server {server}, and see `disk-behind` in `onecopy status`")
+        }
         _ => format!(
             "to have two copies again, start server {server}, on an empty directory if need be; \
              keep any disk that it had until `onecopy status` shows every shard served"
         ),
     };
-    print(global, &report, true, &format!("server {server} is declared lost; {next}"))
+    let text = format!("server {server} is declared lost; {next}");
+    print(global, &with_behind(report, &disks.behind), true, &text)
+}
+
+fn declared_stakes(report: &LossReport, behind: &[ShardId], fate: &str) -> String {
+    let whole = report.survived.iter().filter(|shard| !behind.contains(shard)).count();
+    let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
+    lines.extend(name_some("shard", behind).map(|shards| {
+        format!(
+            "AT RISK, as their mirror came back on an old, empty or damaged disk: {shards}\n  \
+             they stay unavailable until its right disk returns, or you run `onecopy accept-loss`"
+        )
+    }));
+    if behind.is_empty() || !report.at_risk.is_empty() {
+        lines.push(at_risk(report, fate));
+    }
+    lines.join("\n")
+}
+
+fn with_behind(mut report: LossReport, behind: &[ShardId]) -> LossReport {
+    report.at_risk.extend(report.survived.extract_if(.., |shard| behind.contains(shard)));
+    report
+}
+
+/// The cluster file may be out of date, so the map's address is tried too.
+fn is_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<bool> {
+    let is_absent = |file| state(file, server).map(|it| matches!(it, Down | Silent | Mismatch));
+    let mut as_mapped = file.clone();
+    as_mapped.servers.retain(|entry| entry.id != server);
+    as_mapped.learn_servers(&map.servers);
+    let differs = file.relocated(map).any(|entry| entry.id == server);
+    Ok(is_absent(file)? && (!differs || is_absent(&as_mapped)?))
 }
 
 pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
-    let stakes =
-        at_risk(&report, "go on from what its disk holds, LOSING the writes that it lacks");
+    let disks = partner_disks(&file, &control.map()?, server);
+    let fate = "go on from the better of their two disks, LOSING the writes that it lacks";
+    let stakes = at_risk(&report, fate);
     if options.dry_run {
         return print(global, &report, false, &stakes);
     }
@@ -78,12 +124,26 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     ensure!(
         !report.at_risk.is_empty(),
         "the partner of server {server} was in sync too, and its disk is no better; to go on from \
-         server {server}, stop the partner, run `onecopy declare-lost` for it, and repeat this"
+         server {server}, stop the partner, run `onecopy declare-lost` for it, start it again, \
+         and repeat this"
     );
+    if let Some(names) = name_some("server", &disks.silent) {
+        ensure!(
+            options.force,
+            "{names} may have a better copy, which this would erase, and does not answer; \
+             start it first, or add --force if its disk is lost too"
+        );
+    }
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
-    let report = control.accept_disk_loss(server)?;
-    let shards = report.at_risk.len();
-    print(global, &report, true, &format!("{shards} shards go on from the disk of server {server}"))
+    let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
+    let mut report = control.accept_disk_loss(server)?;
+    let text = format!(
+        "{} shards go on from the disk of server {server}, and {} from its partners'",
+        report.at_risk.len(),
+        theirs.len()
+    );
+    report.at_risk.extend(theirs);
+    print(global, &report, true, &text)
 }
 
 impl Options {

@@ -7,7 +7,9 @@ mod copies;
 mod domains;
 mod files;
 mod foundings;
+mod losses;
 mod restored;
+mod strays;
 
 use std::fs;
 use std::ops::Range;

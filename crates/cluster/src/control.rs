@@ -209,6 +209,15 @@ impl Control {
         as_loss(self.order(Action::AcceptDiskLoss(server))?)
     }
 
+    /// Lets its partners lead those of `shards` that only `server` held.
+    pub fn prefer_partners(
+        &self,
+        server: ServerId,
+        shards: &[ShardId],
+    ) -> Result<LossReport, ControlError> {
+        as_loss(self.order(Action::PreferPartners(server, shards.to_vec()))?)
+    }
+
     /// Adds a server and drains others, in one step. Returns the shards that are moving then.
     pub fn change_servers(
         &self,

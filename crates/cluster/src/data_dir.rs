@@ -67,7 +67,7 @@ pub enum DataDirError {
 }
 
 /// What `identity.toml` says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     #[serde(with = "cluster_id_text")]
     cluster: ClusterId,
@@ -77,6 +77,9 @@ pub struct Identity {
     /// The id of the last epoch that a server ran in.
     #[serde(default, with = "id_text", skip_serializing_if = "Option::is_none")]
     pub epoch: Option<u64>,
+    /// A server's last starts here, oldest first. Its block store is labelled with one of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub starts: Vec<i64>,
     role: Role,
 }
 
@@ -137,14 +140,16 @@ impl DataDir {
         if fs::metadata(&path).map_err(failed)?.mode() & 0o077 != 0 {
             fs::set_permissions(&path, Permissions::from_mode(PRIVATE)).map_err(failed)?;
         }
-        let identity = claimed.unwrap_or(Identity { cluster, history: None, epoch: None, role });
+        let is_new = claimed.is_none();
+        let (history, epoch, starts) = Default::default();
+        let identity = claimed.unwrap_or(Identity { cluster, history, epoch, starts, role });
         // A full disk may have no room for it.
         let token = Some(random::bytes()).filter(|it| lock.write_all_at(it, 0).is_ok());
         let dir =
             Self { path, identity: identity.into(), held: Mutex::default(), token, _lock: lock };
         dir.hold(LOCK)?;
-        if claimed.is_none() {
-            dir.write_identity(identity)?;
+        if is_new {
+            dir.write_identity(&dir.identity())?;
             durable::sync_parent(&dir.path).map_err(failed)?;
         }
         dir.hold(IDENTITY)?;
@@ -158,16 +163,22 @@ impl DataDir {
 
     /// Whose it is.
     pub fn identity(&self) -> Identity {
-        *self.identity.lock()
+        self.identity.lock().clone()
     }
 
     /// Durably notes the history and the epoch of its data. These repeat what another of its files
     /// says, so a full disk is no error.
     pub fn bind(&self, history: HistoryId, epoch: Option<u64>) -> Result<(), DataDirError> {
+        self.amend(|it| (it.history, it.epoch) = (Some(history.0), epoch))
+    }
+
+    /// Durably changes what `identity.toml` says. On a full disk it stays as it is.
+    pub fn amend(&self, change: impl FnOnce(&mut Identity)) -> Result<(), DataDirError> {
         let mut identity = self.identity.lock();
-        let bound = Identity { history: Some(history.0), epoch, ..*identity };
-        match (bound != *identity).then(|| self.write_identity(bound)) {
-            Some(Ok(())) => *identity = bound,
+        let mut changed = identity.clone();
+        change(&mut changed);
+        match (changed != *identity).then(|| self.write_identity(&changed)) {
+            Some(Ok(())) => *identity = changed,
             Some(Err(error)) if !error.is_full() => return Err(error),
             _ => {}
         }
@@ -210,8 +221,8 @@ impl DataDir {
         }
     }
 
-    fn write_identity(&self, identity: Identity) -> Result<(), DataDirError> {
-        self.replace(IDENTITY, toml::to_string(&identity).expect("it has a TOML form").as_bytes())
+    fn write_identity(&self, identity: &Identity) -> Result<(), DataDirError> {
+        self.replace(IDENTITY, toml::to_string(identity).expect("it has a TOML form").as_bytes())
     }
 
     fn failed(&self, name: &str, cause: io::Error) -> DataDirError {

@@ -64,6 +64,8 @@ pub enum Action {
     Revoke(Serial),
     /// Gives servers other addresses or domains, and moves apart the copies that then share one.
     Relocate(Vec<NewServer>),
+    /// Lets a server's partners lead some of the shards that only it held, as their disks are better.
+    PreferPartners(ServerId, Vec<ShardId>),
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -212,7 +214,9 @@ impl MapState {
     pub fn basis(&self, action: &Action) -> u64 {
         match action {
             Action::CreateVolume { .. } | Action::Volume { .. } => self.map.volumes.revision,
-            Action::DeclareLost { server, .. } | Action::AcceptDiskLoss(server) => {
+            Action::DeclareLost { server, .. }
+            | Action::AcceptDiskLoss(server)
+            | Action::PreferPartners(server, _) => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
             }
@@ -255,6 +259,9 @@ impl MapState {
             }
             Action::AcceptDiskLoss(server) => {
                 Outcome::Loss(self.accept_disk_loss(server, unix_seconds, &mut update)?)
+            }
+            Action::PreferPartners(server, ref shards) => {
+                Outcome::Loss(self.prefer_partners(server, shards, unix_seconds, &mut update)?)
             }
             Action::Relocate(ref moved) => Outcome::Moving(self.relocate(moved, &mut update)?),
             Action::Servers { ref add, ref drain } => {

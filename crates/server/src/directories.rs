@@ -16,7 +16,7 @@ const BLOCKS: &str = "blocks";
 pub struct Directories {
     pub data: DataDir,
     /// The second tier's.
-    disk: Option<DataDir>,
+    pub disk: Option<DataDir>,
     pub notes: HostNotes,
     gone: OnceLock<Gone>,
 }

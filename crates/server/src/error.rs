@@ -47,6 +47,16 @@ pub enum ServerError {
     )]
     TiersOfTwoHistories(PathBuf),
     #[error(
+        "{0}/blocks is the store of another server or cluster, and is left as it is; \
+         put this server's own back, or start it on another directory"
+    )]
+    ForeignStore(PathBuf),
+    #[error(
+        "{0}/blocks comes from another copy of this directory, or from a much older backup, and is \
+         left as it is; put this directory's own back, or restore the whole directory"
+    )]
+    StoreOfCopy(PathBuf),
+    #[error(
         "{0}, so this server has stopped; start it on its own disk, or if that is lost on an empty one"
     )]
     Gone(Gone),

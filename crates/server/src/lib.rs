@@ -11,6 +11,7 @@ mod directories;
 mod error;
 mod event_loop;
 mod gate;
+mod labels;
 mod lineage;
 mod network;
 mod original;

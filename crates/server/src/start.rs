@@ -26,7 +26,7 @@ use crate::lineage::Lineage;
 use crate::network::Network;
 use crate::original::{self, Search};
 use crate::partners::Partners;
-use crate::{ServerError, arena};
+use crate::{ServerError, arena, labels};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -60,7 +60,8 @@ pub fn start(
     search.finish()?;
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let lineage = Lineage::read(directories)?;
-    let mut store = Tiers::open(lineage.directories.data.path(), tier_options(file))?;
+    let options = tier_options(file, id, &lineage.directories)?;
+    let mut store = Tiers::open(lineage.directories.data.path(), options)?;
     lineage.directories.hold_store()?;
 
     let poller = Poller::new(file.poll)?;
@@ -112,22 +113,29 @@ fn check_domain(file: &ClusterFile, id: ServerId, map: &ClusterMap) -> Result<()
     Ok(())
 }
 
-fn tier_options(file: &ClusterFile) -> TierOptions {
-    TierOptions {
+fn tier_options(
+    file: &ClusterFile,
+    id: ServerId,
+    directories: &Directories,
+) -> Result<TierOptions, ServerError> {
+    let label = |dir| labels::renew(dir, file.id, id);
+    Ok(TierOptions {
         flash: StoreOptions {
+            label: Some(label(&directories.data)?),
             read_latency: file.flash_latency,
             poll: file.poll,
             scrub_period: file.scrub_period,
             ..StoreOptions::default()
         },
         disk: StoreOptions {
+            label: directories.disk.as_ref().map(label).transpose()?,
             read_latency: file.disk_latency,
             queue_depth: DISK_QUEUE,
             poll: Duration::ZERO,
             scrub_period: file.scrub_period,
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
-    }
+    })
 }
 
 fn follow_map(

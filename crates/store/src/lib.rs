@@ -38,6 +38,7 @@ pub use damage::{
     Findings, Target, damage, damage_block, damage_blocks, damage_one_in, find_damage, offsets_of,
 };
 pub use error::StoreError;
+pub use format::Label;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};
 pub use tiers::{DISK_DIR, TierOptions, Tiers};

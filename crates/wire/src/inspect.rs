@@ -224,6 +224,8 @@ pub struct ShardStatus {
     pub duty: Duty,
     /// How far its disk has got, if that holds a complete copy.
     pub position: Option<Version>,
+    /// Its disk has never been given any of the shard.
+    pub is_blank: bool,
     /// At a primary, the resync of its partner.
     pub resync: Option<ResyncProgress>,
     /// What is wrong with this server's copy.

@@ -199,6 +199,7 @@ impl World {
                 entry,
                 duty,
                 position: Some(COMMITTED),
+                is_blank: false,
                 resync: None,
                 damage: Damage {
                     owed: self.owed_by(server, entry.shard).count() as u64,

@@ -61,6 +61,23 @@ impl MapState {
         Ok(report)
     }
 
+    pub(super) fn prefer_partners(
+        &mut self,
+        server: ServerId,
+        shards: &[ShardId],
+        unix_seconds: u64,
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let mut report = LossReport::of(&self.map, server)?;
+        report.at_risk.retain(|shard| shards.contains(shard));
+        for shard in &report.at_risk {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            start_over(entry, entry.partner_of(server), unix_seconds);
+            update.shards.push(*entry);
+        }
+        Ok(report)
+    }
+
     pub(super) fn accept_disk_loss(
         &mut self,
         server: ServerId,

@@ -124,6 +124,7 @@ impl Server {
             entry: shard.entry,
             duty,
             position: io.disk.state(shard.entry.shard).complete_position(),
+            is_blank: io.disk.state(shard.entry.shard).position == Version::ZERO,
             resync: shard.primary().and_then(Primary::resync_progress),
             damage: io.disk.damage(shard.entry.shard),
         }

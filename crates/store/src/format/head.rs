@@ -22,6 +22,17 @@ pub fn is_head_slot(slot: Slot) -> bool {
     slot < RING as Slot || (SECOND_COPIES..SMALLEST_FILE).contains(&slot)
 }
 
+/// Whose store it is. Its server chooses both numbers, and they are zero until one has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// Stands for the cluster and the server.
+    #[serde(with = "postcard::fixint::le")]
+    pub owner: u64,
+    /// Stands for the server's last start on it.
+    #[serde(with = "postcard::fixint::le")]
+    pub start: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
     /// Random, so that a head which was meant for another file does not count.
@@ -35,6 +46,7 @@ pub struct Head {
     pub durable: u64,
     pub end: Position,
     pub lead: Lead,
+    pub label: Label,
     #[serde(skip)]
     pub tail: Vec<u8>,
 }
@@ -42,7 +54,7 @@ pub struct Head {
 impl Head {
     /// Of a journal with no entries, which will begin at `start`.
     pub fn empty(store: u64, start: Position) -> Self {
-        let (lead, tail) = Default::default();
+        let (lead, label, tail) = Default::default();
         Self {
             store,
             commit: 0,
@@ -51,6 +63,7 @@ impl Head {
             durable: start.offset,
             end: start,
             lead,
+            label,
             tail,
         }
     }

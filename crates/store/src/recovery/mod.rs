@@ -18,7 +18,7 @@ pub use replay::replay;
 use crate::catalog::Catalog;
 use crate::device::{Device, Slot};
 use crate::error::Unusable;
-use crate::format::{Head, PageRef, SMALLEST_FILE, decode};
+use crate::format::{Head, Label, PageRef, SMALLEST_FILE, decode};
 use crate::journal::{Chain, Journal, Reader};
 use crate::slot_set::Used;
 use crate::space::Space;
@@ -48,11 +48,13 @@ pub struct Opened {
     pub mended: u64,
 }
 
-pub fn open(device: &dyn Device) -> Result<Opened, Unusable> {
+/// The store keeps its label, unless it is given one.
+pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusable> {
     let mut found = match read_heads(device)? {
         Found::Current(heads) => Recovered::read(device, &heads)?,
         Found::Format1(heads) => migration::migrate(device, heads)?,
     };
+    let label = label.unwrap_or(found.head.label);
     // A killed process may have left what was read in the device's cache.
     device.sync()?;
     let used = match found.used_slots(device)? {
@@ -69,6 +71,7 @@ pub fn open(device: &dyn Device) -> Result<Opened, Unusable> {
         );
     }
     let Recovered { mut head, newest, pages, catalog, damaged_heads, .. } = found;
+    head.label = label;
     let heads = heads::settle(device, &mut head, newest)?;
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
     Ok(Opened { catalog, journal, space: Space::of(device, used)?, mended: damaged_heads })

@@ -23,10 +23,10 @@ use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
 use crate::error::{StoreError, Unusable};
 use crate::fault::{self, Fault};
-use crate::format::{Entry, Head, Position, RING, SMALLEST_FILE};
+use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
 use crate::journal::{Journal, Sweep};
 use crate::reads::{FinishedRead, Reads};
-use crate::recovery::{self, Opened};
+use crate::recovery::{self, Found, Opened};
 use crate::scrub::Scrub;
 use crate::space::Space;
 use crate::workers::Workers;
@@ -42,12 +42,14 @@ pub struct StoreOptions {
     pub poll: Duration,
     /// Every head and journal page is read at least this often. Zero is never.
     pub scrub_period: Duration,
+    /// Replaces the label that it has.
+    pub label: Option<Label>,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
         let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
-        Self { read_latency, queue_depth: 128, poll, scrub_period }
+        Self { read_latency, queue_depth: 128, poll, scrub_period, label: None }
     }
 }
 
@@ -92,12 +94,27 @@ impl Store {
         open().map_err(|why| why.at(&path))
     }
 
+    /// The label of the store in `dir`, if there is one. It blocks, and changes nothing.
+    pub fn label_in(dir: &Path) -> Result<Option<Label>, StoreError> {
+        let path = dir.join(FILE_NAME);
+        let read = || -> Result<_, Unusable> {
+            if !path.try_exists()? {
+                return Ok(None);
+            }
+            Ok(Some(match recovery::read_heads(&FileDevice::open(&path, Duration::ZERO)?)? {
+                Found::Current(heads) => heads.newest().label,
+                Found::Format1(_) => Label::default(),
+            }))
+        };
+        read().map_err(|why| why.at(&path))
+    }
+
     pub(crate) fn on(
         device: Arc<dyn Device>,
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { catalog, journal, space, mended } = recovery::open(&*device)?;
+        let Opened { catalog, journal, space, mended } = recovery::open(&*device, options.label)?;
         let fault_file = fault::file_beside(&path);
         let mut store = Self {
             fault: fault::injected(&fault_file),

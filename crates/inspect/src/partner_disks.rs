@@ -1,0 +1,56 @@
+//! What the partners' disks hold, where a server's own is given up. The map does not say.
+
+use std::collections::BTreeSet;
+
+use onecopy_cluster::ClusterFile;
+use onecopy_wire::inspect::{Duty, ShardStatus};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{ServerId, ShardId};
+
+use crate::census::Census;
+use crate::status::PATIENCE;
+
+/// The other disks of a server's shards.
+#[derive(Debug, Default)]
+pub struct PartnerDisks {
+    /// Shards that count as mirrored, on a disk that has come back old, empty or incomplete.
+    pub behind: Vec<ShardId>,
+    /// Shards that only the server held, of which its partner now has more.
+    pub better: Vec<ShardId>,
+    /// The partners for shards that only it held, if they did not answer.
+    pub silent: BTreeSet<ServerId>,
+    /// Those that answered, and have nothing of such a shard.
+    pub blank: BTreeSet<ServerId>,
+}
+
+/// Asks `server` and its partners.
+pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> PartnerDisks {
+    let census = Census::take(file, PATIENCE);
+    let disk = |server, shard| {
+        let status = census.servers.get(&server)?.as_ref().ok()?;
+        status.shards.iter().find(|it| it.entry.shard == shard)
+    };
+    let mut found = PartnerDisks::default();
+    for entry in map.shards.iter().filter(|entry| entry.has_in_sync(server)) {
+        let (shard, own) = (entry.shard, disk(server, entry.shard));
+        if let Some(mirror) = entry.in_sync().find(|member| member.server != server) {
+            let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < entry.floor);
+            found.behind.extend(disk(mirror.server, shard).is_some_and(is_behind).then_some(shard));
+            continue;
+        }
+        let partner = entry.partner_of(server);
+        match (disk(partner, shard), own) {
+            (_, Some(own)) if own.duty != Duty::Behind => {}
+            (None, _) => found.silent.extend([partner]),
+            (Some(theirs), _) if theirs.is_blank => found.blank.extend([partner]),
+            (Some(theirs), Some(own)) if has_more(theirs, own) => found.better.push(shard),
+            (Some(_), _) => {}
+        }
+    }
+    found
+}
+
+/// Nothing says how much an incomplete copy lacks, so it beats only a blank one, and none beats it.
+fn has_more(theirs: &ShardStatus, own: &ShardStatus) -> bool {
+    own.is_blank || theirs.position.zip(own.position).is_some_and(|(theirs, own)| theirs > own)
+}

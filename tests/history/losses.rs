@@ -1,0 +1,93 @@
+//! `accept-loss` and `declare-lost` give up no more than is gone, and say what is.
+
+use std::fs;
+
+use onecopy_inspect::{ServerState, status};
+
+use crate::common::{Onecopy, TestCluster, eventually, server};
+use crate::{copy, expect, filled, kill_all, supervise, swap_disk, write};
+
+fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
+    eventually(&format!("server {id} is {state:?}"), || {
+        let status = status(cluster.file());
+        status.has_leader() && status.servers[id].state == state
+    });
+}
+
+/// Server 1 stops with round 2, and server 0 with round 3. A spare disk of server 0 has round 1.
+fn stranded() -> TestCluster {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(0));
+    copy(cluster.data_dir(server(0)), &cluster.data_dir(server(0)).with_extension("spare"));
+    supervise(&mut cluster);
+    write(&cluster, "v", 2);
+    cluster.kill(server(1));
+    write(&cluster, "v", 3);
+    cluster.kill(server(0));
+    cluster
+}
+
+#[test]
+fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
+    for is_empty in [false, true] {
+        let mut cluster = stranded();
+        swap_disk(&mut cluster, server(0));
+        if is_empty {
+            fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
+        }
+        cluster.restart(server(0)).unwrap();
+        await_state(&cluster, 0, ServerState::Behind);
+        cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
+        cluster.restart(server(1)).unwrap();
+        await_state(&cluster, 1, ServerState::Waiting);
+        cluster.onecopy("accept-loss 0 --yes").ok();
+        supervise(&mut cluster);
+        expect(&cluster, "v", 2);
+    }
+}
+
+#[test]
+fn a_last_copy_is_not_given_up_for_an_empty_disk_or_one_that_nobody_has_seen() {
+    let mut cluster = stranded();
+    let declare = "declare-lost 0 --accept-data-loss --yes";
+    cluster.onecopy(declare).fails("server 1 shows no copy");
+    swap_disk(&mut cluster, server(1));
+    cluster.restart(server(1)).unwrap();
+    await_state(&cluster, 1, ServerState::Waiting);
+    cluster.onecopy(declare).fails("server 1 shows no copy");
+    supervise(&mut cluster);
+    expect(&cluster, "v", 3);
+}
+
+#[test]
+fn a_mirror_that_came_back_empty_is_not_called_whole() {
+    let mut cluster = filled(TestCluster::start(2));
+    kill_all(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
+        cluster.restart(role).unwrap();
+    }
+    await_state(&cluster, 0, ServerState::Waiting);
+    let report = cluster.onecopy("declare-lost 1 --dry-run").json();
+    assert_eq!(report["at_risk"].as_array().unwrap().len(), 16, "{report}");
+    let said = cluster.onecopy("declare-lost 1 --yes").ok();
+    assert!(said.contains("keep the disk of server 1"), "{said}");
+    // Its disk is still the best, if it turns up.
+    cluster.restart(server(1)).unwrap();
+    await_state(&cluster, 0, ServerState::Behind);
+    await_state(&cluster, 1, ServerState::Waiting);
+    cluster.onecopy("accept-loss 0 --yes").ok();
+    supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+}
+
+#[test]
+fn a_wrong_address_in_the_file_does_not_make_a_running_server_lost() {
+    let cluster = filled(TestCluster::start(2));
+    let [first, second] = [0, 1].map(|id| cluster.file().servers[id].address.to_string());
+    let text = fs::read_to_string(cluster.file_path()).unwrap();
+    let swapped = text.replace(&first, "@").replace(&second, &first).replace('@', &second);
+    let path = cluster.file_path().with_extension("old");
+    fs::write(&path, swapped).unwrap();
+    Onecopy::new("declare-lost 0 --yes").cluster(&path).fails("server 0 is running");
+}
