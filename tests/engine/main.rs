@@ -6,6 +6,7 @@ mod common;
 mod attachment;
 mod calls;
 mod load;
+mod sealed_pages;
 
 use common::{TestCluster, eventually, pattern};
 use onecopy_client::{
