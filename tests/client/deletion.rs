@@ -87,6 +87,21 @@ fn a_name_opens_the_present_volume_though_the_node_is_cut_from_the_coordinators(
 }
 
 #[test]
+fn so_it_does_for_a_node_that_heard_of_the_deletion_before_the_name_was_given_again() {
+    let setup = Setup::new();
+    let relays = Relays::start(&setup.cluster);
+    let client = Client::connect(&relays.file(), Options::default()).unwrap();
+    let old = client.volume(NAME).unwrap();
+    relays.cut();
+
+    setup.control.delete_volume(&old).unwrap();
+    eventually("every server has told it", || (0..BLOCKS).all(|it| is_unknown(old.read(it))));
+    setup.control.create_volume(NAME, BLOCKS).unwrap();
+    setup.node(0).write(0, &counter(2)).unwrap();
+    assert_eq!(value_of(&client.volume(NAME).unwrap().read(0).unwrap()), 2);
+}
+
+#[test]
 fn without_the_coordinators_a_name_needs_the_word_of_every_primary() {
     let mut setup = Setup::new();
     let options =

@@ -45,14 +45,11 @@ impl Client {
             return Err(Error::Closed);
         }
         let began = clock::now();
-        let answer = match known() {
-            None => Some(self.0.control.volumes()?),
-            Some(_) => match self.0.brief_control().volumes() {
-                Ok(volumes) => Some(volumes),
-                Err(_) if self.hears_from_primaries(began) => None,
-                // The coordinators may only have been slow.
-                Err(_) => Some(self.0.control.volumes()?),
-            },
+        let answer = match self.0.brief_control().volumes() {
+            Ok(volumes) => Some(volumes),
+            Err(_) if self.hears_from_primaries(began) && known().is_some() => None,
+            // They may only have been slow, and only they can say that there is no such volume.
+            Err(_) => Some(self.0.control.volumes()?),
         };
         hub.with_engine(|engine| {
             engine.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })

@@ -57,20 +57,21 @@ struct Connection {
     told_deletion: u64,
 }
 
-/// The latest deletion that this server knows of.
+/// The latest deletion that this server knows of, or a later creation, which may reuse the name.
 #[derive(Default)]
 struct LastDeletion {
-    /// How many volumes have ever been deleted.
-    count: usize,
-    /// A revision of the volumes that has all of those deletions.
+    /// How many volumes have ever been deleted, and made.
+    counts: (usize, usize),
+    /// A revision of the volumes that has all of those changes.
     revision: u64,
 }
 
 impl LastDeletion {
     fn revision(&mut self, volumes: &Volumes) -> u64 {
-        let count = (volumes.last_id.0 as usize).saturating_sub(volumes.by_id.len());
-        if count != self.count {
-            *self = Self { count, revision: volumes.revision };
+        let made = volumes.last_id.0 as usize;
+        let counts = (made.saturating_sub(volumes.by_id.len()), made);
+        if counts.0 > 0 && counts != self.counts {
+            *self = Self { counts, revision: volumes.revision };
         }
         self.revision
     }
