@@ -69,8 +69,12 @@ beside the host's notes. Recovery already treats every disk as possibly old, so 
 
 One weakness is left. A partner that comes back restarted is resynced like any other, so for that moment the map names only the server
 without files. If that one dies just then, the shard refuses to serve until `declare-lost --accept-data-loss`, although no write is
-missing. I let the simulator's storms delete files for 8,000 seeds: none broke a safety check, and seed 5005 ended in this refusal. So the storms
-do not draw that fault yet. The cure is for a restarted member to lead beside a running one whose disk is no further on.
+missing. I let the simulator's storms delete files for 8,000 seeds: none broke a safety check, and seed 5005 ended in this refusal. The cure is for a
+restarted member to lead beside a running one whose disk is no further on.
+
+The storms that draw this fault have seeds of their own, since one more kind of fault would change every other seed's run. Their first
+check took a shard for ruined when its fileless server died, and seed 4000001230 proved that wrong: a proposal that was still on
+its way named the partner. So the check now looks at the map once all is quiet.
 
 ## The mirror that never heard
 

@@ -151,11 +151,14 @@ impl Sim {
 
     /// Whether every shard of a server would keep a current disk without this one.
     pub(crate) fn can_spare_disk(&self, server: usize) -> bool {
-        self.cloned.is_none() && !self.is_proposing(server) && self.resting_on(server).is_empty()
+        self.cloned.is_none()
+            && self.servers.iter().all(|it| !it.is_fileless)
+            && !self.is_proposing(server)
+            && self.resting_on(server).is_empty()
     }
 
     /// The shards of a server that have no current disk elsewhere.
-    fn resting_on(&self, server: usize) -> Vec<ShardId> {
+    pub(crate) fn resting_on(&self, server: usize) -> Vec<ShardId> {
         let id = ServerId(server as u32);
         let is_spare = |member: Member| member.server != id && self.has_its_disk(member);
         let homed = self.map().shards.iter().filter(|entry| entry.home.contains(&id));
@@ -224,7 +227,8 @@ impl Sim {
     }
 
     fn start(&mut self, host: Host) -> Verdict {
-        if matches!(host, Host::Server(at) if self.servers[at].is_leaving) {
+        if matches!(host, Host::Server(at) if self.servers[at].is_leaving || self.servers[at].is_fileless)
+        {
             self.inject_after(ms(100), Fault::Start(host));
         }
         if self.world.machine(host).running {
@@ -256,7 +260,12 @@ impl Sim {
         if let Host::Server(at) = host
             && std::mem::take(&mut self.servers[at].is_fileless)
         {
-            return self.swap_disk(at, Image::default());
+            if !self.resting_on(at).is_empty() || self.is_proposing(at) {
+                self.stopped_without_files.push(at);
+            }
+            self.stop(host, false);
+            // No shard counts as ruined, since a proposal on its way may yet name the partner.
+            return self.put_disk(at, Image::default());
         }
         self.world.halt(host, powered);
         match host {
@@ -297,6 +306,10 @@ impl Sim {
         let resting = self.resting_on(server);
         let ruined: Vec<_> = lost.filter(|shard| resting.contains(shard)).collect();
         self.ruined.extend(ruined);
+        self.put_disk(server, image);
+    }
+
+    fn put_disk(&mut self, server: usize, image: Image) {
         self.servers[server].replace_disk(image);
         self.note_disk_lost();
     }

@@ -28,6 +28,8 @@ pub struct Sim {
     pub(crate) harmed: Harmed,
     /// Shards that have lost their last current disk, until an operator accepts that.
     pub(crate) ruined: Vec<ShardId>,
+    /// Servers that were stopped when their deleted files may have been a last disk in sync.
+    pub(crate) stopped_without_files: Vec<usize>,
     /// The newest generations that have started, and that have detached.
     pub(crate) last_started: Option<u64>,
     pub(crate) last_detached: Option<u64>,
@@ -46,6 +48,7 @@ impl Sim {
             callers: Callers::default(),
             harmed: Harmed::default(),
             ruined: Vec::new(),
+            stopped_without_files: Vec::new(),
             last_started: None,
             last_detached: None,
             steps: 0,
@@ -177,6 +180,9 @@ impl Sim {
         self.world.verdict.clone()?;
         match host {
             Host::Server(server) if self.servers[server].has_left(&self.world) => {
+                let may_exit =
+                    self.servers[server].is_leaving || self.resting_on(server).is_empty();
+                ensure(may_exit, Promise::Saved, || format!("s{server} exits with a last copy"))?;
                 return self.apply(Fault::Crash(host));
             }
             Host::Server(server) => {

@@ -57,7 +57,7 @@ impl Sim {
         };
         self.map().shards.iter().all(at_home)
             && self.map().servers.by_id.values().all(|seat| !seat.is_absent)
-            && self.servers.iter().all(|server| !server.is_leaving)
+            && self.servers.iter().all(|server| !server.is_leaving && !server.is_fileless)
             && (0..self.servers.len()).all(|server| {
                 self.status(server).is_some_and(|status| {
                     status.shards.iter().all(|shard| {
@@ -154,7 +154,8 @@ impl Sim {
                     .keys()
                     .all(|it| self.map().volumes.is_deleted(it.volume()))
             };
-            ensure(entry.involves(id) || !lost.is_empty() || is_free(), Promise::Progress, || {
+            let is_kept_for_lost = entry.former.contains(id) && !lost.is_empty();
+            ensure(entry.involves(id) || is_kept_for_lost || is_free(), Promise::Progress, || {
                 format!("s{id} has not freed the space of shard {shard}")
             })?;
         }

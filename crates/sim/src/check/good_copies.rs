@@ -45,6 +45,12 @@ impl Sim {
         self.harmed.touched.contains(&(addr, version))
     }
 
+    /// Whether a fault took the last good copy of the block's present version.
+    pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
+        let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
+        self.harmed.doomed.contains(&(addr, version))
+    }
+
     /// Judges the good copies that a server has just overwritten or freed.
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));

@@ -115,7 +115,6 @@ impl ServerHost {
 
     pub fn lose_files(&mut self, world: &mut World) {
         self.is_fileless = self.drive(world, Server::evacuate).is_some();
-        self.is_leaving |= self.is_fileless;
     }
 
     pub fn jump_clock(&mut self, world: &mut World) {

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod clones;
+mod deleted_files;
 mod late_writes;
 mod lost_disks;
 pub mod scale;
@@ -44,6 +45,8 @@ pub enum Plan {
     Upkeep,
     /// A storm in which shards also move, servers leave or stay away, and the scrub runs.
     MovingStorm,
+    /// A storm in which running servers also lose their files. In half of them, shards move.
+    DeletedFiles,
 }
 
 impl Plan {
@@ -53,10 +56,13 @@ impl Plan {
     pub const FIRST_WITH_MOVES: u64 = 2_000_000_000;
     /// Seeds from here on have both.
     pub const FIRST_WITH_BOTH: u64 = 3_000_000_000;
+    /// Seeds from here on delete running servers' files instead.
+    pub const FIRST_WITH_DELETIONS: u64 = 4_000_000_000;
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WITH_DELETIONS => Self::DeletedFiles,
             _ if seed >= Self::FIRST_WITH_BOTH => Self::Attachments,
             0 | 1 if seed >= Self::FIRST_WITH_MOVES => Self::Upkeep,
             _ if seed >= Self::FIRST_WITH_MOVES => Self::MovingStorm,
@@ -139,6 +145,12 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
             }
             Plan::Storm => storm::run(&mut sim, dice, &load, &[])?,
             Plan::MovingStorm => storm::run(&mut sim, dice, &load, &storm::MOVES)?,
+            Plan::DeletedFiles => {
+                let moves: &[_] = if seed % 2 == 1 { &storm::MOVES } else { &[] };
+                storm::run(&mut sim, dice, &load, &[&[storm::UNLINK], moves].concat())?;
+                deleted_files::write_off(&mut sim)?;
+                sim.set_load(Some(load.clone()));
+            }
             Plan::Upkeep => {
                 upkeep::run(&mut sim, dice, &load)?;
                 wear::run(&mut sim, dice)?;
@@ -182,6 +194,9 @@ impl Sim {
             format!("shards {:?} went on from a lost disk without an operator", self.ruined)
         })?;
         for addr in self.lost_blocks() {
+            ensure(self.is_doomed(addr), Promise::Saved, || {
+                format!("{addr:?} is lost, though no fault took its last good copy")
+            })?;
             self.perform(0, addr, Op::Write(Placement::Keep))?;
         }
         let live = |addr: &BlockAddr| !self.map().volumes.is_deleted(addr.volume());

@@ -31,6 +31,7 @@ pub enum Kind {
     Leave,
     Garbling,
     Cloning,
+    Unlink,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
@@ -60,6 +61,8 @@ const KINDS: [(Kind, u32, Option<Failure>); 20] = [
 /// What a storm with moves always has.
 pub const MOVES: [(Kind, u32, Option<Failure>); 2] =
     [(Kind::Drain, 20, None), (Kind::Leave, 6, None)];
+
+pub const UNLINK: (Kind, u32, Option<Failure>) = (Kind::Unlink, 15, Some(Failure::DiskBehind));
 
 pub fn run(
     sim: &mut Sim,
@@ -156,7 +159,10 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             ]);
             (vec![away, CloneDisk(at, dice.chance(0.5))], vec![back])
         }
-        Kind::DiskSwap | Kind::DeclaredLost | Kind::Cloning => (vec![BackUp(at)], vec![]),
+        Kind::Unlink if sim.can_spare_disk(at) => one(Unlink(at), Start(server)),
+        Kind::DiskSwap | Kind::DeclaredLost | Kind::Cloning | Kind::Unlink => {
+            (vec![BackUp(at)], vec![])
+        }
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),

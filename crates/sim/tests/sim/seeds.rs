@@ -53,6 +53,11 @@ fn random_runs_with_moving_shards_keep_every_promise() {
 }
 
 #[test]
+fn random_runs_with_deleted_files_keep_every_promise() {
+    run_all((Plan::FIRST_WITH_DELETIONS..Plan::FIRST_WITH_DELETIONS + 1000).into_par_iter());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     run_all(REGRESSIONS.par_iter().copied());
 }
