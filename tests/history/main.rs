@@ -5,6 +5,8 @@ mod common;
 
 mod copies;
 mod domains;
+#[cfg(debug_assertions)]
+mod epochs;
 mod files;
 mod foundings;
 mod losses;

@@ -20,14 +20,14 @@ use crate::{
     swap_disk, write,
 };
 
-fn back_up(cluster: &LocalCluster) {
+pub fn back_up(cluster: &LocalCluster) {
     for dir in COORDINATORS.map(|role| cluster.data_dir(role)) {
         copy(dir, &dir.with_extension("spare"));
     }
 }
 
 /// Also puts the latest directories back, when it is called again.
-fn restore(cluster: &mut LocalCluster) {
+pub fn restore(cluster: &mut LocalCluster) {
     COORDINATORS.into_iter().for_each(|role| swap_disk(cluster, role));
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
 }
@@ -61,7 +61,7 @@ impl Route {
 }
 
 /// Server 1 on a thread, where a guard can be off. It stops when the stream is dropped.
-fn run_mirror(
+pub fn run_mirror(
     cluster: &LocalCluster,
     file: ClusterFile,
     without: Option<Guard>,

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use onecopy_process::sync::{Condvar, Mutex};
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,8 @@ pub(crate) struct Roster {
     newest: Mutex<Panel>,
     epochs: Mutex<Epochs>,
     epoch_shown: Condvar,
+    /// Read once, since calls run on threads of their own.
+    needs_majority: bool,
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +67,14 @@ impl Roster {
     pub fn new(file: &ClusterFile) -> Self {
         let listed = file.coordinators.clone();
         let newest = Mutex::new(Panel { generation: 0, members: listed.clone() });
-        Self { newest, listed, epochs: Mutex::default(), epoch_shown: Condvar::new() }
+        let needs_majority = Guard::LeaderOfShownEpoch.holds();
+        Self {
+            newest,
+            listed,
+            epochs: Mutex::default(),
+            epoch_shown: Condvar::new(),
+            needs_majority,
+        }
     }
 
     /// For a process that had `epoch` confirmed before it restarted.
@@ -84,7 +94,8 @@ impl Roster {
         loop {
             let epoch = epochs.shown.get(&leader).copied();
             let agreeing = ids.iter().filter(|id| epochs.shown.get(id).copied() == epoch);
-            if epoch == epochs.confirmed || agreeing.count() > ids.len() / 2 {
+            if epoch == epochs.confirmed || agreeing.count() > ids.len() / 2 || !self.needs_majority
+            {
                 epochs.confirmed = epoch;
                 return Ok(());
             }

@@ -2,6 +2,7 @@
 //! may end it later.
 
 use onecopy_auth::{AuthError, Credential, Holder};
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
 use onecopy_wire::{Member, ServerId};
 
@@ -43,7 +44,10 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
         return Err(NetError::WrongCluster { wanted: hello.cluster, actual: cluster });
     }
     let is_itself = *holder == own.holder();
-    if hello.epoch.is_some_and(|epoch| Some(epoch) != own.epoch()) && !is_itself {
+    if hello.epoch.is_some_and(|epoch| Some(epoch) != own.epoch())
+        && !is_itself
+        && Guard::CallerOfOwnEpoch.holds()
+    {
         return Err(NetError::OtherEpoch);
     }
     match (hello.caller, holder) {

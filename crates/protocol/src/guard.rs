@@ -98,6 +98,12 @@ pub enum Guard {
     EmptyMajorityWaits,
     /// 52: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
+    /// 53: a caller believes a leader only in an epoch that a majority of the addresses has shown.
+    LeaderOfShownEpoch,
+    /// 53: a server admits only callers of its own epoch.
+    CallerOfOwnEpoch,
+    /// 53: a server with no mark takes its volumes for older than any that the epoch has made.
+    UnmarkedServerPredatesEpoch,
     /// 54: a mirror takes no map that lacks what its primary had seen.
     MirrorTakesMark,
     /// 55: a server whose files have gone acknowledges no write, and stays for its last copies.

@@ -7,6 +7,7 @@ use std::thread;
 
 use onecopy_cluster::DataDirError;
 use onecopy_net::Waker;
+use onecopy_protocol::guard::Guard;
 use onecopy_store::Tiers;
 use onecopy_wire::history::{Epoch, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
@@ -59,7 +60,10 @@ impl Lineage {
                 return Err(ServerError::BookmarkDamaged(data.path().join(bookmark::NAME)));
             }
             // It has not run in this epoch, so it stores no volume that was made in it.
-            _ => map.volumes.last_id = epoch.last_volume,
+            _ if Guard::UnmarkedServerPredatesEpoch.holds() => {
+                map.volumes.last_id = epoch.last_volume
+            }
+            _ => {}
         }
         if store.is_ahead_of(&map) { Err(ServerError::MapLost) } else { Ok(()) }
     }
