@@ -5,6 +5,7 @@ mod common;
 #[cfg(debug_assertions)]
 mod failing_reads;
 mod moves;
+mod rereading;
 mod upgrade;
 
 use std::fs::{self, File};

@@ -18,6 +18,8 @@ pub struct Damage {
     pub lost_blocks: u64,
     /// The servers whose disks fail most reads.
     pub failing_disks: Vec<ServerId>,
+    /// The servers whose disks have shown damage, and have yet to be read in full.
+    pub rereading: Vec<ServerId>,
     /// The shards that have any of these.
     pub shards: Vec<ShardId>,
 }
@@ -28,6 +30,7 @@ impl Damage {
         for status in census.present() {
             damage.damaged_copies += damaged_copies(status);
             damage.failing_disks.extend(status.fails_reads.then_some(status.member.server));
+            damage.rereading.extend(status.is_rereading.then_some(status.member.server));
             let unsound = held(status).filter(|shard| !is_sound(status, shard));
             damage.shards.extend(unsound.map(|shard| shard.entry.shard));
         }
@@ -52,6 +55,9 @@ impl Damage {
         match (self.lost_blocks, name_some("server", &self.failing_disks)) {
             _ if self.is_empty() => None,
             (0, Some(servers)) => Some(format!("most reads fail on {servers}")),
+            (0, None) if self.damaged_copies == 0 => {
+                name_some("server", &self.rereading).map(|it| format!("searching {it} for damage"))
+            }
             (0, None) => Some(format!("{} with a damaged copy", blocks(self.damaged_copies))),
             (lost, _) => Some(format!("{} lost", blocks(lost))),
         }
@@ -60,7 +66,7 @@ impl Damage {
 
 /// Whether the server can supply every block of its copy of the shard, as far as it knows.
 pub(crate) fn is_sound(status: &ServerStatus, shard: &ShardStatus) -> bool {
-    !status.fails_reads && shard.damage.owed == 0
+    !status.fails_reads && !status.is_rereading && shard.damage.owed == 0
 }
 
 /// How many blocks the server should have and cannot read.
@@ -80,8 +86,8 @@ pub(crate) fn lost_warning(Status { damage, .. }: &Status) -> Option<Warning> {
             "no server in service has a good copy of {}, so their reads fail",
             count(damage.lost_blocks as usize, "block")
         ),
-        remedy: "start any server that is down, and erase no disk; `onecopy lost-blocks` lists \
-                 what to restore from a backup",
+        remedy: "start any server that is down, put back a disk that was just replaced, and erase \
+                 no disk; `onecopy lost-blocks` lists what to restore from a backup",
     })
 }
 
@@ -92,6 +98,15 @@ pub(crate) fn damaged_warning(status: &Status) -> Option<Warning> {
         code: "blocks-damaged",
         cause: format!("{servers}: {blocks} cannot be read there, and no repair has come yet"),
         remedy: "stop no server; a repair needs the other copy's server, and room on this disk",
+    })
+}
+
+pub(crate) fn rereading_warning(Status { damage, .. }: &Status) -> Option<Warning> {
+    let servers = name_some("server", &damage.rereading)?;
+    Some(Warning {
+        code: "disk-rereading",
+        cause: format!("{servers}: several blocks were damaged, so all the others are being read"),
+        remedy: "wait, and stop no server; what it finds is repaired from the other copy",
     })
 }
 

@@ -107,6 +107,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
     all.extend(damage::damaged_warning(status));
+    all.extend(damage::rereading_warning(status));
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));

@@ -190,6 +190,8 @@ pub struct ServerStatus {
     pub disk_hung: bool,
     /// Its disk fails most reads, so it cannot be relied on for any block, owed or not.
     pub fails_reads: bool,
+    /// Its disk has shown damage, and has yet to be read in full.
+    pub is_rereading: bool,
     /// Slots in its RAM.
     pub ram_capacity: u64,
     /// Slots in use.

@@ -222,6 +222,7 @@ impl World {
             disk_full: false,
             disk_hung: false,
             fails_reads: false,
+            is_rereading: false,
             ram_capacity: 1 << 20,
             ram_blocks: 0,
             counters: Counters::default(),

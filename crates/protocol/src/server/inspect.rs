@@ -98,6 +98,7 @@ impl Server {
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
             fails_reads: host.device.failed_reads.is_failing,
+            is_rereading: host.device.rereading.is_due(),
             ram_capacity: host.ram.capacity() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,
