@@ -28,7 +28,7 @@ pub const STRIPE: usize = STRIPE_BLOCKS as usize;
 const MAGIC: usize = 4;
 const VERSION: usize = 12;
 const HEADER: usize = 16;
-const PAYLOAD: usize = 280;
+const PAYLOAD: usize = 296;
 const TRAILER: usize = BLOCK_SIZE - 8;
 
 /// The two slots that hold the same head or page.

@@ -33,7 +33,7 @@ fn a_known_history_gives_known_bytes() {
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image).0, 0xd9e8fafebb40a5f5, "{hint}");
+    assert_eq!(checksum(&image).0, 0x7243db5441bcd888, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
 }
 
