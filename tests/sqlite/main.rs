@@ -161,6 +161,19 @@ fn what_cannot_work_is_refused_and_loses_nothing() {
 }
 
 #[test]
+#[ignore = "needs sqlite3"]
+fn a_volume_with_other_data_is_left_alone_though_its_first_block_is_empty() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create disk --size 1TiB").ok();
+    let (volume, blocks) = (cluster.client(0).volume("disk").unwrap(), 100_000..100_001);
+    common::fill(&volume, blocks.clone(), 0, Default::default());
+    assert!(Shell::try_open(cluster.file_path(), "disk").1.contains("other than an SQLite"));
+    assert_eq!(volume.read(0).unwrap().version(), onecopy_wire::Version::ZERO);
+    volume.discard_range(blocks).unwrap();
+    assert_eq!(Shell::try_open(cluster.file_path(), "disk").1, "");
+}
+
+#[test]
 #[ignore = "needs sqlite3 and python3"]
 fn the_manual_works_as_written() {
     let example = |language: &str| {

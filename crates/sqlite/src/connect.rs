@@ -14,10 +14,14 @@ use crate::error::{Error, Result};
 
 static CLIENTS: Mutex<Vec<(ClusterId, Origin, Weak<Client>)>> = Mutex::new(Vec::new());
 
-/// Takes the URI's parameters. The pool's size is set by the first connection that is open.
-pub fn client(cluster: Option<&str>, pool: Option<&str>) -> Result<Arc<Client>> {
+/// Takes the URI's parameter.
+pub fn cluster_file(cluster: Option<&str>) -> Result<ClusterFile> {
     let path = cluster.map(PathBuf::from).or_else(|| Some(env::var_os("ONECOPY_CLUSTER")?.into()));
-    let file = ClusterFile::load(path.ok_or(Error::NoCluster)?)?;
+    Ok(ClusterFile::load(path.ok_or(Error::NoCluster)?)?)
+}
+
+/// The pool's size is set by the first connection that is open.
+pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     let mut options =
         Options { label: format!("sqlite, pid {}", process::id()), ..Options::default() };
     if let Some(pool) = pool {
@@ -27,7 +31,7 @@ pub fn client(cluster: Option<&str>, pool: Option<&str>) -> Result<Arc<Client>> 
         return Ok(client);
     }
     // Outside the lock, so another thread may get there first.
-    let client = Arc::new(Client::connect(&file, options)?);
+    let client = Arc::new(Client::connect(file, options)?);
     Ok(find_or_add(file.id, Some(&client)).unwrap_or(client))
 }
 

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use onecopy_client::{
-    BLOCK_SIZE, Block, Client, Page, Placement, Request, Version, Volume, WriteOptions,
+    BLOCK_SIZE, Block, Client, ClusterFile, Page, Placement, Request, Version, Volume, WriteOptions,
 };
 use rustc_hash::FxHashMap;
 
 use crate::control::File;
 use crate::error::{Error, Result};
 use crate::lock::Lock;
+use crate::vacancy;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 /// Writes are sent when this many blocks wait, if no sync comes first.
@@ -45,8 +46,9 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn open(client: Arc<Client>, name: &str) -> Result<Self> {
+    pub fn open(file: &ClusterFile, client: Arc<Client>, name: &str) -> Result<Self> {
         let volume = client.volume(name)?;
+        vacancy::check(file, &volume)?;
         let (unsent, versions, last_read) = Default::default();
         Ok(Self {
             lock: Lock::new(volume.clone())?,

@@ -37,6 +37,8 @@ pub enum Error {
     Thread(#[from] std::io::Error),
     #[error(transparent)]
     ClusterFile(#[from] FileError),
+    #[error("cannot tell whether the volume is empty: {0}")]
+    Unlisted(#[from] onecopy_inspect::ListError),
     #[error(transparent)]
     Storage(#[from] onecopy_client::Error),
 }

@@ -15,3 +15,4 @@ mod ffi;
 mod lock;
 mod seat;
 mod shared;
+mod vacancy;

@@ -80,8 +80,9 @@ unsafe fn open_database(name: *const c_char) -> Result<Handle> {
         let value = sqlite3_uri_parameter(name, key.as_ptr());
         (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy())
     };
-    let client = connect::client(parameter(c"cluster").as_deref(), parameter(c"pool").as_deref())?;
-    let database = SharedDatabase::new(Database::open(client, &volume_of(name))?);
+    let file = connect::cluster_file(parameter(c"cluster").as_deref())?;
+    let client = connect::client(&file, parameter(c"pool").as_deref())?;
+    let database = SharedDatabase::new(Database::open(&file, client, &volume_of(name))?);
     let entry = (sqlite3_filename_journal(name).addr(), database.clone());
     without_forks(|| BY_JOURNAL.lock().push(entry));
     Ok(Handle::new(database, File::Database))
