@@ -1,6 +1,7 @@
 //! Files that go away under a running process.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,6 +57,25 @@ fn a_server_leaves_under_load_however_its_files_go_and_no_write_is_lost() {
         writer.join().unwrap()
     });
     expect(&cluster, "v", last);
+}
+
+#[test]
+fn a_server_leaves_when_its_store_is_cut_short_or_a_backup_is_copied_over_it() {
+    let mut cluster = filled(TestCluster::start(2));
+    for (round, is_cut) in [(2, false), (3, true)] {
+        let path = cluster.data_dir(server(0)).join("blocks");
+        let backup = fs::read(&path).unwrap();
+        cluster.kill(server(0));
+        supervise(&mut cluster);
+        write(&cluster, "v", round);
+        let mut file = fs::File::options().write(true).truncate(is_cut).open(&path).unwrap();
+        file.write_all(if is_cut { &[] } else { &backup }).unwrap();
+        expect_exit(&mut cluster, server(0), "was overwritten");
+        cluster.onecopy("ok-to-stop 1").fails("do not stop");
+        expect(&cluster, "v", round);
+        fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
+        supervise(&mut cluster);
+    }
 }
 
 #[test]

@@ -15,7 +15,8 @@ pub struct Gone {
 }
 
 impl Gone {
-    pub(crate) fn overwritten(path: PathBuf) -> Self {
+    /// The file is still there, with other contents.
+    pub fn overwritten(path: PathBuf) -> Self {
         Self { path, how: "was overwritten" }
     }
 

@@ -1,12 +1,14 @@
 //! A server's directories, and a thread that notices when they stop being the ones that it opened.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role};
+use onecopy_store::Watch;
 use onecopy_wire::ServerId;
 use onecopy_wire::history::{HistoryId, Mark};
+use parking_lot::Mutex;
 
 use crate::ServerError;
 
@@ -19,6 +21,7 @@ pub struct Directories {
     pub disk: Option<DataDir>,
     pub notes: HostNotes,
     gone: OnceLock<Gone>,
+    stores: Mutex<Vec<(PathBuf, Watch)>>,
 }
 
 impl Directories {
@@ -29,10 +32,14 @@ impl Directories {
         let has_disk = file.flash_cache > 0 || disk.exists();
         let disk = has_disk.then(|| DataDir::open(disk, file.id, role)).transpose()?;
         let notes = HostNotes::new(file, role);
-        let all = Arc::new(Self { data, disk, notes, gone: OnceLock::new() });
+        let all =
+            Arc::new(Self { data, disk, notes, gone: OnceLock::new(), stores: Mutex::default() });
         let watched = Arc::downgrade(&all);
         thread::Builder::new().name("directories".into()).spawn(move || {
-            while watched.upgrade().is_some_and(|all| all.check().is_ok()) {
+            while watched
+                .upgrade()
+                .is_some_and(|all| all.check().is_ok() && all.check_stores().is_ok())
+            {
                 thread::sleep(DataDir::CHECK_GAP);
             }
         })?;
@@ -41,8 +48,14 @@ impl Directories {
 
     /// Call it once the store is open.
     pub fn hold_store(&self) -> Result<(), DataDirError> {
-        let mut used = self.each().filter(|dir| dir.path().join(BLOCKS).exists());
-        used.try_for_each(|dir| dir.hold(BLOCKS))?;
+        for dir in self.each().filter(|dir| dir.path().join(BLOCKS).exists()) {
+            dir.hold(BLOCKS)?;
+            let path = dir.path().join(BLOCKS);
+            let watch = Watch::new(dir.path());
+            let watch =
+                watch.map_err(|cause| DataDirError::Io { path: dir.path().into(), cause })?;
+            self.stores.lock().push((path, watch));
+        }
         Ok(self.check()?)
     }
 
@@ -71,6 +84,14 @@ impl Directories {
     pub fn check(&self) -> Result<(), Gone> {
         let checked = self.each().try_for_each(DataDir::check);
         checked.map_err(|gone| self.gone.get_or_init(|| gone).clone())
+    }
+
+    /// A copy over a store keeps its inode.
+    fn check_stores(&self) -> Result<(), Gone> {
+        self.stores.lock().iter_mut().try_for_each(|(path, watch)| match watch.has_gone_back() {
+            true => Err(self.gone.get_or_init(|| Gone::overwritten(path.clone())).clone()),
+            false => Ok(()),
+        })
     }
 
     fn each(&self) -> impl Iterator<Item = &DataDir> {

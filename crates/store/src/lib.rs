@@ -32,6 +32,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tiers;
+mod watch;
 mod workers;
 
 pub use damage::{
@@ -42,3 +43,4 @@ pub use format::Label;
 pub use reads::FinishedRead;
 pub use store::{Store, StoreOptions};
 pub use tiers::{DISK_DIR, TierOptions, Tiers};
+pub use watch::Watch;

@@ -42,13 +42,10 @@ impl FileDevice {
 
     /// Writes and syncs poll for `poll` before they sleep.
     pub fn open(path: &Path, poll: Duration) -> io::Result<Self> {
-        let kind = file_system(path)?;
-        let direct = kind != "tmpfs";
-        let flags = if direct { libc::O_DIRECT } else { 0 };
-        let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
+        let (file, kind) = open_uncached(path, OpenOptions::new().read(true).write(true))?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let aio = direct.then(|| Aio::new(poll)).transpose()?.map(Mutex::new);
+        let aio = (kind != "tmpfs").then(|| Aio::new(poll)).transpose()?.map(Mutex::new);
         Ok(Self { file, kind, aio, fault_file: fault::file_beside(path) })
     }
 
@@ -132,6 +129,13 @@ impl Device for FileDevice {
             None => self.file.sync_data(),
         }
     }
+}
+
+/// Opens a file for direct I/O unless it is in memory, and names its file system.
+pub fn open_uncached(path: &Path, options: &mut OpenOptions) -> io::Result<(File, &'static str)> {
+    let kind = file_system(path)?;
+    let flags = if kind == "tmpfs" { 0 } else { libc::O_DIRECT };
+    Ok((options.custom_flags(flags).open(path)?, kind))
 }
 
 fn file_system(path: &Path) -> io::Result<&'static str> {

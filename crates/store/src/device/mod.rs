@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-pub use file::{FILE_NAME, FileDevice};
+pub use file::{FILE_NAME, FileDevice, open_uncached};
 use onecopy_wire::{BLOCK_SIZE, Block};
 
 /// How often a start tries a slot that gives errors.
