@@ -22,6 +22,15 @@ last number is used again.
 Still open: a whole directory from a staging copy is refused through its `map.seen`, and passes once that is deleted, if its terms are no
 later than the map's. The server then sees just what it sees after the coordinators were restored from a backup.
 
+## A store that is overwritten while it is open
+
+`cp` and `truncate` keep the inode, so the check of the files passed, and `ok-to-stop` approved the partner of a server with an empty
+file. inotify would see any foreign writer, but a tool that flips one bit would then stop a server that can mend itself. So the thread that
+checks the files also checks that the store has not shrunk, and that no head has gone back or changed its label. It reads the heads only if the
+file's time has moved. A small backup of the same start can slip in between two looks at a busy server, and then counts as damage.
+
+The label added 16 bytes to a header with 2 to spare. The test of the longest head caught that, and pages lost 16 bytes.
+
 ## Giving up more than is gone
 
 The map knows who was in sync, and not what is on the disks. So `accept-loss` on an empty disk turned 256 blocks that the running
