@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::disk::Cause;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, Version};
 use rustc_hash::FxHashSet;
@@ -45,10 +46,14 @@ impl Sim {
         self.harmed.touched.contains(&(addr, version))
     }
 
-    /// Whether a fault took the last good copy of the block's present version.
+    /// Whether a fault took the last good copy of the block's present version, or left two copies
+    /// of format 1 that nobody can choose between.
     pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
-        let version = self.cell_on(self.map().locate(addr).home[0], addr).version;
-        self.harmed.doomed.contains(&(addr, version))
+        let cells = self.map().locate(addr).home.map(|id| self.cell_on(id, addr));
+        let is_disputed =
+            cells.iter().any(|it| it.condition.flaw.is_some_and(|it| it.cause == Cause::Disputed));
+        self.harmed.doomed.contains(&(addr, cells[0].version))
+            || is_disputed && self.is_harmed(addr, cells[0].version)
     }
 
     /// Judges the good copies that a server has just overwritten or freed.
