@@ -81,7 +81,9 @@ impl Directories {
         self.gone.get()
     }
 
+    /// Once a check has failed, all do.
     pub fn check(&self) -> Result<(), Gone> {
+        self.gone().cloned().map_or(Ok(()), Err)?;
         let checked = self.each().try_for_each(DataDir::check);
         checked.map_err(|gone| self.gone.get_or_init(|| gone).clone())
     }
