@@ -69,6 +69,8 @@ Wrong guesses on the way:
 - **Two waits.** A partner hears of freed space with the next heartbeat (seed 1288), so the final audit
   starts 500 ms after the repairs. A node rightly answers from its cache until its lease ends (seed 5903),
   so the operator accepts a loss no sooner than one lease after it.
+- **A write that the mirror is still syncing** is no last copy (seed 4000004195). The primary's copy went bad, and a
+  newcomer whose move was called off freed its own. No caller had seen the write, and the mirror had its bytes.
 
 ## Results
 

@@ -68,7 +68,12 @@ impl Sim {
                 let cell = self.cell_on(it.server, addr);
                 cell.version > version && cell.is_good()
             });
+            let is_uncommitted = self.world.history.latest(addr) < version
+                && entry
+                    .in_sync()
+                    .any(|it| self.servers[it.server.0 as usize].disk.is_syncing(addr, version));
             let is_excused = !is_live
+                || is_uncommitted
                 || is_overwritten
                 || self.map().volumes.is_deleted(addr.volume())
                 || self.harmed.doomed.contains(&(addr, version));

@@ -130,6 +130,12 @@ impl SimDisk {
         self.reads.remove(&tag).unwrap_or_default()
     }
 
+    /// Whether a good copy of this version waits for a sync.
+    pub fn is_syncing(&self, addr: BlockAddr, version: Version) -> bool {
+        let mut blocks = self.unsynced.iter().filter_map(|it| it.block);
+        blocks.any(|(at, cell)| at == addr && cell.version == version && cell.is_good())
+    }
+
     fn stage_cell(
         &mut self,
         shard: ShardId,

@@ -24,6 +24,8 @@ const REGRESSIONS: &[u64] = &[
     1_000_018_787,
     2_000_021_504,
     2_000_000_579,
+    4_000_001_230,
+    4_000_004_195,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) {
