@@ -1,6 +1,7 @@
 //! The least NBD client: the default export, and one request at a time.
 
 use std::io::{self, Read, Write};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
@@ -38,6 +39,11 @@ impl Nbd {
 
     pub fn post_trim(&mut self, range: Register) -> io::Result<()> {
         self.send(4, range, &[])
+    }
+
+    /// Closing alone would leave it open in any child that another thread has just forked.
+    pub fn hang_up(self) {
+        self.0.shutdown(Shutdown::Both).unwrap();
     }
 
     fn send(&mut self, command: u8, register: Register, payload: &[u8]) -> io::Result<()> {

@@ -167,7 +167,7 @@ impl Succession {
             });
         }
         sleep(Duration::from_millis(random_range(0..10)));
-        drop(nbd);
+        nbd.hang_up();
     }
 
     fn die(&mut self, caller: &mut Caller) {
