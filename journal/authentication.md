@@ -71,7 +71,7 @@ A saturated server does about 30% fewer hits, so size its cores for that.
 | Sending evictions after the request, while the node waits | Tried for those to other servers: 14.8 and 17.8 µs, which is the same share, and no gain under load. It costs a send for each. |
 
 We had written here that we would rather not own a record layer. It is about 240 lines (`split`, `key` and `records` in
-`crates/auth/src/channel`), and it is tested against rustls's own in both roles, through changes of key. A key seals 2^20
+`processes/auth/src/channel`), and it is tested against rustls's own in both roles, through changes of key. A key seals 2^20
 records, a twentieth of what RFC 8446 allows. A busy link reaches that within a minute, so changing keys is routine: a run of 3.1 million
 hits over two links had no error.
 

@@ -15,7 +15,7 @@ and it would do so exactly at the faults.
    called. Three versions make a piece, and one stand-in write carries the constraint of all earlier pieces.
 
 One block, 10,000 operations, one stale read near the end; one run each on a busy machine. The histories come from
-`legal_history` in `crates/check/src/linearizable/tests.rs`, and `uncut` there is option 1.
+`legal_history` in `rigs/check/src/linearizable/tests.rs`, and `uncut` there is option 1.
 
 | operations overlapping | whole history | pieces |
 |--:|--:|--:|

@@ -29,7 +29,7 @@ a fixed time. One run each, on one set of machines:
 
 Waiting 2 ms made the median 3.5 ms shorter. But a fixed wait would ruin a 20 µs hit, and an idle 1 ms one. So the wait is a
 part of the queueing that RAM hits have lately met, and four idle round trips at most
-(`crates/protocol/src/node/congestion.rs`). On loopback it is never taken.
+(`rules/protocol/src/node/congestion.rs`). On loopback it is never taken.
 
 | part of the queueing | result |
 |---|---|

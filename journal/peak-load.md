@@ -19,7 +19,7 @@ polling server as a full load. With `--ram 52MiB`, and polling for 50 µs unless
 | the same, servers free among the 20 | 478k | 442 / 5,030 | 19.6 + 12.0 |
 
 **Chosen:** the last, since a server can then leave a core that something else takes. `up` keeps off the cores that
-nodes will need, and `bench` takes the cores that the servers keep off (`crates/launch/src/cores.rs`). Neither touches
+nodes will need, and `bench` takes the cores that the servers keep off (`tools/launch/src/cores.rs`). Neither touches
 the other's processes, and a cluster that has cores enough, or far too few, is left alone.
 
 Pinning a lone node was a mistake: one hit at a time over 36 servers went from 70 to 107 µs. The likely reason is that

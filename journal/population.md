@@ -30,7 +30,7 @@ read waited behind those. It did no better than `ship`.
 
 So a node now looks at what it cares about. A RAM hit is answered at once, and its round trip is the network's. When 32
 in a row, over 50 ms, take 2 ms more than twice the quickest ever, a queue is standing, and the node sends no bytes to
-that server for 2 s (`crates/protocol/src/node/congestion.rs`). One quick hit ends a row, so bursts do not count.
+that server for 2 s (`rules/protocol/src/node/congestion.rs`). One quick hit ends a row, so bursts do not count.
 
 What is left of the gap to `reload` is probably the price of trying again every 2 s, which shows as a p99 of 6 to 8 ms. A
 server that is short of CPU looks the same as a narrow network, and gets reloads too.

@@ -44,7 +44,7 @@ later callers waited for up to two round trips to a busy server.
 | **A check** | A caller who asks behind a loan sends a request for the version alone, and shares the loan if that matches. |
 
 The bytes that a check confirms reach only callers who were waiting when they came, so they are in transit and no
-copy. It takes one round trip, and a few bytes in place of a second loan (`crates/protocol/src/node/checks.rs`).
+copy. It takes one round trip, and a few bytes in place of a second loan (`rules/protocol/src/node/checks.rs`).
 
 `hot-block --size 512MiB` with 8 nodes, and 16 servers pinned two to a core, on a Xeon. Commits c0938df and eab41a0 took
 turns. Each cell has the p50 of three runs, in µs:

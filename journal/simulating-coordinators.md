@@ -7,7 +7,7 @@ way to replay. The main simulator has the coordinators as one service, so it cou
 
 | option | verdict |
 |---|---|
-| Model the coordinators in `crates/sim` | It would test the model. The risk is in recovery and succession around a library. |
+| Model the coordinators in `rigs/sim` | It would test the model. The risk is in recovery and succession around a library. |
 | turmoil, or tokio's scheduler on a paused clock | tokio wakes the readers of a `watch` in random order, and seeding that takes `--cfg tokio_unstable` for the whole build. turmoil needs the same. |
 | **tokio's paused clock under a scheduler of our own** | Chosen, and the only one built. It draws among the woken tasks, so the order of wake-ups does not matter, and killing or pausing a process is a filter on its tasks. |
 

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::ptr;
 
 use onecopy_client::{Answer, Page, Response, Source};
-use onecopy_process::fork::Origin;
+use onecopy_os::fork::Origin;
 
 use crate::status::{OnecopyStatus, check_origin, status_of};
 

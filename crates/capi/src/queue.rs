@@ -6,8 +6,8 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use onecopy_client::{EngineCompletion, EngineQueue, EngineRequest, Queue, Request, Volume};
-use onecopy_process::fork::Origin;
-use onecopy_process::sync::{Mutex, MutexGuard};
+use onecopy_os::fork::Origin;
+use onecopy_os::sync::{Mutex, MutexGuard};
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned};
 use crate::engine::OnecopyEngine;

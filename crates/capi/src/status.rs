@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 
 use onecopy_client::{Error, Failure};
-use onecopy_process::fork::Origin;
+use onecopy_os::fork::Origin;
 
 thread_local!(static LAST_ERROR: RefCell<CString> = RefCell::default());
 

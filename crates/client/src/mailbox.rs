@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 
 use crate::{Completion, Grant};
 

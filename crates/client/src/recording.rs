@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
-use onecopy_process::fork::Origin;
-use onecopy_process::sync::Mutex;
+use onecopy_os::fork::Origin;
+use onecopy_os::sync::Mutex;
 
 use crate::Error;
 

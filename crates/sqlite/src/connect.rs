@@ -6,8 +6,8 @@ use std::{env, process};
 
 use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
-use onecopy_process::fork::{Origin, without_forks};
-use onecopy_process::sync::Mutex;
+use onecopy_os::fork::{Origin, without_forks};
+use onecopy_os::sync::Mutex;
 use onecopy_wire::ClusterId;
 
 use crate::error::{Error, Result};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use onecopy_client::Volume;
 use onecopy_net::clock;
-use onecopy_process::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
-use onecopy_process::thread::Thread;
+use onecopy_os::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
+use onecopy_os::thread::Thread;
 use onecopy_wire::Time;
 
 use crate::control::{Holder, Level};
@@ -50,7 +50,7 @@ impl Lock {
         let state = State { seat: Seat::new(volume)?, usage: Use::Unlocked };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
-        let keeper = onecopy_process::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
+        let keeper = onecopy_os::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
         Ok(Self { shared, keeper: Some(keeper?) })
     }
 

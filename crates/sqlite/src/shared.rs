@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use onecopy_process::fork::Origin;
-use onecopy_process::sync::{Mutex, MutexGuard};
+use onecopy_os::fork::Origin;
+use onecopy_os::sync::{Mutex, MutexGuard};
 
 use crate::database::Database;
 use crate::error::{Error, Result};

@@ -4,7 +4,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::Waker;
 
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use onecopy_wire::Version;
 
 use crate::mailbox::{Delivery, Mailbox};

@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 
-use onecopy_process::fork::Origin;
-use onecopy_process::sync::ReentrantMutex;
-use onecopy_process::thread;
+use onecopy_os::fork::Origin;
+use onecopy_os::sync::ReentrantMutex;
+use onecopy_os::thread;
 
 use super::{Grant, OnRecall};
 use crate::{Error, Result};

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use onecopy_net::{Waker, clock};
-use onecopy_process::fork::Origin;
-use onecopy_process::sync::Mutex;
+use onecopy_os::fork::Origin;
+use onecopy_os::sync::Mutex;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};

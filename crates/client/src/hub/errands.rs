@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr};
 use smallvec::SmallVec;

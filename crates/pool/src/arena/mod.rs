@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use claims::Claims;
 pub(crate) use header::{Header, Label};
 use memmap2::{Advice, MmapOptions, MmapRaw};
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use onecopy_wire::{BLOCK_SIZE, Block};
 pub use page::Page;
 

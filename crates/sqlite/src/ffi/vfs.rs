@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libsqlite3_sys::*;
-use onecopy_process::fork::without_forks;
-use onecopy_process::sync::Mutex;
+use onecopy_os::fork::without_forks;
+use onecopy_os::sync::Mutex;
 
 use super::file::{Handle, OpenFile};
 use super::{closing_code, code};

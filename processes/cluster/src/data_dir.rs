@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_auth::{durable, random};
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};

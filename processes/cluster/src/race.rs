@@ -56,7 +56,7 @@ impl Racers {
                 }
                 run(&credential, &roster, index, &to, &call, &reports);
             };
-            onecopy_process::thread::spawn("map-call", racer).map_err(ControlError::Thread)?;
+            onecopy_os::thread::spawn("map-call", racer).map_err(ControlError::Thread)?;
         }
         let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
         while let Some(left) = deadline.checked_duration_since(Instant::now())

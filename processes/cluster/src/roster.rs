@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use onecopy_process::sync::{Condvar, Mutex};
+use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::Epoch;
 use serde::{Deserialize, Serialize};

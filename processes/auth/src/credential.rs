@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use onecopy_process::sync::RwLock;
+use onecopy_os::sync::RwLock;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
@@ -79,7 +79,7 @@ impl Credential {
                 thread::sleep(RELOAD);
             }
         };
-        onecopy_process::thread::spawn("credential", follow).map(drop)
+        onecopy_os::thread::spawn("credential", follow).map(drop)
     }
 
     /// The cluster that issued it.

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Instant;
 
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use rustix::net::SendFlags;
 
 use crate::{Channel, Credential, Holder, Pass};

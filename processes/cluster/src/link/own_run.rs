@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_process::sync::Mutex;
+use onecopy_os::sync::Mutex;
 use onecopy_protocol::runs::{Reach, Run};
 use onecopy_wire::Member;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use onecopy_process::thread;
+use onecopy_os::thread;
 
 use crate::{NetError, Waker, socket};
 

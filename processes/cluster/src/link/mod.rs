@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Stream};
-use onecopy_process::sync::{Condvar, Mutex};
+use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, frame};
 use serde::{Deserialize, Serialize};

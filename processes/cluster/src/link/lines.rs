@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Stream, random};
-use onecopy_process::thread;
+use onecopy_os::thread;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::{Shared, send_or_hang_up};
