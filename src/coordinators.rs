@@ -8,9 +8,10 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use onecopy_auth::{Holder, durable};
+use onecopy_auth::Holder;
 use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, Panel, replace_file};
 use onecopy_inspect::name_some;
+use onecopy_os::durable;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Table, value};
 

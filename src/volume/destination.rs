@@ -7,8 +7,8 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_auth::durable::sync_parent;
 use onecopy_launch::Stop;
+use onecopy_os::durable::sync_parent;
 use onecopy_wire::{BLOCK_SIZE, Block, ZERO_BLOCK};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
 use tempfile::{NamedTempFile, TempPath};

@@ -4,7 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_net::admin::ServerClient;
-use onecopy_net::{Inbox, LinkEvent, Links, Poller, clock};
+use onecopy_net::{Inbox, LinkEvent, Links, Poller};
+use onecopy_os::clock;
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::{Answer, Query};
 

@@ -7,10 +7,11 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 use std::{fmt, io, mem};
 
-use onecopy_auth::{Credential, random};
+use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
 use onecopy_net::Poller;
 use onecopy_net::copy_log::{CopyLog, Owner};
+use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Pool, Reader, Striped};

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::map::{self, MapUpdate, Volumes};
 use onecopy_wire::{Time, VolumeId};
 

@@ -6,7 +6,7 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 use std::{fmt, io, mem};
 
-use onecopy_net::{Bell, clock};
+use onecopy_os::{Bell, clock};
 use onecopy_protocol::node::Operation;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use onecopy_client::{ClusterFile, Volume};
-use onecopy_net::{clock, spin};
+use onecopy_os::{clock, spin};
 use onecopy_wire::BLOCK_SIZE;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::set_socket_send_buffer_size;

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_client::Volume;
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use onecopy_os::thread::Thread;
 use onecopy_wire::Time;

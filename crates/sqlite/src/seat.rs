@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use onecopy_auth::random;
 use onecopy_client::{Placement, Version, Volume, WriteOptions};
-use onecopy_net::{LeaseClock, clock};
+use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 

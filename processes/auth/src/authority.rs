@@ -15,7 +15,8 @@ use rcgen::{
 use crate::credential::read_private;
 use crate::pass::CLAIMS_OID;
 use crate::register::Register;
-use crate::{CredentialError, Holder, Pass, durable, tls};
+use crate::{CredentialError, Holder, Pass, tls};
+use onecopy_os::durable;
 
 const KEY_FILE: &str = "authority.key";
 

@@ -10,7 +10,7 @@ use rustls::crypto::{
 };
 use rustls::{Error, NamedGroup, PeerMisbehaved};
 
-use crate::random;
+use onecopy_os::random;
 
 pub fn provider() -> CryptoProvider {
     CryptoProvider {
@@ -26,7 +26,8 @@ struct Kernel;
 
 impl SecureRandom for Kernel {
     fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
-        getrandom::fill(bytes).map_err(|_| GetRandomFailed)
+        random::fill(bytes);
+        Ok(())
     }
 }
 

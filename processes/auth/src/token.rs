@@ -17,7 +17,7 @@ pub struct TokenDigest(String);
 impl TokenDigest {
     /// Writes a new token to `path`.
     pub fn issue(path: &Path) -> Result<Self, CredentialError> {
-        let token = hex(&crate::random::bytes::<24>());
+        let token = hex(&onecopy_os::random::bytes::<24>());
         write_private(path, &token).map(|()| Self::of(token.as_bytes()))
     }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Credential, random};
+use onecopy_auth::Credential;
+use onecopy_os::random;
 use onecopy_protocol::map_rules::{
     Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, VolumeRef,
     check_volume_name,

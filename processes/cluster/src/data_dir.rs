@@ -7,8 +7,8 @@ use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use onecopy_auth::{durable, random};
 use onecopy_os::sync::Mutex;
+use onecopy_os::{durable, random};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};

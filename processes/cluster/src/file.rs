@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_auth::{Encryption, TokenDigest, random};
+use onecopy_auth::{Encryption, TokenDigest};
+use onecopy_os::random;
 use onecopy_protocol::map_rules;
 use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use onecopy_auth::durable;
+use onecopy_os::durable;
 use onecopy_wire::ClusterId;
 use onecopy_wire::history::HistoryId;
 

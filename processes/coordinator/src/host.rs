@@ -3,9 +3,9 @@
 use std::time::SystemTime;
 
 use onecopy_auth::Credential;
-pub use onecopy_auth::random::number as random;
 use onecopy_cluster::CoordinatorEntry;
 use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION, Welcome};
+pub use onecopy_os::random::number as random;
 pub use openraft::TokioRuntime as Runtime;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use hdrhistogram::Histogram;
-use onecopy_net::{Poller, clock};
+use onecopy_net::Poller;
+use onecopy_os::clock;
 use onecopy_wire::{BLOCK_SIZE, Time};
 use rand::Rng;
 use rustix::thread::{CpuSet, sched_setaffinity};

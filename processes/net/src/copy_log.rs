@@ -16,7 +16,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::clock;
+use onecopy_os::clock;
 
 /// The environment variable that names the directory for copy logs.
 pub const ENV_VAR: &str = "ONECOPY_COPY_LOG";

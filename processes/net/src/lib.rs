@@ -4,7 +4,8 @@
 //! an idle link holds none, and a steady flow of messages allocates nothing. A loop looks like this:
 //!
 //! ```no_run
-//! # use onecopy_net::{Inbox, LinkEvent, Links, Poller, clock};
+//! # use onecopy_net::{Inbox, LinkEvent, Links, Poller};
+//! # use onecopy_os::clock;
 //! # fn run(credential: onecopy_auth::Credential) -> std::io::Result<()> {
 //! let mut poller = Poller::new(std::time::Duration::from_micros(200))?;
 //! let mut links = Links::<()>::new(&poller, credential);
@@ -23,22 +24,16 @@
 //! ```
 
 pub mod admin;
-mod bell;
-pub mod clock;
 pub mod copy_log;
 mod error;
 mod handshake;
-mod lease_clock;
 mod links;
 pub mod places;
 mod poller;
 pub mod socket;
-pub mod spin;
 mod strangers;
 
-pub use bell::Bell;
 pub use error::NetError;
-pub use lease_clock::{Jump, LeaseClock};
 pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

@@ -12,7 +12,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::{Bell, clock, spin};
+use onecopy_os::{Bell, clock, spin};
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;

@@ -5,13 +5,13 @@ use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use onecopy_os::fork;
+use onecopy_os::{clock, fork};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{NetError, clock};
+use crate::NetError;
 
 /// Room for every node of a large cluster to dial at once. The kernel may cap it.
 const BACKLOG: i32 = 4096;

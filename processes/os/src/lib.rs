@@ -1,8 +1,17 @@
-//! What a library needs in order to live in someone else's process, which may fork at any moment,
-//! has its own plans for signals, and must not be aborted.
+//! What onecopy asks of the operating system, besides sockets and the block device.
 //!
-//! Every crate that a database links takes its locks and threads from here.
+//! Every crate that a database links takes its locks and threads from here. Its process may fork at
+//! any moment, has its own plans for signals, and must not be aborted.
 
+mod bell;
+pub mod clock;
+pub mod durable;
 pub mod fork;
+mod lease_clock;
+pub mod random;
+pub mod spin;
 pub mod sync;
 pub mod thread;
+
+pub use bell::Bell;
+pub use lease_clock::{Jump, LeaseClock};

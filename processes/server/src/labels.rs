@@ -3,8 +3,8 @@
 //! Mirrors are compared by their versions, and another cluster, or a copy of this one, gives the same
 //! versions to other bytes. So its store would be served, and copied over the good mirror.
 
-use onecopy_auth::random;
 use onecopy_cluster::DataDir;
+use onecopy_os::random;
 use onecopy_store::{Label, Store};
 use onecopy_wire::{ClusterId, ServerId, checksum};
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
-use onecopy_net::{LinkId, Links, clock};
+use onecopy_net::{LinkId, Links};
+use onecopy_os::clock;
 use onecopy_protocol::timing::REDIAL;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, ServerId, Time};

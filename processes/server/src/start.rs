@@ -8,10 +8,11 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Credential, random};
+use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
 use onecopy_net::copy_log::{CopyLog, Owner};
-use onecopy_net::{LeaseClock, Links, Poller, Waker, clock, socket};
+use onecopy_net::{Links, Poller, Waker, socket};
+use onecopy_os::{LeaseClock, clock, random};
 use onecopy_protocol::runs::Run;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};

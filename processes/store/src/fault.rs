@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use onecopy_auth::random;
+use onecopy_os::random;
 
 use crate::device::Slot;
 

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use onecopy_net::{Bell, spin};
+use onecopy_os::{Bell, spin};
 
 use crate::device::Device;
 use crate::journal::Group;

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use onecopy_check::Sample;
 use onecopy_check::record::{Entry, Recorder};
 use onecopy_cluster::Address;
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::Time;
 
 use crate::options::RecordOptions;

@@ -5,7 +5,7 @@ use std::{fs, mem, path};
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_check::{Report, Verdict};
 use onecopy_launch::Stop;
-use onecopy_net::clock;
+use onecopy_os::clock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 

@@ -8,7 +8,7 @@ use onecopy_check::record::Entry;
 use onecopy_cluster::{
     ClusterFile, Control, ControlError, CoordinatorEntry, Panel, Role, ServerEntry,
 };
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::ServerId;
 
 use crate::network::Party;

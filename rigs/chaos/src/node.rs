@@ -12,7 +12,7 @@ use std::{process, thread};
 use anyhow::Result;
 use onecopy_check::record::{Recorder, Subject, Via};
 use onecopy_client::{Client, ClusterFile, Options};
-use onecopy_net::clock;
+use onecopy_os::clock;
 use serde::{Deserialize, Serialize};
 
 use crate::load::Load;

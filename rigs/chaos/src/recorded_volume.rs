@@ -6,7 +6,7 @@ use anyhow::Result;
 use onecopy_bench::stamp::Stamp;
 use onecopy_check::record::{Entry, Outcome, Recorder, Value, Via};
 use onecopy_client::{Error, Page, Source, Volume, WriteOptions};
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::{Block, BlockAddr, Time, Version, ZERO_BLOCK, crc32c};
 use parking_lot::Mutex;
 

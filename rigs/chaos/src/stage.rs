@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use onecopy_check::record::{Entry, Recorder, Subject};
 use onecopy_cluster::{Control, Role};
 use onecopy_launch::{LocalCluster, Spec};
-use onecopy_net::{clock, copy_log};
+use onecopy_net::copy_log;
+use onecopy_os::clock;
 use onecopy_wire::BLOCK_SIZE;
 use rustix::process::Signal;
 

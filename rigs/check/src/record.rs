@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fmt, process};
 
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::{Time, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 

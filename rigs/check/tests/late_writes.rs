@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onecopy_check::record::{Entry, Outcome, Recorder, Subject, Value, Via};
 use onecopy_check::{Evidence, check};
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::{Time, Version, VolumeId};
 use tempfile::TempDir;
 

@@ -6,10 +6,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_auth::durable;
 use onecopy_cluster::{
     Address, CREDENTIALS_DIR, ClusterFile, DataDir, DataDirError, Role, replace_file,
 };
+use onecopy_os::durable;
 use toml_edit::{Array, DocumentMut, value};
 
 use crate::{LaunchError, Port};

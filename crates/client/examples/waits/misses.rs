@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use onecopy_client::{BLOCK_SIZE, Driver, Options, Request, Volume};
-use onecopy_net::clock::cpu_used;
+use onecopy_os::clock::cpu_used;
 
 use crate::{BLOCKS, Scratch};
 

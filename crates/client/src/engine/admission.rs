@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_protocol::node::{NodeNet, Operation, Outcome};
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::session::Failure;

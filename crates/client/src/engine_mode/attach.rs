@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::random;
 use onecopy_cluster::ControlError;
+use onecopy_os::random;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::{Refusal, VolumeRef};
 use onecopy_protocol::node::Standing;

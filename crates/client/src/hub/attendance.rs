@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use onecopy_net::{Waker, clock};
+use onecopy_net::Waker;
+use onecopy_os::clock;
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::Mutex;
 use onecopy_protocol::timing::TICK;

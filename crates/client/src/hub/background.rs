@@ -6,7 +6,8 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use onecopy_cluster::Control;
-use onecopy_net::{Poller, clock};
+use onecopy_net::Poller;
+use onecopy_os::clock;
 use onecopy_wire::map::MapUpdate;
 
 use super::Hub;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 
-use onecopy_net::{clock, spin};
+use onecopy_os::{clock, spin};
 use onecopy_wire::Time;
 
 use super::Hub;

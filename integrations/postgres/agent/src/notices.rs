@@ -48,7 +48,7 @@ mod unruly {
 
     impl Notices {
         pub fn send(&mut self, volume: &EngineVolume, grant: Grant, bytes: &Block, kind: Eviction) {
-            match self.is_unruly.then(|| onecopy_auth::random::number() % 20) {
+            match self.is_unruly.then(|| onecopy_os::random::number() % 20) {
                 Some(0..5) => {}
                 Some(5) if self.held.len() < MOST_HELD => {
                     self.held.push_back((Instant::now(), grant, Box::new(*bytes)));

@@ -11,7 +11,7 @@ use onecopy_client::{
     Answer, EngineCompletion, EngineQueue, EngineRequest, EngineVolume, Error, Eviction, Grant,
     Lease, Placement::Keep, Placement::Uncached, Source,
 };
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_postgres_channel::{Channel, Counter, Inbox, PageId, Reply, Request, SLOTS, Slot};
 use onecopy_wire::Time;
 use parking_lot::Mutex;

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use crossbeam_channel::{Receiver, RecvTimeoutError};
-use onecopy_auth::random;
 use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version, WriteOptions};
+use onecopy_os::random;
 use onecopy_postgres_channel::{Reply, Slot};
 use onecopy_wire::ZERO_BLOCK;
 

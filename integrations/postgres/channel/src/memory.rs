@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
-use onecopy_net::{Bell, LeaseClock, clock, spin};
+use onecopy_os::{Bell, LeaseClock, clock, spin};
 use onecopy_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};

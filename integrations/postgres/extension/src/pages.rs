@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_postgres_channel::{Counter, PageId, Reply, Request, Slot};
 use onecopy_wire::Block;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Stream, random};
-use onecopy_os::thread;
+use onecopy_auth::Stream;
+use onecopy_os::{random, thread};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
 use super::{Shared, send_or_hang_up};

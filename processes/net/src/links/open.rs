@@ -10,7 +10,8 @@ use onecopy_wire::{Member, ServerId, Time};
 use super::budget::Accounts;
 use super::link::{Link, Phase};
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
-use crate::{NetError, clock, handshake, socket};
+use crate::{NetError, handshake, socket};
+use onecopy_os::clock;
 
 /// How often open links are checked.
 pub(super) const CHECK_GAP: Duration = Duration::from_millis(250);

@@ -5,7 +5,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Authority, Credential, Encryption, Holder, Stream};
-use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller, clock};
+use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller};
+use onecopy_os::clock;
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION, framed};
 use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId};
 

@@ -7,7 +7,8 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use onecopy_auth::{AuthError, Encryption};
-use onecopy_net::{NetError, Poller, clock};
+use onecopy_net::{NetError, Poller};
+use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, MAX_FRAME, framed};
 use onecopy_wire::{ServerId, Time};
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::server::ServerNet;
 use onecopy_wire::history::{Epoch, Mark};

@@ -1,6 +1,7 @@
 //! What nodes, partners and tools say on an open link.
 
-use onecopy_net::{Inbox, LinkEvent, LinkId, clock};
+use onecopy_net::{Inbox, LinkEvent, LinkId};
+use onecopy_os::clock;
 use onecopy_protocol::server::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;

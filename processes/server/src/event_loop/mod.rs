@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_cluster::OwnRun;
-use onecopy_net::{Inbox, LeaseClock, LinkEvent, LinkId, Poller, clock};
+use onecopy_net::{Inbox, LinkEvent, LinkId, Poller};
+use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::disk::Ticket;
 use onecopy_protocol::server::{Server, ServerIo};
 use onecopy_protocol::timing::TICK;

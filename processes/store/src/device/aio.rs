@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use libc::{c_long, c_ulong};
-use onecopy_net::spin;
+use onecopy_os::spin;
 
 use super::{Buffer, Slot, byte_offset};
 use crate::space::runs;

@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use onecopy_auth::durable;
+use onecopy_os::durable;
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};

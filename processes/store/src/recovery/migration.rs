@@ -5,7 +5,7 @@
 
 use std::slice;
 
-use onecopy_auth::random;
+use onecopy_os::random;
 
 use super::Recovered;
 use super::rewrite::Rewrite;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use blocks::{Amendment, Filling};
 pub use disk::listed;
-use onecopy_auth::random;
+use onecopy_os::random;
 use onecopy_protocol::disk::{ShardState, Ticket};
 use onecopy_wire::{Time, VolumeId};
 use turn::Growth;

@@ -13,7 +13,7 @@ mod view;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
-use onecopy_auth::durable;
+use onecopy_os::durable;
 use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ClusterMap;

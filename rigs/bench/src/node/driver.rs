@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_client::{
     Completion, Page, Placement, Queue, Request, Response, Result, Source, Volume,
 };
-use onecopy_net::{clock, spin};
+use onecopy_os::{clock, spin};
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashSet;

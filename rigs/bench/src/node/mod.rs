@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
 use onecopy_client::{Client, ClusterFile, Placement, Volume};
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::BLOCK_SIZE;
 
 use self::driver::Driver;

@@ -9,7 +9,7 @@ use std::{env, fs};
 use anyhow::{Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Role};
 use onecopy_launch::{LaunchError, Port, Process, spawn_tied};
-use onecopy_net::clock;
+use onecopy_os::clock;
 
 use super::{Injection, PAST_A_LEASE};
 use crate::network::Party;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use onecopy_cluster::Control;
-use onecopy_net::clock;
+use onecopy_os::clock;
 
 use super::{Injection, without};
 use crate::network::Party;

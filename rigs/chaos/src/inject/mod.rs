@@ -12,7 +12,7 @@ use anyhow::Result;
 use onecopy_check::record::Entry;
 use onecopy_check::{Excused, Fault};
 use onecopy_cluster::{Control, Role, replace_file};
-use onecopy_net::clock;
+use onecopy_os::clock;
 use onecopy_wire::{ServerId, Time};
 use rand::Rng;
 use rand::rngs::StdRng;

@@ -20,6 +20,7 @@ pub fn cpu_used() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-pub(crate) fn timespec(time: Time) -> Timespec {
+/// A time as the kernel takes it.
+pub fn timespec(time: Time) -> Timespec {
     Timespec { tv_sec: (time.0 / NANOS_PER_SECOND) as _, tv_nsec: (time.0 % NANOS_PER_SECOND) as _ }
 }

@@ -17,7 +17,7 @@ use onecopy_wire::Time;
 use crate::clock;
 
 /// A loop that always finds work still yields this often, so that others on its core take turns.
-pub(crate) const LONGEST_TURN: Duration = Duration::from_micros(100);
+pub const LONGEST_TURN: Duration = Duration::from_micros(100);
 /// Another event loop gives the core back sooner than this. A time slice lasts longer.
 const LONG_YIELD: Duration = Duration::from_millis(1);
 /// The rest after each of a series of long yields, in milliseconds. The first few may be a

@@ -7,8 +7,13 @@
 /// Fresh random bytes.
 pub fn bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("the system has random numbers");
+    fill(&mut bytes);
     bytes
+}
+
+/// Overwrites `bytes` with fresh random ones.
+pub fn fill(bytes: &mut [u8]) {
+    getrandom::fill(bytes).expect("the system has random numbers");
 }
 
 /// A fresh random number.
