@@ -10,8 +10,8 @@ use std::time::UNIX_EPOCH;
 
 use common::process::send_signal;
 use common::{Onecopy, TestCluster, files, pattern, scratch, server};
+use onecopy_copy_log as copy_log;
 use onecopy_launch::Port;
-use onecopy_net::copy_log;
 use rustix::process::Signal;
 
 const LIGHT_LOAD: &str = "--threads 4 --rate 1000";

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use onecopy_client::{Client, ClusterFile, Error, Failure, Options};
+use onecopy_copy_log as copy_log;
 use onecopy_launch::{Role, spawn_tied};
-use onecopy_net::copy_log;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::timing::LEASE;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};

@@ -9,8 +9,8 @@ use std::{fmt, io, mem};
 
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
+use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::Poller;
-use onecopy_net::copy_log::{CopyLog, Owner};
 use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};

@@ -24,7 +24,6 @@
 //! ```
 
 pub mod admin;
-pub mod copy_log;
 mod error;
 mod handshake;
 mod links;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::mpsc::Receiver;
 
 use onecopy_cluster::MapLink;
-use onecopy_net::copy_log::CopyLog;
+use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::server::{ConnId, ServerNet};

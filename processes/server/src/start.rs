@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
-use onecopy_net::copy_log::{CopyLog, Owner};
+use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, socket};
 use onecopy_os::{LeaseClock, clock, random};
 use onecopy_protocol::runs::Run;

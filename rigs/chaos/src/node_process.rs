@@ -11,8 +11,8 @@ use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result, ensure};
+use onecopy_copy_log as copy_log;
 use onecopy_launch::{Process, spawn_tied};
-use onecopy_net::copy_log;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::node::Task;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use onecopy_net::copy_log::{self, Owner};
+use onecopy_copy_log::{self as copy_log, Owner};
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::{BlockAddr, Member, Time};
 use rustc_hash::{FxHashMap, FxHashSet};

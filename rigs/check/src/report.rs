@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use onecopy_net::copy_log::Owner;
+use onecopy_copy_log::Owner;
 use onecopy_wire::Version;
 use serde::Serialize;
 

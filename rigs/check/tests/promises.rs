@@ -5,7 +5,7 @@ use std::{fs, thread};
 
 use onecopy_check::record::{Entry, Outcome, Recorder, Subject, Value, Via};
 use onecopy_check::{Evidence, Excused, Fault, Report, Sample, check};
-use onecopy_net::copy_log::{CopyLog, Owner};
+use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_os::clock;
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::{

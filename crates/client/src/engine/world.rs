@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onecopy_auth::{AuthError, Credential};
 use onecopy_cluster::ClusterFile;
-use onecopy_net::copy_log::CopyLog;
+use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError, Poller};
 use onecopy_os::clock;
 use onecopy_pool::Page;

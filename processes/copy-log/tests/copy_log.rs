@@ -1,6 +1,6 @@
 //! The copy log, written and read back.
 
-use onecopy_net::copy_log::{self, CopyLog, Owner};
+use onecopy_copy_log::{self as copy_log, CopyLog, Owner};
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::{BlockAddr, NodeId, ShardId, Token, Version};
 
