@@ -16,7 +16,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Pool, Reader, Striped};
 use onecopy_protocol::node::{Node, NodeSettings};
-use onecopy_protocol::server::Population;
+use onecopy_protocol::settings::Population;
 use onecopy_wire::NodeId;
 use onecopy_wire::map::ClusterMap;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::node::NodeSettings;
-use onecopy_protocol::server::Population;
+use onecopy_protocol::settings::Population;
 use onecopy_wire::BLOCK_SIZE;
 
 use crate::{Error, Result};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::{io, iter};
 
+use onecopy_policy::FramePolicy;
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
-use onecopy_protocol::policy::FramePolicy;
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use crate::arena::{Allocator, Label, Page};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
 use onecopy_protocol::map_rules;
-use onecopy_protocol::server::{Fence, Population, ServerSettings, Sharing};
+use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, Seat, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::{fs, io, thread};
 
 use memmap2::{Advice, MmapMut};
-use onecopy_protocol::server::Arena;
+use onecopy_server_rules::Arena;
 use onecopy_wire::BLOCK_SIZE;
 
 const SMALLEST_PAGE: usize = 4096;

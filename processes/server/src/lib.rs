@@ -1,4 +1,4 @@
-//! A storage server: the process around [`onecopy_protocol::server::Server`].
+//! A storage server: the process around [`onecopy_server_rules::Server`].
 //!
 //! One thread takes a request from its socket to its reply, so a RAM hit meets no lock, allocation
 //! or other thread. That thread never waits for a disk, a name server or a caller. Each caller gets

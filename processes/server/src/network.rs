@@ -7,7 +7,7 @@ use onecopy_cluster::MapLink;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::server::{ConnId, ServerNet};
+use onecopy_server_rules::{ConnId, ServerNet};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::peer::PeerMessage;

@@ -5,7 +5,7 @@
 
 use onecopy_auth::{Access, Holder};
 use onecopy_net::{LinkId, Links};
-use onecopy_protocol::server::Server;
+use onecopy_server_rules::Server;
 use onecopy_wire::inspect::Query;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, Version, VolumeId};

@@ -14,7 +14,7 @@ use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, socket};
 use onecopy_os::{LeaseClock, clock, random};
 use onecopy_protocol::runs::Run;
-use onecopy_protocol::server::{Server, ServerIo};
+use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};

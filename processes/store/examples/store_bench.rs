@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use onecopy_protocol::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{Disk, Loaded};
 use onecopy_store::{Store, StoreOptions};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_protocol::disk::{ShardState, Ticket, Torn};
+use onecopy_server_rules::disk::{ShardState, Ticket, Torn};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;

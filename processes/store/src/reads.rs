@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use onecopy_protocol::disk::Loaded;
+use onecopy_server_rules::disk::Loaded;
 use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time};
 
 use crate::device::{Buffer, Device, Slot};
@@ -36,7 +36,7 @@ enum Failure {
 
 /// A finished read. It owns its bytes, so the store can be used while they are.
 pub struct FinishedRead {
-    /// The tag given to [`onecopy_protocol::disk::Disk::read`].
+    /// The tag given to [`onecopy_server_rules::disk::Disk::read`].
     pub tag: u64,
     pub(crate) request: Request,
     buffer: Option<Box<Buffer>>,

@@ -6,7 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use onecopy_protocol::disk::Ticket;
+use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::{ServerId, Time};
 use slab::Slab;

@@ -46,7 +46,7 @@ pub enum CopyEvent {
 }
 
 /// One page of a scan over `count` slots, and the next page's cursor.
-pub(crate) fn scan_slots<Row>(
+pub fn scan_slots<Row>(
     from: u64,
     count: usize,
     mut row: impl FnMut(usize) -> Option<Row>,

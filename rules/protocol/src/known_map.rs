@@ -6,7 +6,7 @@ use onecopy_wire::{BlockAddr, VolumeId};
 use crate::guard::Guard;
 
 /// Keeps the newer of two entries. Returns the one that was replaced.
-pub(crate) fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<ShardEntry> {
+pub fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<ShardEntry> {
     if heard.revision == known.revision {
         known.floor = known.floor.max(heard.floor);
         return None;
@@ -16,16 +16,16 @@ pub(crate) fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<S
 }
 
 /// Keeps the newer list of volumes. Returns the one that was replaced.
-pub(crate) fn merge_volumes(known: &mut Volumes, heard: Volumes) -> Option<Volumes> {
+pub fn merge_volumes(known: &mut Volumes, heard: Volumes) -> Option<Volumes> {
     (heard.revision > known.revision).then(|| std::mem::replace(known, heard))
 }
 
 /// Whether a volume's evicted blocks land in storage RAM.
-pub(crate) fn has_victim_cache(volumes: &Volumes, id: VolumeId) -> bool {
+pub fn has_victim_cache(volumes: &Volumes, id: VolumeId) -> bool {
     volumes.by_id.get(&id).is_some_and(|volume| volume.victim_cache)
 }
 
 /// Whether a block went with its volume.
-pub(crate) fn is_deleted(volumes: &Volumes, addr: BlockAddr) -> bool {
+pub fn is_deleted(volumes: &Volumes, addr: BlockAddr) -> bool {
     volumes.is_deleted(addr.volume())
 }

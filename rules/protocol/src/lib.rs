@@ -1,18 +1,16 @@
-//! onecopy's rules, as state machines that take events and the time.
+//! The rules of database nodes and of the map, and what they share with the servers' rules. Each is
+//! a state machine that takes events and the time.
 //!
 //! They touch no socket, file or clock: the server, the client library and the simulator supply
 //! those through traits, so all three run the same logic. Together the machines keep a block's
 //! cached copies to one at most, and every read linearizable, whatever is delayed or lost.
 
 pub mod copies;
-pub mod disk;
 pub mod guard;
-mod known_map;
+pub mod known_map;
 pub mod map_rules;
 pub mod node;
-pub mod policy;
-mod prefetch;
 pub mod runs;
-pub mod server;
+pub mod settings;
 pub mod timing;
 pub mod versions;

@@ -38,7 +38,7 @@ pub fn before_drift(lease: Duration) -> Duration {
 
 /// Notices when this process itself did not run, so that it does not blame others for the silence.
 #[derive(Default)]
-pub(crate) struct Stalls {
+pub struct Stalls {
     last_tick: Time,
     running_since: Time,
 }
@@ -46,7 +46,8 @@ pub(crate) struct Stalls {
 impl Stalls {
     const GAP: Duration = Duration::from_millis(300);
 
-    pub(crate) fn tick(&mut self, now: Time) {
+    /// Call it at each tick.
+    pub fn tick(&mut self, now: Time) {
         if now - self.last_tick > Self::GAP {
             self.running_since = now;
         }
@@ -54,7 +55,7 @@ impl Stalls {
     }
 
     /// How long this process has been waiting for something, not counting back past a stall.
-    pub(crate) fn waited(&self, since: Time) -> Duration {
+    pub fn waited(&self, since: Time) -> Duration {
         self.last_tick - since.max(self.running_since)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use onecopy_protocol::policy::FramePolicy;
+use onecopy_policy::FramePolicy;
 use onecopy_wire::{Block, BlockAddr, Version};
 
 use super::{Arena, Link};

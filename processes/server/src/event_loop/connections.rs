@@ -5,7 +5,7 @@ use std::fmt::Display;
 use onecopy_auth::Holder;
 use onecopy_net::{LinkId, NetError};
 use onecopy_protocol::runs::Reach;
-use onecopy_protocol::server::{ConnId, Ruling};
+use onecopy_server_rules::{ConnId, Ruling};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::{Member, NodeId, ServerId};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::ServerNet;
+use onecopy_server_rules::ServerNet;
 use onecopy_wire::history::{Epoch, Mark};
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::peer::PeerMessage;

@@ -2,7 +2,7 @@
 
 use onecopy_net::{Inbox, LinkEvent, LinkId};
 use onecopy_os::clock;
-use onecopy_protocol::server::ConnId;
+use onecopy_server_rules::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope};

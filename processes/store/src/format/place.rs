@@ -1,6 +1,6 @@
 //! All that the store knows of a block.
 
-use onecopy_protocol::disk::{Cause, Condition, Flaw};
+use onecopy_server_rules::disk::{Cause, Condition, Flaw};
 use onecopy_wire::{Block, Version, checksum, crc32c};
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! A shard's state as it is stored. The protocol's own types may change without changing these.
 
-use onecopy_protocol::disk::ShardState;
+use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::receipts::{Fingerprint, Receipt, Receipts, WriteId, Writer};
 use onecopy_wire::{NodeId, Term, Version};
 use serde::{Deserialize, Serialize};

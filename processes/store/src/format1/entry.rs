@@ -1,6 +1,6 @@
 //! The entries of format 1, and what they are in today's.
 
-use onecopy_protocol::disk::ShardState;
+use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::{ShardId, Term, Version};
 use serde::Deserialize;
 

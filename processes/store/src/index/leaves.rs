@@ -1,6 +1,6 @@
 //! The places of blocks, a stripe at a time, in 20.5 bytes each whatever their versions are.
 
-use onecopy_protocol::disk::{Cause, Flaw};
+use onecopy_server_rules::disk::{Cause, Flaw};
 use onecopy_wire::Version;
 
 use crate::device::Slot;

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use onecopy_protocol::disk::Ticket;
+use onecopy_server_rules::disk::Ticket;
 
 use crate::device::{Buffer, Device, Slot};
 use crate::format::{Copies, PageRef};

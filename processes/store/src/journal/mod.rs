@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 pub use chain::Chain;
 pub use group::Group;
-use onecopy_protocol::disk::Ticket;
+use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::Block;
 pub use read_ahead::ReadAhead;
 pub use reader::{Reader, Visit};

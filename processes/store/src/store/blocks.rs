@@ -1,6 +1,6 @@
 //! Blocks as the store and its tiers handle them, with their whole places.
 
-use onecopy_protocol::disk::{Disk, Flaw, Ticket};
+use onecopy_server_rules::disk::{Disk, Flaw, Ticket};
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{Block, BlockAddr, Checksum, Content, ShardId, Version};
 

@@ -1,6 +1,6 @@
 //! The store as the protocol sees it. These calls only touch memory.
 
-use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;

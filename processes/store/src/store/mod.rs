@@ -14,7 +14,7 @@ use std::time::Duration;
 pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
-use onecopy_protocol::disk::{ShardState, Ticket};
+use onecopy_server_rules::disk::{ShardState, Ticket};
 use onecopy_wire::{Time, VolumeId};
 use turn::Growth;
 pub use turn::SEAL_DELAY;

@@ -1,6 +1,6 @@
 //! What a store keeps so that it can be paired with another tier.
 
-use onecopy_protocol::disk::{Ticket, Torn};
+use onecopy_server_rules::disk::{Ticket, Torn};
 use onecopy_wire::ShardId;
 
 use super::Store;

@@ -1,7 +1,7 @@
 //! The format does not change by accident, for instance with a type of another crate. The samples of
 //! format 1 are in `sample.rs`.
 
-use onecopy_protocol::disk::{Cause, Disk, Flaw};
+use onecopy_server_rules::disk::{Cause, Disk, Flaw};
 use onecopy_wire::{ShardId, Version, VolumeId, checksum};
 
 use super::driver::{Driver, block};

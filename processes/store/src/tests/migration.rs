@@ -1,6 +1,6 @@
 //! A store of format 1 becomes one of format 2, whenever the power fails and whatever has rotted.
 
-use onecopy_protocol::disk::{Disk, Torn};
+use onecopy_server_rules::disk::{Disk, Torn};
 use onecopy_wire::{BlockAddr, checksum, crc32c};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_protocol::disk::{Disk, ShardState, Stored};
+use onecopy_server_rules::disk::{Disk, ShardState, Stored};
 use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};

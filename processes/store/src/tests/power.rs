@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::disk::Disk;
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::disk::Disk;
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::{BlockAddr, VolumeId};
 
 use super::driver::{Driver, block};

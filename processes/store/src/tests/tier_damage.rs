@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_protocol::disk::{Cause, Disk};
+use onecopy_server_rules::disk::{Cause, Disk};
 use onecopy_wire::Version;
 
 use super::directories;

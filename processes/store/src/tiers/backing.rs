@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use onecopy_protocol::disk::{Disk, Ticket, Torn};
+use onecopy_server_rules::disk::{Disk, Ticket, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;

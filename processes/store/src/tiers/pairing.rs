@@ -3,7 +3,7 @@
 //! The disk's blocks change only in rounds, and it takes a new stamp as each begins and ends. Flash
 //! learns a round's stamps before the disk does, and forgets the earlier one before it drops any block.
 
-use onecopy_protocol::disk::Ticket;
+use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::block::mix;
 use onecopy_wire::{Time, Version};
 

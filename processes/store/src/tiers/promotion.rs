@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use onecopy_protocol::disk::Disk;
+use onecopy_server_rules::disk::Disk;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 use slab::Slab;
 

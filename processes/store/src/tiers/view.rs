@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter;
 
-use onecopy_protocol::disk::{Disk, Stored};
+use onecopy_server_rules::disk::{Disk, Stored};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::{BlockAddr, ShardId, VolumeId};
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
-use onecopy_protocol::server::Fence;
+use onecopy_protocol::settings::Fence;
 use onecopy_wire::inspect::FrameRow;
 use onecopy_wire::{BlockAddr, ShardId, Term, Time, Token, Version};
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::disk::Cause;
+use onecopy_server_rules::disk::Cause;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, Version};
 use rustc_hash::FxHashSet;

@@ -5,7 +5,7 @@ mod harm;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use onecopy_protocol::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_protocol::disk::{Cause, Condition, Flaw, ShardState};
+use onecopy_server_rules::disk::{Cause, Condition, Flaw, ShardState};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::{Block, BlockAddr, Content, ShardId, Version, checksum, crc32c};
 use rustc_hash::FxHashMap;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::server::{ConnId, ServerNet};
+use onecopy_server_rules::{ConnId, ServerNet};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_protocol::disk::Loaded;
 use onecopy_protocol::runs::{Reach, Run};
-use onecopy_protocol::server::{Ruling, Server, ServerIo};
+use onecopy_server_rules::disk::Loaded;
+use onecopy_server_rules::{Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, Incarnation, Member, ServerId};

@@ -1,7 +1,7 @@
 //! The cache tiers on a healthy cluster, and under overload.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::{Population, Sharing};
+use onecopy_protocol::settings::{Population, Sharing};
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Verdict, ms};
 use onecopy_sim::{Promise, Sim, ensure};

@@ -1,7 +1,7 @@
 //! Clocks that run at different rates, or stand still.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::Fence;
+use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::Fresh;
 use onecopy_sim::{Config, Host, Sim, Verdict, ms};

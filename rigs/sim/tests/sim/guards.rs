@@ -1,7 +1,7 @@
 //! For each guard, a check that fails when it is switched off. `races` has those of F1 to F3.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::Fence;
+use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
 use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms, run_seed};

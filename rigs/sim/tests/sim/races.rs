@@ -1,7 +1,7 @@
 //! The three races that show only under load, each forced, and each fatal without its guard.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::server::{Fence, Population, Sharing};
+use onecopy_protocol::settings::{Fence, Population, Sharing};
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Fault, Host, Op, Promise, Sim, Verdict, ms};
 use onecopy_wire::session::{Placement, Source};

@@ -3,7 +3,7 @@
 //! A broken promise is an `Err`. A scenario that did not get to the state that it meant to test
 //! panics instead, so that it cannot pass for a guard's absence being caught.
 
-use onecopy_protocol::server::{Population, ServerSettings, Sharing};
+use onecopy_protocol::settings::{Population, ServerSettings, Sharing};
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::{Counters, Duty};
 use onecopy_wire::session::{Failure, Placement, Source};

@@ -8,7 +8,7 @@ use super::{Frame, Frames, Grant, Io, Node, NodeIo};
 use crate::copies::{CopyEvent, scan_slots};
 use crate::guard::Guard;
 use crate::known_map::has_victim_cache;
-use crate::server::Population;
+use crate::settings::Population;
 
 type Removed<F> = Option<(Frame, Option<<F as Frames>::Page>, u8)>;
 

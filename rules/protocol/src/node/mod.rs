@@ -38,7 +38,7 @@ use self::shard::Shard;
 use self::traffic::Traffic;
 use crate::copies::CopyEvent;
 use crate::known_map::{merge_entry, merge_volumes};
-use crate::server::Population;
+use crate::settings::Population;
 use crate::timing::Stalls;
 
 /// A node's settings.

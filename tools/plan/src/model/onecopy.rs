@@ -1,7 +1,8 @@
 //! onecopy's directory, reduced to where each page's one copy is.
 
-use onecopy_protocol::policy::Lookup;
-use onecopy_protocol::server::{Readership, Rivalry, Sharing};
+use onecopy_policy::Lookup;
+use onecopy_protocol::settings::Sharing;
+use onecopy_server_rules::{Readership, Rivalry};
 use onecopy_wire::NodeId;
 use onecopy_wire::session::{Demand, Source};
 

@@ -1,6 +1,6 @@
 //! A node's frames and a server's RAM, as slots of page numbers under the production policies.
 
-use onecopy_protocol::policy::{FramePolicy, RamPolicy};
+use onecopy_policy::{FramePolicy, RamPolicy};
 use onecopy_wire::BlockAddr;
 
 #[derive(Clone, Copy, Default)]

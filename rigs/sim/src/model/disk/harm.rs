@@ -1,6 +1,6 @@
 //! Changes to a disk's blocks that no server asked for.
 
-use onecopy_protocol::disk::Condition;
+use onecopy_server_rules::disk::Condition;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::SimDisk;

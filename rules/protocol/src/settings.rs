@@ -1,0 +1,93 @@
+//! The choices that an operator or a benchmark can make for a server. None affects a promise.
+
+use std::time::Duration;
+
+use onecopy_wire::session::Demand;
+use serde::{Deserialize, Serialize};
+
+/// What a read does when another node holds the block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Sharing {
+    /// A holder that uses the block lends it. Otherwise it moves, and stays in storage RAM once
+    /// several nodes compete for it.
+    #[default]
+    Adaptive,
+    /// The block moves to the reader.
+    Move,
+    /// The holder lends it.
+    Borrow,
+    /// It is lent from flash.
+    Flash,
+    /// It moves to storage RAM and is lent from there.
+    Ram,
+}
+
+impl Sharing {
+    /// What a read that wants no grant asks of the holder.
+    pub fn demand_for_scan(self) -> Option<Demand> {
+        (self != Self::Flash).then_some(Demand::Lend)
+    }
+
+    /// Whether a block that several nodes read stays in storage RAM.
+    pub fn keeps_in_ram(self) -> bool {
+        matches!(self, Self::Adaptive | Self::Ram)
+    }
+}
+
+/// How an evicted block reaches storage RAM.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Population {
+    /// The node ships the bytes unless they queue on the way. Then the server reloads them.
+    #[default]
+    ByLoad,
+    /// The node ships the bytes, or the population is dropped.
+    Ship,
+    /// The server reads them from flash.
+    Reload,
+}
+
+/// When a mirror that has taken over may commit writes. It caches nothing before the timed fence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fence {
+    /// Once the last lease that it gave has run out.
+    Timed,
+    /// Sooner, if every node that the old primary could answer refuses the old term.
+    #[default]
+    Fast,
+}
+
+/// A server's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServerSettings {
+    /// See [`Sharing`].
+    pub sharing: Sharing,
+    /// See [`Population`].
+    pub population: Population,
+    /// See [`Fence`].
+    pub fence: Fence,
+    /// The most blocks a second that it sends to resync its partners.
+    pub resync_blocks_per_s: u32,
+    /// How long a partner may stay away before its shards are mirrored elsewhere.
+    pub remirror_after: Duration,
+    /// How often every stored block is read and compared. Zero is never.
+    pub scrub_period: Duration,
+    /// How many slots of RAM are searched in a tick for copies that have been given up.
+    pub swept_slots: usize,
+}
+
+impl Default for ServerSettings {
+    fn default() -> Self {
+        Self {
+            sharing: Sharing::default(),
+            population: Population::default(),
+            fence: Fence::default(),
+            resync_blocks_per_s: 8192,
+            remirror_after: Duration::from_secs(600),
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
+            swept_slots: 32_768,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A server outside a shard's in-sync set, and whether it should lead: in a new cluster, or when
+//! every member has restarted.
+
+use std::time::Duration;
+
+use onecopy_wire::Member;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::Stance;
+
+use crate::disk::Ticket;
+use crate::fence::Witnesses;
+use crate::host::Cx;
+use crate::{Server, torn};
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{LEASE, REDIAL};
+use onecopy_protocol::versions;
+
+/// How long a new shard waits for the server that should lead it.
+const FORMING_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Candidate {
+    /// It is this server's turn to lead, but its disk has lost acknowledged writes.
+    pub is_behind: bool,
+    /// The last change that it made to the disk in order to lead.
+    mark: Ticket,
+}
+
+impl Candidate {
+    pub fn is_marking(&self) -> bool {
+        self.mark != Ticket::default()
+    }
+
+    pub fn review(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        partner_stance: Option<Stance>,
+        witnesses: &Witnesses,
+    ) -> Option<Change> {
+        self.is_behind = false;
+        if !has_turn(cx, entry, partner_stance) {
+            return None;
+        }
+        let state = cx.disk.state(entry.shard);
+        let position = state.position;
+        if state.is_ahead_of(entry) {
+            return None;
+        }
+        if !state.complete && entry.loss_accepted_below == entry.start {
+            self.mark = cx.mark_complete(entry.shard);
+        }
+        // A wilder claim would become the floor, and use the shard's versions up.
+        let possible = entry.loss_accepted_below..versions::past_loss(entry.start.max(position));
+        let seen = witnesses.seen_past(position, possible);
+        self.is_behind = Guard::BehindDiskRefuses.holds()
+            && (!cx.disk.state(entry.shard).complete || position < entry.floor || seen.is_some());
+        if self.is_behind {
+            return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
+        }
+        if let Some(Stance::Outside { position: Some(mirrored) }) = partner_stance
+            && entry.mirror.is_some()
+            && let torn = torn::unacknowledged(cx, entry, mirrored, witnesses)
+            && !torn.is_empty()
+        {
+            // A node that has seen one of them must first find out that its old link is dead.
+            if cx.now - cx.host.started <= LEASE + REDIAL {
+                return None;
+            }
+            self.mark = torn::undo(cx, entry, &torn);
+        }
+        let change = Change::Members { primary: cx.host.me, mirror: None, position };
+        cx.is_durable(self.mark).then_some(change)
+    }
+}
+
+impl Server {
+    /// A node, a partner or a tool has reached this process at its address.
+    pub fn note_dialled(&mut self) {
+        self.host.was_dialled = true;
+    }
+}
+
+/// Whether nobody else can lead, or has a better disk.
+fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> bool {
+    let is_me = |member: &Member| member.server == cx.host.me.server;
+    let is_first = entry.home[0] == cx.host.me.server;
+    if entry.primary.is_none() {
+        return is_first || cx.now - cx.host.started > FORMING_PATIENCE;
+    }
+    if !entry.has_in_sync(cx.host.me.server) {
+        return false;
+    }
+    let Some(other) = entry.in_sync().find(|member| !is_me(member)) else {
+        // Cut off from all, this may be a copy, and a new term would put the original's disk behind.
+        let partner = entry.partner_of(cx.host.me.server);
+        return cx.host.was_dialled || cx.host.live_partner(partner).is_some();
+    };
+    let has_restarted = cx.host.live_partner(other.server).is_some_and(|live| live != other);
+    let Some(Stance::Outside { position: theirs }) = partner_stance.filter(|_| has_restarted)
+    else {
+        return false;
+    };
+    let mine = cx.disk.state(entry.shard).complete_position();
+    match Guard::FurthestDiskLeads.holds() {
+        true => (mine, is_first) > (theirs, !is_first),
+        false => is_first,
+    }
+}

@@ -1,0 +1,104 @@
+//! Tells a node that dials again from a copy of it, as when its machine was cloned with its memory.
+//!
+//! A node closes its connection before it dials again. So a hello in the name of a connected node
+//! waits for a roll call on that connection, and an answer there proves that there are two.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{NodeId, Time};
+
+use crate::host::{Cx, Host};
+use crate::{ConnId, Server, ServerIo};
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
+
+/// How long a node that was idle has to answer.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// By then the dialler has given up.
+const LIFE: Duration = Duration::from_secs(5);
+
+/// What to do with a hello that was held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// Treat it as if it had just arrived.
+    Reconsider,
+    /// The node has dialled again since. Pass it to [`Server::on_node_up`], which says so.
+    Late,
+    /// Tell the dialler that it is a copy, and close the connection.
+    Copy,
+}
+
+struct Contest {
+    node: NodeId,
+    holder: ConnId,
+    since: Time,
+    /// Its dial is older than the holder's, so it replaces not even a silent one.
+    is_late: bool,
+    is_answered: bool,
+}
+
+/// The hellos that are held, by their connections.
+#[derive(Default)]
+pub(crate) struct Contests(BTreeMap<ConnId, Contest>);
+
+impl Contests {
+    /// The node on `holder` has answered the roll call for the hello on `conn`.
+    pub fn note_answer(&mut self, holder: ConnId, conn: ConnId) {
+        if let Some(contest) = self.0.get_mut(&conn).filter(|it| it.holder == holder) {
+            contest.is_answered = true;
+        }
+    }
+}
+
+impl Server {
+    /// A node said hello. If this returns true, leave it unanswered until [`Self::next_ruling`].
+    pub fn holds_hello(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        conn: ConnId,
+        node: NodeId,
+        dial: u64,
+    ) -> bool {
+        let holder = self.connection_of(node).filter(|_| Guard::LiveNodeStays.holds());
+        let Some(holder) = holder else { return false };
+        io.net.to_node(holder, &ToNode::RollCall(conn.0));
+        let is_late = self.host.nodes.is_superseded(node, dial);
+        let contest = Contest { node, holder, since: io.now, is_late, is_answered: false };
+        self.host.contests.0.insert(conn, contest);
+        true
+    }
+
+    /// A held hello that can now be answered, the latest first. Its connection may have ended.
+    pub fn next_ruling(&mut self) -> Option<(ConnId, Ruling)> {
+        let Host { contests, nodes, stalls, .. } = &mut self.host;
+        let ruling = |it: &Contest| match stalls.waited(it.since) {
+            _ if it.is_answered => Some(Ruling::Copy),
+            _ if !nodes.is_open(it.holder) => Some(Ruling::Reconsider),
+            waited if it.is_late && waited > PATIENCE => Some(Ruling::Late),
+            waited => (waited > LIFE).then_some(Ruling::Reconsider),
+        };
+        let found = contests.0.iter().rev().find_map(|(&conn, it)| Some((conn, ruling(it)?)));
+        found.inspect(|(conn, _)| _ = contests.0.remove(conn))
+    }
+}
+
+impl Cx<'_> {
+    /// Closes the connections that stay silent in a roll call. A hello ends the node's sessions, so it
+    /// waits until the process that may still be at the other end has no lease left.
+    pub(crate) fn close_silent_holders(&mut self) {
+        let host = &mut *self.host;
+        for contest in host.contests.0.values().filter(|it| !it.is_late) {
+            let is_silent = |heard| host.stalls.waited(heard) > LEASE;
+            if host.nodes.is_open(contest.holder)
+                && host.stalls.waited(contest.since) > PATIENCE
+                && host.nodes.last_heard(contest.node).is_some_and(is_silent)
+            {
+                self.net.close_node(contest.holder);
+                host.nodes.disconnect(contest.holder);
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The work that a server has given its disk, and whether the disk is still doing it.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use onecopy_wire::peer::{DiskSpeed, Record, Sample};
+use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
+use rustc_hash::FxHashMap;
+
+use crate::disk::{ShardState, Ticket};
+use crate::failed_reads::FailedReads;
+use crate::host::Cx;
+use crate::rereading::Rereading;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
+use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
+
+/// Past this many loads, reads are pushed back.
+const MAX_LOADS: usize = 8192;
+/// Past this many loads, reloads wait, so that they never queue ahead of a caller for long.
+const RELOAD_BELOW: usize = 64;
+/// The length of the population queue.
+const MAX_RELOADS: usize = 1024;
+
+/// How long a disk that crawled is given no resync, since writes would wait for it again.
+const PROBATION: Duration = Duration::from_secs(5);
+
+/// An unwritten block.
+pub(crate) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
+
+/// Why a block is being read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    /// To put it in RAM.
+    Reload,
+    /// For this attempt at a resync.
+    Resync(u64),
+    /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
+    Scrub(Option<u32>),
+    /// To compare it with the primary's.
+    Compare(Sample),
+    /// For another server, which owes it.
+    Supply {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// It is owed, and no other server has supplied it.
+    Retry,
+    /// To see whether the disk fails every read.
+    Trial,
+    /// To find the damage that nobody has met, on a disk that has shown some.
+    Reread,
+}
+
+/// A read of the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub addr: BlockAddr,
+    /// The version that was published when it began.
+    pub version: Version,
+    pub term: Term,
+    pub purpose: Purpose,
+}
+
+#[derive(Default)]
+pub(crate) struct Device {
+    staged: Ticket,
+    pub durable: Ticket,
+    /// With when each began.
+    loads: FxHashMap<u64, (Load, Time)>,
+    last_tag: u64,
+    reloads: VecDeque<BlockAddr>,
+    /// When each kind of work last made progress, or began.
+    writes_moved: Time,
+    loads_moved: Time,
+    pub is_hung: bool,
+    pub failed_reads: FailedReads,
+    pub rereading: Rereading,
+    /// As of the last commit.
+    pub was_full: bool,
+    /// The last ticket at each tick that saw a new one, until it is durable.
+    unsynced: VecDeque<(Ticket, Time)>,
+    /// How long its oldest work had waited at the last tick.
+    lag: Duration,
+    probation_ends: Time,
+    /// The disk may hold blocks of deleted volumes.
+    pub purge_due: bool,
+}
+
+impl Device {
+    pub fn new() -> Self {
+        Self { purge_due: true, ..Self::default() }
+    }
+
+    pub fn note_durable(&mut self, now: Time, ticket: Ticket) {
+        if ticket > self.durable {
+            (self.durable, self.writes_moved) = (ticket, now);
+        }
+    }
+
+    pub fn finish_load(&mut self, now: Time, tag: u64) -> Load {
+        self.loads_moved = now;
+        self.loads.remove(&tag).expect("each load finishes once").0
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.loads.len() >= MAX_LOADS
+    }
+
+    pub fn is_rereading(&self) -> bool {
+        self.loads.values().any(|(load, _)| load.purpose == Purpose::Reread)
+    }
+
+    /// Whether work that nobody waits for would not queue ahead of a caller for long.
+    pub fn has_time(&self) -> bool {
+        self.loads.len() < RELOAD_BELOW
+    }
+
+    /// How many blocks the population queue holds.
+    pub fn reloads_queued(&self) -> usize {
+        self.reloads.len()
+    }
+
+    /// How many more blocks the population queue takes.
+    pub fn reload_room(&self) -> usize {
+        MAX_RELOADS - self.reloads.len()
+    }
+
+    /// Says whether there was room.
+    pub fn queue_reload(&mut self, addr: BlockAddr) -> bool {
+        let has_room = self.reload_room() > 0;
+        self.reloads.extend(has_room.then_some(addr));
+        has_room
+    }
+
+    pub fn next_reload(&mut self) -> Option<BlockAddr> {
+        self.has_time().then(|| self.reloads.pop_front())?
+    }
+
+    /// Notes how far behind the disk is. It may be far behind and still make progress.
+    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls) {
+        if self.unsynced.back().is_none_or(|&(last, _)| last < self.staged) {
+            self.unsynced.push_back((self.staged, now));
+        }
+        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable).is_some() {}
+        let loads = self.loads.values().map(|&(_, began)| began);
+        let oldest = loads.chain(self.unsynced.front().map(|&(_, staged)| staged)).min();
+        self.lag = oldest.map_or(Duration::ZERO, |began| stalls.waited(began));
+        if self.lag > DISK_PATIENCE {
+            self.probation_ends = now + PROBATION;
+        }
+    }
+
+    pub fn speed(&self, now: Time) -> DiskSpeed {
+        match self.lag {
+            lag if lag > DISK_PATIENCE && Guard::HungDiskFails.holds() => DiskSpeed::Crawling,
+            _ if now < self.probation_ends => DiskSpeed::OnProbation,
+            _ => DiskSpeed::Normal,
+        }
+    }
+
+    /// Whether it is so much quicker than a crawling disk that load alone cannot be the cause.
+    pub fn is_prompt(&self) -> bool {
+        self.lag < DISK_PATIENCE / 4
+    }
+
+    /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
+    pub fn check_progress(&mut self, stalls: &Stalls) -> bool {
+        let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
+        let is_hung = Guard::HungDiskFails.holds()
+            && (stuck(self.staged > self.durable, self.writes_moved)
+                || stuck(!self.loads.is_empty(), self.loads_moved));
+        std::mem::replace(&mut self.is_hung, is_hung) != is_hung
+    }
+}
+
+impl Cx<'_> {
+    /// Starts to make a record durable, without showing it to readers.
+    pub fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.disk.stage(shard, record);
+        self.note_staged(ticket)
+    }
+
+    /// Stages a hole and publishes it at once.
+    pub fn apply_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let ticket = self.disk.stage_hole(shard, addr, version);
+        self.publish(ticket, addr);
+        self.note_staged(ticket)
+    }
+
+    fn note_staged(&mut self, ticket: Ticket) -> Ticket {
+        let device = &mut self.host.device;
+        if device.staged <= device.durable {
+            device.writes_moved = self.now;
+        }
+        device.staged = ticket;
+        ticket
+    }
+
+    pub fn publish(&mut self, ticket: Ticket, addr: BlockAddr) {
+        self.disk.publish(ticket);
+        self.host.device.purge_due |= is_deleted(&self.host.volumes, addr);
+    }
+
+    /// Stages a record and publishes it at once.
+    pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        let ticket = self.stage(shard, record);
+        if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
+            self.publish(ticket, addr);
+        }
+        ticket
+    }
+
+    /// Records that the disk holds all of a shard, up to its present position.
+    pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
+        let &ShardState { position, term, .. } = self.disk.state(shard);
+        self.stage(shard, &Record::Mark { position, term, complete: true, receipts: None })
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.host.device.durable
+    }
+
+    pub fn load(&mut self, shard: ShardId, load: Load) {
+        let device = &mut self.host.device;
+        if device.loads.is_empty() {
+            device.loads_moved = self.now;
+        }
+        device.last_tag += 1;
+        device.loads.insert(device.last_tag, (load, self.now));
+        self.disk.read(shard, load.addr, device.last_tag);
+    }
+
+    pub fn purge_deleted_volumes(&mut self) {
+        if std::mem::take(&mut self.host.device.purge_due) {
+            self.disk.drop_volumes(&|volume| self.host.volumes.is_deleted(volume));
+        }
+    }
+}

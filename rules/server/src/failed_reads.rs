@@ -1,0 +1,88 @@
+//! Tells a disk that has some damaged blocks from one that fails most of its reads.
+//!
+//! A mirror reads little, so one failure proves nothing and none may follow. Other blocks are
+//! therefore read on trial until one succeeds, and for as long as the disk counts as failing.
+
+use std::time::Duration;
+
+use onecopy_wire::block::{REGIONS, mix};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, ShardId, Time};
+
+use crate::device::{Load, Purpose};
+use crate::disk::Stored;
+use crate::host::Cx;
+
+/// A disk counts as failing from the first of these many failures in 32 reads, down to the second.
+const FAILING_FROM: u32 = 24;
+const SOUND_FROM: u32 = 8;
+/// The time between trials of a disk that is known to fail.
+const TRIAL_GAP: Duration = Duration::from_millis(50);
+/// How many blocks of a region a trial chooses from.
+const CHOICE: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct FailedReads {
+    /// A bit for each read that failed, the latest lowest.
+    latest: u32,
+    pub is_failing: bool,
+    next_trial: Time,
+    trials: u64,
+}
+
+impl FailedReads {
+    /// Says whether the disk has begun or ceased to count as failing.
+    fn note(&mut self, has_failed: bool) -> bool {
+        self.latest = self.latest << 1 | u32::from(has_failed);
+        let limit = if self.is_failing { SOUND_FROM + 1 } else { FAILING_FROM };
+        let is_failing = self.latest.count_ones() >= limit;
+        std::mem::replace(&mut self.is_failing, is_failing) != is_failing
+    }
+
+    /// A number to choose a block by, if a trial is due.
+    fn take_trial(&mut self, now: Time) -> Option<u64> {
+        if !self.is_failing && self.latest & 1 == 0 || now < self.next_trial {
+            return None;
+        }
+        self.next_trial = if self.is_failing { now + TRIAL_GAP } else { now };
+        self.trials += 1;
+        Some(mix(self.trials))
+    }
+}
+
+impl Cx<'_> {
+    /// Counts a read of a block that was not known to be damaged, or one that succeeded.
+    pub fn count_read(&mut self, has_failed: bool) {
+        if has_failed {
+            self.host.device.rereading.note_failure();
+        }
+        if self.host.device.failed_reads.note(has_failed) {
+            match self.host.device.failed_reads.is_failing {
+                true => tracing::warn!("the disk fails most reads; leaving them to the partners"),
+                false => tracing::info!("the disk reads well again"),
+            }
+            self.host.beat_all_now();
+        }
+    }
+
+    /// Reads some block that is not known to be damaged, if a trial is due.
+    pub fn read_on_trial<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
+        let Some(choice) = self.host.device.failed_reads.take_trial(self.now) else { return };
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|entry| mix(choice ^ u64::from(entry.shard.0)));
+        let sound = |entry: &&'a ShardEntry| Some((*entry, self.sound_block(entry.shard, choice)?));
+        if let Some((entry, Stored { addr, version, .. })) = entries.iter().find_map(sound) {
+            let load = Load { addr, version, term: entry.term, purpose: Purpose::Trial };
+            self.load(entry.shard, load);
+        } else {
+            // With nothing to try, it would count as failing for good.
+            self.count_read(false);
+        }
+    }
+
+    fn sound_block(&self, shard: ShardId, choice: u64) -> Option<Stored> {
+        let regions = (0..REGIONS).map(|step| (choice as usize % REGIONS + step) % REGIONS);
+        let mut blocks = regions.flat_map(|it| self.disk.list(shard, it, BlockAddr(0), CHOICE));
+        blocks.find(|it| !it.discarded && self.disk.condition(shard, it.addr).flaw.is_none())
+    }
+}

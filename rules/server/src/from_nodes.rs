@@ -1,0 +1,128 @@
+//! Takes what database nodes say to the shard that it concerns.
+
+use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
+use onecopy_wire::{NodeId, Time};
+
+use crate::host::Cx;
+use crate::nodes::{Caller, Sender};
+use crate::{ConnId, Server, ServerIo, Shards};
+use onecopy_protocol::guard::Guard;
+
+impl Server {
+    /// A node said hello, which is not [held](Self::holds_hello). If this returns false, refuse it.
+    pub fn on_node_up(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        conn: ConnId,
+        node: NodeId,
+        dial: u64,
+        label: &str,
+    ) -> bool {
+        self.handle(io, |shards, cx| {
+            if cx.host.nodes.is_superseded(node, dial) {
+                return false;
+            }
+            if let Some(old) = cx.host.nodes.connection_of(node) {
+                cx.net.close_node(old);
+                shards.disconnect(cx, old);
+            }
+            // A node hides its frames before it dials again.
+            for primary in shards.primaries() {
+                primary.end_session(cx, node);
+            }
+            cx.host.nodes.connect(cx.now, conn, node, dial, label);
+            // The node cannot be answered until the mirrors have it on the roster.
+            cx.host.beat_all_now();
+            true
+        })
+    }
+
+    /// A node's connection ended.
+    pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
+        self.handle(io, |shards, cx| {
+            shards.disconnect(cx, conn);
+            shards.forget_departed_nodes(cx);
+        });
+    }
+
+    /// A node sent a message.
+    pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
+        self.handle(io, |shards, cx| {
+            if let Some(sender) = cx.host.nodes.hear(cx.now, conn) {
+                shards.on_node_message(cx, sender, message);
+            }
+        });
+    }
+}
+
+impl Shards {
+    pub(crate) fn forget_departed_nodes(&mut self, cx: &mut Cx<'_>) {
+        cx.host.nodes.forget_departed(|node| {
+            Guard::RosterKeepsSessions.holds() && self.primaries().any(|it| it.has_session(node))
+        });
+    }
+
+    fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        cx.host.nodes.disconnect(conn);
+        self.primaries().for_each(|primary| primary.drop_writes_of(cx, conn));
+    }
+
+    fn on_node_message(&mut self, cx: &mut Cx<'_>, sender: Sender, message: ToServer<'_>) {
+        match message {
+            ToServer::Request(request) => self.on_request(cx, sender, request),
+            ToServer::Notice(notice) => match self.primary_of(notice.addr) {
+                Some(primary) => primary.on_notice(cx, sender.node, notice),
+                None => cx.host.counters.late_notices += 1,
+            },
+            ToServer::Lend { addr, token, hits, bytes } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_lend(cx, addr, token, hits, bytes);
+                }
+            }
+            ToServer::Answer { id, addr, is_wanted } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
+                }
+            }
+            ToServer::Renew { asked, volumes_revision } => {
+                cx.tell_of_deletions(sender.conn, volumes_revision);
+                self.on_renew(cx, sender, asked);
+            }
+            ToServer::Attend(attend) => self.on_attend(cx, sender, attend),
+            ToServer::Left(shard, session) => {
+                if let Some(primary) = self.by_id.get_mut(&shard).and_then(|it| it.primary_mut()) {
+                    primary.on_left(cx, sender.node, session);
+                }
+            }
+            ToServer::Witness { shard, term, seen } => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_witness(cx, sender.node, term, seen);
+                }
+            }
+            ToServer::Present(call) => cx.host.contests.note_answer(sender.conn, ConnId(call)),
+            ToServer::CannotReach(server) => {
+                if let Some(partner) = cx.host.partners.get_mut(&server) {
+                    partner.note_complaint(cx.now, sender.node);
+                }
+            }
+            // The process around this machine passes these on to the tool that asked.
+            ToServer::Inspected(..) => {}
+        }
+    }
+
+    fn on_request(&mut self, cx: &mut Cx<'_>, sender: Sender, request: Request<'_>) {
+        let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
+        cx.tell_of_deletions(sender.conn, request.volumes_revision);
+        cx.host.activity.note_request(request.addr);
+        match self.of(request.addr) {
+            Some(shard) => shard.on_request(cx, caller, request),
+            None => cx.reply(caller, None, Reply::NotPrimary(self.elsewhere(request.addr))),
+        }
+    }
+
+    fn on_renew(&mut self, cx: &mut Cx<'_>, sender: Sender, asked: Time) {
+        let leases = self.primaries().filter_map(|it| Some((it.shard(), it.renew(cx, sender)?)));
+        let renewed = ToNode::Renewed { asked, time: cx.host.nodes.time, leases: leases.collect() };
+        cx.net.to_node(sender.conn, &renewed);
+    }
+}

@@ -1,0 +1,173 @@
+//! The state that all of a server's shards share.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::activity::Activity;
+use onecopy_wire::block::mix;
+use onecopy_wire::inspect::Counters;
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
+
+use crate::contests::Contests;
+use crate::device::Device;
+use crate::disk::Disk;
+use crate::nodes::Nodes;
+use crate::pace::Budget;
+use crate::partner::Partner;
+use crate::presence::Presence;
+use crate::ram::Ram;
+use crate::{Arena, ServerNet};
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
+use onecopy_protocol::settings::ServerSettings;
+use onecopy_protocol::timing::Stalls;
+
+pub(crate) struct Host {
+    pub me: Member,
+    pub settings: ServerSettings,
+    pub started: Time,
+    /// Somebody has reached this process at its address.
+    pub was_dialled: bool,
+    /// When it was asked to stop, or lost its files.
+    pub leaving_since: Option<Time>,
+    pub is_asked_to_stop: bool,
+    /// What it stores will end with this process.
+    pub is_fileless: bool,
+    /// Leases that were asked for until then are void.
+    pub clock_jumped: Time,
+    pub shard_count: usize,
+    pub volumes: Volumes,
+    pub presence: Presence,
+    pub ram: Ram,
+    pub device: Device,
+    pub nodes: Nodes,
+    pub contests: Contests,
+    pub partners: BTreeMap<ServerId, Partner>,
+    pub counters: Counters,
+    pub activity: Activity,
+    /// How many RAM hits have had their wait noted.
+    pub timed_hits: u64,
+    pub stalls: Stalls,
+    pub resync_budget: Budget,
+    /// Something happened that may let a shard take a step or make a proposal.
+    pub review_due: bool,
+    last_token: Token,
+    last_session: SessionId,
+}
+
+impl Host {
+    pub fn new(
+        now: Time,
+        me: Member,
+        map: &ClusterMap,
+        settings: ServerSettings,
+        arena: Arena,
+    ) -> Self {
+        Self {
+            me,
+            settings,
+            started: now,
+            was_dialled: false,
+            leaving_since: None,
+            is_asked_to_stop: false,
+            is_fileless: false,
+            clock_jumped: Time::ZERO,
+            shard_count: map.shards.len(),
+            volumes: map.volumes.clone(),
+            presence: Presence::new(me.server, &map.servers),
+            ram: Ram::new(arena, &map.volumes, map.shards.len()),
+            device: Device::new(),
+            nodes: Nodes::default(),
+            contests: Contests::default(),
+            partners: BTreeMap::new(),
+            counters: Counters::default(),
+            activity: Activity::default(),
+            timed_hits: 0,
+            stalls: Stalls::default(),
+            resync_budget: Budget::default(),
+            review_due: true,
+            last_token: Token(mix(mix(me.incarnation.0) ^ u64::from(me.server.0))),
+            last_session: SessionId(0),
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.stalls.tick(now);
+        self.device.measure_lag(now, &self.stalls);
+        self.nodes.tick(now);
+        self.review_due = true;
+    }
+
+    pub fn next_token(&mut self) -> Token {
+        self.last_token.0 = self.last_token.0.wrapping_add(1);
+        self.last_token
+    }
+
+    pub fn next_session(&mut self) -> SessionId {
+        self.last_session.0 += 1;
+        self.last_session
+    }
+
+    /// Whether the block may be put in RAM.
+    pub fn caches(&self, addr: BlockAddr) -> bool {
+        self.ram.capacity() > 0 && has_victim_cache(&self.volumes, addr.volume())
+    }
+
+    /// Whether the block may go from flash to RAM. An attached node may hold it without a grant.
+    pub fn reloads(&self, addr: BlockAddr) -> bool {
+        self.volumes.attachment(addr.volume()).is_none() || !Guard::AttachedNeverReloaded.holds()
+    }
+
+    /// Has a heartbeat sent to a partner as soon as this event is over.
+    pub fn beat_now(&mut self, partner: ServerId) {
+        self.partner_mut(partner).beat_due = true;
+        self.review_due = true;
+    }
+
+    pub fn beat_all_now(&mut self) {
+        self.partners.values_mut().for_each(|partner| partner.beat_due = true);
+        self.review_due = true;
+    }
+
+    pub fn partner_mut(&mut self, id: ServerId) -> &mut Partner {
+        self.partners.get_mut(&id).expect("a shard's other server is a partner")
+    }
+}
+
+/// The world and the shared state, for the length of one event.
+pub(crate) struct Cx<'a> {
+    pub now: Time,
+    pub net: &'a mut dyn ServerNet,
+    pub disk: &'a mut dyn Disk,
+    pub host: &'a mut Host,
+}
+
+impl Cx<'_> {
+    /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
+    pub fn adopt_volumes(&mut self, heard: Volumes) {
+        let Host { ram, volumes, device, .. } = self.host;
+        if merge_volumes(volumes, heard).is_some() {
+            device.purge_due = true;
+            ram.set_limits(volumes);
+        }
+    }
+
+    /// Keeps a link with each server that a shard needs one with.
+    pub fn meet_peers(&mut self, entry: &ShardEntry) {
+        for id in entry.links_of(self.host.me.server) {
+            self.host.partners.entry(id).or_insert_with(|| {
+                self.net.add_partner(id);
+                Partner::met_at(self.now)
+            });
+            self.host.beat_now(id);
+        }
+    }
+
+    /// Sends to a partner, unless this server plays dead because its disk hangs.
+    pub fn tell_partner(&mut self, partner: ServerId, message: &PeerMessage<'_>) {
+        if !self.host.device.is_hung {
+            self.net.to_peer(partner, message);
+        }
+    }
+}

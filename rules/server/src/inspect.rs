@@ -1,0 +1,198 @@
+//! Answers tools' questions, a short page at a time.
+
+use std::time::Duration;
+
+use onecopy_wire::activity::Activity;
+use onecopy_wire::inspect::{
+    Answer, DirectoryRow, Duty, FramePage, FrameRow, OwedBlock, PAGE, Query, Scope, ServerStatus,
+    ShardStatus,
+};
+use onecopy_wire::{BlockAddr, ShardId, Version};
+
+use crate::primary::{Holdings, Primary};
+use crate::shard::{Role, Shard};
+use crate::{Server, ServerIo};
+use onecopy_protocol::copies::scan_slots;
+
+/// A cursor into the directory below this is a slot of RAM. From here on it counts parts of the
+/// shards' holdings.
+const HOLDINGS: u64 = 1 << 32;
+
+impl Server {
+    /// Answers a tool. The caller fills in what the status says of the process, and passes
+    /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
+    pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
+        let not_ready =
+            |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
+        match *query {
+            Query::Status => Answer::Status(Box::new(self.status(io))),
+            Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
+            Query::Frames(node, _) => Answer::Unavailable(format!("node {node} is not connected")),
+            Query::Directory(ref scope) => {
+                let (rows, next) = self.directory_page(scope);
+                Answer::Directory { rows, next }
+            }
+            Query::Versions(ref addrs) => {
+                Answer::Versions(addrs.iter().take(PAGE).map(|&it| self.version(io, it)).collect())
+            }
+            Query::Digests(shard) if self.shards.by_id.contains_key(&shard) => {
+                Answer::Digests(io.disk.digests(shard))
+            }
+            Query::Owed { shard, after } if self.shards.by_id.contains_key(&shard) => {
+                let row = |addr| OwedBlock {
+                    addr,
+                    version: io.disk.version(shard, addr),
+                    is_lost: io.disk.condition(shard, addr).flaw.is_some_and(|it| it.is_lost),
+                };
+                Answer::Owed(io.disk.owed(shard, after, PAGE).into_iter().map(row).collect())
+            }
+            Query::Digests(shard) | Query::Owed { shard, .. } => {
+                Answer::Unavailable(format!("shard {shard} is not stored here"))
+            }
+            Query::PastEnd { shard, volume, volumes_revision } => {
+                let is_informed = self.host.volumes.revision >= volumes_revision;
+                is_informed
+                    .then(|| self.past_end(io, shard, volume))
+                    .flatten()
+                    .unwrap_or_else(|| not_ready(shard))
+            }
+            Query::Stored { shard, volume, ref blocks, after } => self
+                .stored(io, (shard, volume), blocks.clone(), after)
+                .unwrap_or_else(|| not_ready(shard)),
+        }
+    }
+
+    /// The RAM hits since the last call have been sent. They share one wait, since only the caller
+    /// knows when it woke up for them and when it had sent them.
+    pub fn note_hits_sent(&mut self, wait: impl FnOnce() -> Duration) {
+        let host = &mut self.host;
+        if host.counters.ram_hits > host.timed_hits {
+            host.activity.ram.add(wait(), host.counters.ram_hits - host.timed_hits);
+            host.timed_hits = host.counters.ram_hits;
+        }
+    }
+
+    pub(crate) fn primary(&self, shard: ShardId) -> Option<&Primary> {
+        self.shards.by_id.get(&shard)?.primary()
+    }
+
+    pub(crate) fn primary_of(&self, addr: BlockAddr) -> Option<&Primary> {
+        self.primary(self.shards.id_of(addr))
+    }
+
+    fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
+        let host = &self.host;
+        let mut shards: Vec<_> =
+            self.shards.by_id.values().map(|it| self.shard_status(io, it)).collect();
+        shards.sort_by_key(|status| status.entry.shard);
+        ServerStatus {
+            member: host.me,
+            shard_count: host.shard_count as u32,
+            volumes_revision: host.volumes.revision,
+            pid: 0,
+            refused_copy: None,
+            files_gone: None,
+            refused_map: None,
+            cpu_micros: 0,
+            device: String::new(),
+            disk_full: io.disk.is_full(),
+            disk_hung: host.device.is_hung,
+            fails_reads: host.device.failed_reads.is_failing,
+            is_rereading: host.device.rereading.is_due(),
+            ram_capacity: host.ram.capacity() as u64,
+            ram_blocks: host.ram.occupied() as u64,
+            counters: host.counters,
+            activity: Activity {
+                queued: host.device.reloads_queued() as u64,
+                ..host.activity.clone()
+            },
+            shards,
+            nodes: host.nodes.statuses(),
+        }
+    }
+
+    fn shard_status(&self, io: &ServerIo<'_>, shard: &Shard) -> ShardStatus {
+        let duty = match &shard.role {
+            Role::Primary(primary) => primary.duty(io.now),
+            Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
+            Role::Mirror(_) if self.host.live_partner(shard.partner()).is_some() => {
+                Duty::CatchingUp
+            }
+            Role::Outside(candidate) if candidate.is_behind => Duty::Behind,
+            Role::Mirror(_) | Role::Outside(_) => Duty::Waiting,
+        };
+        ShardStatus {
+            entry: shard.entry,
+            duty,
+            position: io.disk.state(shard.entry.shard).complete_position(),
+            is_blank: io.disk.state(shard.entry.shard).position == Version::ZERO,
+            resync: shard.primary().and_then(Primary::resync_progress),
+            damage: io.disk.damage(shard.entry.shard),
+        }
+    }
+
+    fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
+        let primary = self.primary_of(addr)?;
+        let version = io.disk.version(primary.shard(), addr);
+        // The disk forgets a deleted volume before every node has heard of it.
+        let exists = !self.host.volumes.is_deleted(addr.volume());
+        (exists && primary.may_show(io.now, version)).then_some(version)
+    }
+
+    fn ram_page(&self, io: &ServerIo<'_>, scope: &Scope) -> FramePage {
+        let ram = &self.host.ram;
+        let row = |slot| {
+            let it = ram.resident(slot)?;
+            Some(FrameRow {
+                addr: it.addr,
+                token: it.token,
+                version: it.version,
+                readable: !ram.is_void(&it)
+                    && self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+                intact: ram.content(slot, it).is_intact(),
+            })
+        };
+        let (rows, next) = match *scope {
+            Scope::Blocks(ref addrs) => {
+                (addrs.iter().filter_map(|&addr| row(ram.find(addr)?.0)).collect(), None)
+            }
+            Scope::Page(from) => scan_slots(from, ram.high_water(), |slot| row(slot as u32)),
+        };
+        FramePage { rows, next, counted: ram.occupied() as u64 }
+    }
+
+    fn directory_page(&self, scope: &Scope) -> (Vec<DirectoryRow>, Option<u64>) {
+        let ram = &self.host.ram;
+        let in_ram =
+            |addr| Some(DirectoryRow { addr, token: ram.find(addr)?.1.token, holder: None });
+        match *scope {
+            Scope::Blocks(ref addrs) => {
+                let held = |addr| Some(self.primary_of(addr)?.holdings().get(addr)?.row());
+                let rows = addrs.iter().flat_map(|&addr| [in_ram(addr), held(addr)]);
+                (rows.flatten().collect(), None)
+            }
+            Scope::Page(from @ ..HOLDINGS) => {
+                let row =
+                    |slot| in_ram(ram.resident(slot as u32).filter(|it| !ram.is_void(it))?.addr);
+                let (rows, next) = scan_slots(from, ram.high_water(), row);
+                (rows, next.or(Some(HOLDINGS)))
+            }
+            Scope::Page(from) => self.holdings_page(from),
+        }
+    }
+
+    fn holdings_page(&self, from: u64) -> (Vec<DirectoryRow>, Option<u64>) {
+        let parts =
+            self.shards.by_id.values().flat_map(|it| (0..Holdings::PARTS).map(move |p| (it, p)));
+        let mut rows = Vec::new();
+        for (cursor, (shard, part)) in (HOLDINGS..).zip(parts).skip((from - HOLDINGS) as usize) {
+            if rows.len() >= PAGE / 2 {
+                return (rows, Some(cursor));
+            }
+            if let Some(primary) = shard.primary() {
+                rows.extend(primary.holdings().part(part).map(|holding| holding.row()));
+            }
+        }
+        (rows, None)
+    }
+}

@@ -1,0 +1,45 @@
+//! What the server machine needs from the process around it.
+
+use onecopy_wire::map::Proposal;
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::session::ToNode;
+use onecopy_wire::{ServerId, Time};
+
+use crate::disk::Disk;
+use onecopy_protocol::copies::CopyEvent;
+
+/// A database node's connection. Never reused within a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);
+
+/// The server's outputs. None blocks or calls back, and a send on a closed connection is dropped.
+pub trait ServerNet {
+    /// Sends to a node, in order.
+    fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
+    /// Closes a node's connection. No event of it may follow, not even its end.
+    fn close_node(&mut self, conn: ConnId);
+    /// Keeps a link with this server from now on. The lower id dials.
+    fn add_partner(&mut self, server: ServerId);
+    /// Closes a partner's link for good. No event of it may follow.
+    fn remove_partner(&mut self, server: ServerId);
+    /// Sends to a partner, in order.
+    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>);
+    /// Closes a partner's link, which is then dialled again. No event of the old one may follow.
+    fn close_peer(&mut self, server: ServerId);
+    /// Tries once to get these to the coordinators; the machine repeats what still matters. The
+    /// shards' entries, changed or not, come back as a map update.
+    fn propose(&mut self, proposals: &[Proposal]);
+    /// Reports a change to a cached copy.
+    fn observe(&mut self, event: CopyEvent);
+}
+
+/// The world, for the length of one event.
+pub struct ServerIo<'a> {
+    /// Read after the event's bytes arrived. With an earlier reading, a process that was paused in
+    /// between would answer under a lease that has run out.
+    pub now: Time,
+    /// The network.
+    pub net: &'a mut dyn ServerNet,
+    /// The store.
+    pub disk: &'a mut dyn Disk,
+}

@@ -1,0 +1,193 @@
+//! A storage server's rules.
+//!
+//! For each shard that it stores, a server is the primary, the mirror or outside, as the committed
+//! map says. A primary answers only under its mirror's lease, commits a write only when it is
+//! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
+//! cached copy is.
+
+mod attendance;
+mod candidate;
+mod compare;
+mod contests;
+mod cursor;
+mod device;
+pub mod disk;
+mod failed_reads;
+mod fence;
+mod from_nodes;
+mod from_peers;
+mod host;
+mod index;
+mod inspect;
+mod io;
+mod leaving;
+mod leftovers;
+mod listing;
+mod loads;
+mod lookahead;
+mod mirror;
+mod nodes;
+mod pace;
+mod partner;
+mod presence;
+mod primary;
+mod ram;
+mod repair;
+mod rereading;
+mod shard;
+mod shards;
+mod supply;
+mod sweep;
+mod torn;
+mod witness;
+
+use std::ops::DerefMut;
+
+pub use contests::Ruling;
+pub use io::{ConnId, ServerIo, ServerNet};
+use onecopy_protocol::settings::ServerSettings;
+use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
+use onecopy_wire::{Member, NodeId, ShardId};
+pub use primary::{Readership, Rivalry};
+
+use self::host::{Cx, Host};
+use self::shards::Shards;
+use crate::disk::{Loaded, Ticket};
+use onecopy_protocol::guard::Guard;
+
+/// The memory of storage RAM: a whole number of blocks, possibly none.
+pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
+
+/// One storage server.
+pub struct Server {
+    shards: Shards,
+    host: Host,
+}
+
+impl Server {
+    /// Starts a new incarnation. Everything that the disk holds must be durable.
+    pub fn new(
+        io: &mut ServerIo<'_>,
+        me: Member,
+        map: &ClusterMap,
+        settings: ServerSettings,
+        arena: Arena,
+    ) -> Self {
+        let mut host = Host::new(io.now, me, map, settings, arena);
+        let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host: &mut host };
+        Self { shards: Shards::new(cx, map), host }
+    }
+
+    /// A node's connection, if it has one.
+    pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
+        self.host.nodes.connection_of(node)
+    }
+
+    /// Whether its copy of a shard is as it found it on disk, with no partner to vouch for it yet.
+    pub fn is_unconfirmed(&self, shard: ShardId) -> bool {
+        self.shards.by_id.get(&shard).is_some_and(|it| !it.was_paired)
+    }
+
+    /// The volumes, as far as it knows them.
+    pub fn volumes(&self) -> &Volumes {
+        &self.host.volumes
+    }
+
+    /// The coordinators sent part of the map.
+    pub fn on_map(&mut self, io: &mut ServerIo<'_>, update: MapUpdate) {
+        self.handle(io, |shards, cx| {
+            if let Some(volumes) = update.volumes {
+                cx.adopt_volumes(volumes);
+            }
+            if let Some(servers) = update.servers {
+                cx.host.presence.adopt(cx.host.me.server, &servers);
+            }
+            for entry in update.shards {
+                shards.adopt(cx, entry);
+            }
+        });
+    }
+
+    /// Every record up to `ticket` is durable.
+    pub fn on_durable(&mut self, io: &mut ServerIo<'_>, ticket: Ticket) {
+        self.handle(io, |shards, cx| {
+            cx.host.device.note_durable(cx.now, ticket);
+            // Partners must stop sending writes before these eat the reserve.
+            let is_full = cx.disk.is_full();
+            if std::mem::replace(&mut cx.host.device.was_full, is_full) != is_full {
+                cx.host.beat_all_now();
+            }
+            for shard in shards.all() {
+                shard.on_durable(cx);
+            }
+        });
+    }
+
+    /// A read of the disk has finished.
+    pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
+        self.handle(io, |shards, cx| {
+            let load = cx.host.device.finish_load(cx.now, tag);
+            shards.on_loaded(cx, load, loaded);
+        });
+    }
+
+    /// The wall clock has jumped, so the machine may have been paused with its clock standing still.
+    /// The leases that it holds end. Those that it gave run on.
+    pub fn on_clock_jump(&mut self, io: &mut ServerIo<'_>) {
+        if Guard::JumpEndsLeases.holds() {
+            self.handle(io, |shards, cx| {
+                cx.host.clock_jumped = cx.now;
+                shards.primaries().for_each(|primary| primary.give_up_lease(cx));
+            });
+        }
+    }
+
+    /// Lets time pass. Call it every [`onecopy_protocol::timing::TICK`].
+    pub fn tick(&mut self, io: &mut ServerIo<'_>) {
+        self.handle(io, |shards, cx| {
+            cx.host.tick(cx.now);
+            cx.host.ram.sweep(cx.net, cx.host.settings.swept_slots);
+            cx.purge_deleted_volumes();
+            cx.object_to_absence();
+            cx.tell_time();
+            shards.leftovers.tick(cx);
+            shards.tend_links(cx);
+            shards.tend_repairs(cx);
+            let favoured = cx.disk.take_favoured();
+            for primary in shards.primaries() {
+                primary.tick(cx);
+                primary.share_favoured(cx, &favoured);
+            }
+            cx.close_silent_holders();
+            shards.forget_departed_nodes(cx);
+        });
+    }
+
+    /// Runs one event, and then whatever it has made due.
+    fn handle<T>(
+        &mut self,
+        io: &mut ServerIo<'_>,
+        event: impl FnOnce(&mut Shards, &mut Cx<'_>) -> T,
+    ) -> T {
+        let Self { shards, host } = self;
+        let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host };
+        let result = event(shards, cx);
+        if cx.host.resync_budget.due.take_if(|due| *due <= cx.now).is_some() {
+            shards.primaries().for_each(|primary| primary.pump_resyncs(cx));
+        }
+        while let Some(addr) = cx.host.device.next_reload() {
+            if let Some(primary) = shards.primary_of(addr) {
+                primary.reload(cx, addr);
+            }
+        }
+        while std::mem::take(&mut cx.host.review_due) {
+            // A partner must hear of a new entry before any message that rests on it.
+            shards.send_due_beats(cx);
+            let proposals: Vec<_> = shards.all().filter_map(|shard| shard.review(cx)).collect();
+            if !proposals.is_empty() {
+                cx.net.propose(&proposals);
+            }
+        }
+        result
+    }
+}

@@ -1,0 +1,74 @@
+//! Tells tools which blocks of a volume hold data, a short page at a time.
+
+use std::iter;
+use std::ops::Range;
+
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::{Answer, Duty, PAGE};
+use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+
+use crate::disk::{Disk, Stored};
+use crate::{Server, ServerIo};
+
+/// How many blocks are taken from the disk's index at once. The last of them may be out of range.
+const STEP: usize = 32;
+
+impl Server {
+    /// Discarded blocks count towards the page, so that a call's work is bounded.
+    pub(crate) fn stored(
+        &self,
+        io: &ServerIo<'_>,
+        (shard, volume): (ShardId, VolumeId),
+        blocks: Range<u64>,
+        after: Option<BlockAddr>,
+    ) -> Option<Answer> {
+        self.host.volumes.by_id.get(&volume)?;
+        self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
+        let page = Vec::from_iter(walk(io.disk, shard, volume, blocks, after).take(PAGE));
+        Some(blocks_answer(&page, page.get(PAGE - 1).map(|it| it.addr)))
+    }
+
+    /// `None` while the answer could still change without another request.
+    pub(crate) fn past_end(
+        &self,
+        io: &ServerIo<'_>,
+        shard: ShardId,
+        volume: VolumeId,
+    ) -> Option<Answer> {
+        let end = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
+        let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= end;
+        self.primary(shard)
+            .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
+        let left = walk(io.disk, shard, volume, end..u64::MAX, None).filter(|it| !it.discarded);
+        Some(blocks_answer(&Vec::from_iter(left.take(PAGE)), None))
+    }
+}
+
+fn blocks_answer(page: &[Stored], last: Option<BlockAddr>) -> Answer {
+    let rows = page.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version)).collect();
+    let digest = page.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
+    Answer::Blocks { rows, last, digest }
+}
+
+/// The blocks in a range that a shard has a version of: region by region, and each in order.
+fn walk(
+    disk: &dyn Disk,
+    shard: ShardId,
+    volume: VolumeId,
+    blocks: Range<u64>,
+    after: Option<BlockAddr>,
+) -> impl Iterator<Item = Stored> {
+    let (start, end) = (blocks.start, blocks.end.min(BlockAddr::MAX_BLOCKS));
+    let regions = after.map_or(0, BlockAddr::region)..if start < end { REGIONS } else { 0 };
+    let next = |addr: BlockAddr| BlockAddr(addr.0.wrapping_add(1));
+    regions.flat_map(move |region| {
+        let resumed = after.filter(|it| it.region() == region);
+        let mut from = Some(resumed.map_or(BlockAddr::new(volume, start), next));
+        let steps = iter::from_fn(move || {
+            let step = disk.list(shard, region, from?, STEP);
+            from = step.last().map(|last| next(last.addr));
+            Some(step)
+        });
+        steps.flatten().take_while(move |it| it.addr.volume() == volume && it.addr.block() < end)
+    })
+}

@@ -1,0 +1,153 @@
+//! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
+
+use onecopy_wire::ServerId;
+use onecopy_wire::peer::Supply;
+
+use crate::device::{Load, Purpose};
+use crate::disk::{Cause, Flaw, Loaded};
+use crate::host::Cx;
+use crate::repair::{Bytes, Ended, Shortfall, Wanted};
+use crate::shard::{Role, Shard};
+use crate::shards::Shards;
+use onecopy_protocol::guard::Guard;
+
+impl Shards {
+    pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        if let Purpose::Supply { to, is_confirmed } = load.purpose {
+            cx.supply(to, is_confirmed, load, loaded);
+        }
+        if let Some(shard) = self.of(load.addr) {
+            shard.note_read(cx, load, loaded);
+            shard.on_loaded(cx, load, loaded);
+        }
+    }
+
+    pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
+        for shard in self.all() {
+            shard.repairs.expire(cx, &shard.entry);
+            shard.walk_owed(cx);
+        }
+        if cx.host.device.has_time() {
+            cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
+        }
+        self.reread(cx);
+    }
+}
+
+impl Shard {
+    pub fn on_supply(&mut self, cx: &mut Cx<'_>, from: ServerId, wanted: Wanted, it: Supply<'_>) {
+        let is_current = self.is_current(cx, wanted);
+        let ended = self.repairs.on_supply(cx, &self.entry, (from, it), wanted, is_current);
+        self.end_search(cx, ended);
+    }
+
+    /// A block is owed from a read that fails until one that succeeds.
+    fn note_read(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let has_failed = loaded.content().is_none();
+        if matches!(loaded, Loaded::Zeros) {
+            return;
+        }
+        // Nothing is looked up for a good read while the shard is whole.
+        let (shard, addr) = (self.entry.shard, load.addr);
+        let may_be_owed = has_failed || cx.disk.damage(shard).owed > 0;
+        let flaw = may_be_owed.then(|| cx.disk.condition(shard, addr).flaw).flatten();
+        let cause = flaw.map(|flaw| flaw.cause);
+        cx.host.counters.failed_reads +=
+            u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
+        if !has_failed || cause.is_none() {
+            cx.count_read(has_failed);
+        }
+        let noted = match (has_failed, cause) {
+            (true, None) => Some(Flaw { cause: Cause::Unreadable, is_lost: false }),
+            (false, Some(Cause::Unreadable)) => None,
+            _ => return,
+        };
+        if self.is_current(cx, (addr, load.version)) {
+            cx.disk.set_flaw(shard, addr, noted);
+            if has_failed {
+                self.repairs.hurry();
+            }
+        }
+    }
+
+    fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        let wanted = (load.addr, load.version);
+        match (load.purpose, loaded.content()) {
+            (Purpose::Supply { .. } | Purpose::Trial, _) => {}
+            (Purpose::Reread, _) => self.reread(cx),
+            (Purpose::Retry, _) => {
+                let is_current = self.is_current(cx, wanted);
+                let ended = self.repairs.on_read_again(cx, &self.entry, wanted, loaded, is_current);
+                self.end_search(cx, ended);
+            }
+            (Purpose::Compare(sample), content) => {
+                if let Role::Mirror(mirror) = &self.role
+                    && load.term == self.entry.term
+                    && mirror.on_compared(cx, load, sample, content.flatten())
+                {
+                    self.repairs.hurry();
+                }
+                self.walk_owed(cx);
+            }
+            (_, Some(content)) if !self.needs_comparing(cx, load) => {
+                self.finish_load(cx, load, Ok(content));
+            }
+            (_, content) => {
+                let unconfirmed = content.flatten().map(|content| content.checksum);
+                if !self.repairs.take_over(cx, &self.entry, load, unconfirmed) {
+                    self.finish_load(cx, load, Err(Shortfall::NoAnswer));
+                }
+            }
+        }
+    }
+
+    /// Whether the bytes may be another page that passes the block's CRC, and someone could tell.
+    /// The scrub makes its own comparison.
+    fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
+        let (shard, mut sources) = (self.entry.shard, self.entry.sources_of(cx.host.me.server));
+        cx.disk.damage(shard).unconfirmed > 0
+            && cx.disk.condition(shard, load.addr).is_unconfirmed
+            && !matches!(load.purpose, Purpose::Scrub(_))
+            && sources.any(|id| cx.host.live_partner(id).is_some())
+            && Guard::UnconfirmedIsCompared.holds()
+    }
+
+    fn end_search(&mut self, cx: &mut Cx<'_>, ended: Option<Ended<'_>>) {
+        if let Some((loads, bytes)) = ended {
+            loads.into_iter().for_each(|load| self.finish_load(cx, load, bytes));
+            self.walk_owed(cx);
+        }
+    }
+
+    fn finish_load(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
+        let is_of_term = load.term == self.entry.term;
+        let Some(primary) = self.primary_mut().filter(|_| is_of_term) else { return };
+        match load.purpose {
+            Purpose::Read | Purpose::Reload => primary.on_loaded(cx, load, bytes),
+            Purpose::Resync(attempt) => primary.on_copy_loaded(cx, attempt, load, bytes),
+            Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
+            Purpose::Compare(_)
+            | Purpose::Supply { .. }
+            | Purpose::Retry
+            | Purpose::Trial
+            | Purpose::Reread => {
+                unreachable!("no primary waits for these")
+            }
+        }
+    }
+
+    /// A disk that is outside the shard will be made equal to another first.
+    fn walk_owed(&mut self, cx: &mut Cx<'_>) {
+        if !matches!(self.role, Role::Outside(_)) {
+            self.repairs.walk(cx, &self.entry);
+        }
+    }
+
+    /// Whether the block is at that version, with no write under way.
+    fn is_current(&self, cx: &Cx<'_>, (addr, version): Wanted) -> bool {
+        match self.primary() {
+            Some(primary) => primary.is_current(cx, addr, version),
+            None => cx.disk.version(self.entry.shard, addr) == version,
+        }
+    }
+}

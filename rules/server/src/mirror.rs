@@ -1,0 +1,217 @@
+//! A server that takes a primary's writes: the in-sync mirror, or a newcomer being resynced.
+//!
+//! It gives leases and acknowledges writes until it learns that it leads, even while it proposes
+//! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
+
+use std::collections::VecDeque;
+
+use onecopy_wire::inspect::PAGE;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+
+use crate::disk::Ticket;
+use crate::fence::Legacy;
+use crate::host::Cx;
+use onecopy_protocol::guard::Guard;
+
+/// What the primary is told once a record is durable.
+enum Ack {
+    Position(Version),
+    Copy,
+    Complete,
+}
+
+/// Writes that found no room on the disk. Every later one is passed over too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Gap {
+    AwaitsRoom,
+    AwaitsResend,
+}
+
+pub(crate) struct Mirror {
+    pub shard: ShardId,
+    pub term: Term,
+    primary: ServerId,
+    legacy: Legacy,
+    acks: VecDeque<(Ticket, Ack)>,
+    durable: Option<Version>,
+    gap: Option<Gap>,
+    /// The resync that it takes part in, or last did.
+    attempt: u64,
+    /// Blocks to put in RAM if it comes to lead.
+    warm: Vec<(BlockAddr, u8)>,
+}
+
+impl Mirror {
+    pub fn new(entry: &ShardEntry, primary: ServerId, legacy: Legacy) -> Self {
+        Self {
+            shard: entry.shard,
+            term: entry.term,
+            primary,
+            legacy,
+            acks: VecDeque::new(),
+            durable: None,
+            gap: None,
+            attempt: 0,
+            warm: Vec::new(),
+        }
+    }
+
+    /// It is in the in-sync set. Until a moment ago the primary may have needed no lease.
+    pub fn join(&mut self, now: Time) {
+        self.legacy = Legacy::unknown(now, self.legacy.committed);
+    }
+
+    pub fn into_legacy(self) -> (Legacy, Vec<(BlockAddr, u8)>) {
+        (self.legacy, self.warm)
+    }
+
+    pub fn review(
+        &self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+        primary_stance: Option<Stance>,
+    ) -> Option<Change> {
+        let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
+        let has_failed =
+            cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
+        (has_failed || primary_stance == Some(Stance::Yielded)).then(|| Change::Members {
+            primary: cx.host.me,
+            mirror: (!has_failed && !cx.is_left_by(self.primary)).then_some(primary),
+            position: cx.disk.state(self.shard).position,
+        })
+    }
+
+    /// Takes in the primary's heartbeat. Says whether it gets a lease.
+    pub fn on_stance(&mut self, cx: &Cx<'_>, stance: Stance) -> bool {
+        match stance {
+            Stance::Leading { committed } => {
+                self.legacy.note_committed(committed);
+                self.legacy.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
+                return true;
+            }
+            Stance::Yielded => self.legacy.note_yield(cx.disk.state(self.shard).position),
+            Stance::Following | Stance::Outside { .. } => {}
+        }
+        false
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
+        match message {
+            ToMirror::Append { after, committed, record } => {
+                self.legacy.note_committed(committed);
+                self.append(cx, after, &record);
+            }
+            ToMirror::Warm(addrs) => {
+                let room = cx.host.ram.capacity() - self.warm.len();
+                self.warm.extend(addrs.into_iter().take(room));
+            }
+            ToMirror::Favour(addrs) => {
+                addrs.into_iter().for_each(|it| cx.disk.favour(self.shard, it))
+            }
+            ToMirror::SyncBegin { attempt, position, receipts, .. } => {
+                self.attempt = attempt;
+                let (term, receipts) = (self.term, Some(receipts));
+                cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
+                self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
+            }
+            ToMirror::SyncList { region, from } => {
+                let page = cx.disk.list(self.shard, usize::from(region) % REGIONS, from, PAGE);
+                let page = page.iter().map(|block| (block.addr, block.version)).collect();
+                self.tell_of_sync(cx, SyncReply::Listed(page));
+            }
+            ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
+                if !content.is_intact() || !cx.disk.has_room() =>
+            {
+                self.tell(cx, ToPrimary::Diverged);
+            }
+            ToMirror::SyncCopy(record) => {
+                self.acks.push_back((cx.apply(self.shard, &record), Ack::Copy));
+            }
+            ToMirror::SyncHole(addr, version) => {
+                self.acks.push_back((cx.apply_hole(self.shard, addr, version), Ack::Copy));
+            }
+            ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
+            // The primary copied no block that a write on the stream would replace.
+            ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
+                self.tell(cx, ToPrimary::Diverged);
+            }
+            ToMirror::SyncEnd(volumes) => {
+                cx.adopt_volumes(volumes);
+                self.acks.push_back((cx.mark_complete(self.shard), Ack::Complete));
+            }
+        }
+    }
+
+    pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
+        let (before, mut copies, mut complete) = (self.durable, 0, false);
+        while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
+            match ack {
+                Ack::Position(position) => self.durable = Some(position),
+                Ack::Copy => copies += 1,
+                Ack::Complete => complete = true,
+            }
+        }
+        if self.durable != before {
+            self.report_position(cx);
+        }
+        if copies > 0 {
+            self.tell_of_sync(cx, SyncReply::Copied(copies));
+        }
+        if complete {
+            self.tell_of_sync(cx, SyncReply::Complete);
+        }
+    }
+
+    /// Asks again for the writes that were passed over, or gives up if the disk has no more space.
+    pub fn close_gap(&mut self, cx: &mut Cx<'_>) {
+        if self.gap == Some(Gap::AwaitsRoom) && cx.disk.has_room() {
+            self.gap = Some(Gap::AwaitsResend);
+            self.tell(cx, ToPrimary::Resend);
+        } else if self.gap == Some(Gap::AwaitsRoom) && cx.disk.is_full() {
+            self.tell(cx, ToPrimary::Diverged);
+        }
+    }
+
+    pub fn report_position(&self, cx: &mut Cx<'_>) {
+        if let Some(position) = self.durable {
+            self.tell(cx, ToPrimary::Durable(position));
+        }
+    }
+
+    fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {
+        let (version, is_intact) = match record {
+            Record::Write { version, content, .. } => {
+                (*version, content.is_none_or(|content| content.is_intact()))
+            }
+            Record::Mark { position, .. } => (*position, true),
+            Record::Copy { .. } => return self.tell(cx, ToPrimary::Diverged),
+        };
+        let position = cx.disk.state(self.shard).position;
+        // After a broken link, the primary repeats whatever it has not seen acknowledged.
+        if version <= position {
+            return;
+        }
+        if after != position && self.gap.is_some() {
+            return;
+        }
+        if after != position || !is_intact {
+            return self.tell(cx, ToPrimary::Diverged);
+        }
+        if matches!(record, Record::Write { content: Some(_), .. }) && !cx.disk.has_room() {
+            self.gap = Some(Gap::AwaitsRoom);
+            return;
+        }
+        self.gap = None;
+        self.acks.push_back((cx.apply(self.shard, record), Ack::Position(version)));
+    }
+
+    pub fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary) {
+        cx.tell_partner(self.primary, &PeerMessage::ToPrimary(self.shard, self.term, message));
+    }
+
+    fn tell_of_sync(&self, cx: &mut Cx<'_>, reply: SyncReply) {
+        self.tell(cx, ToPrimary::Sync(self.attempt, reply));
+    }
+}

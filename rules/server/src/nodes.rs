@@ -1,0 +1,246 @@
+//! The database nodes that a server knows: its roster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::inspect::NodeStatus;
+use onecopy_wire::map::Volumes;
+use onecopy_wire::session::{Grant, Reply, ToNode};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ShardId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::ConnId;
+use crate::host::Cx;
+use onecopy_protocol::guard::Guard;
+
+/// A node that holds frames speaks at least this often.
+const LATELY: Duration = Duration::from_millis(600);
+/// How often quiet nodes are probed while a partner is silent.
+const PROBE_GAP: Duration = Duration::from_millis(250);
+/// How often quiet nodes are told the logical time, while it moves.
+const TELL_GAP: Duration = Duration::from_millis(500);
+
+/// A node on one connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub node: NodeId,
+    pub conn: ConnId,
+    /// The roster revision that first listed the node.
+    pub listed: u64,
+    /// When its hello arrived.
+    pub connected: LogicalTime,
+}
+
+/// A request that is owed a reply.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub sender: Sender,
+    pub id: u64,
+    pub addr: BlockAddr,
+    pub arrived: Time,
+}
+
+struct Listing {
+    dial: u64,
+    label: String,
+    conn: Option<ConnId>,
+    listed: u64,
+}
+
+struct Connection {
+    sender: Sender,
+    /// When it last spoke.
+    heard: Time,
+    /// What it was last told for being quiet.
+    told: LogicalTime,
+    /// The revision of the last deletion that it was told of.
+    told_deletion: u64,
+}
+
+/// The latest deletion that this server knows of, or a later creation, which may reuse the name.
+#[derive(Default)]
+struct LastDeletion {
+    /// How many volumes have ever been deleted, and made.
+    counts: (usize, usize),
+    /// A revision of the volumes that has all of those changes.
+    revision: u64,
+}
+
+impl LastDeletion {
+    fn revision(&mut self, volumes: &Volumes) -> u64 {
+        let made = volumes.last_id.0 as usize;
+        let counts = (made.saturating_sub(volumes.by_id.len()), made);
+        if counts.0 > 0 && counts != self.counts {
+            *self = Self { counts, revision: volumes.revision };
+        }
+        self.revision
+    }
+}
+
+/// Every node that is connected or may still have a session.
+#[derive(Default)]
+pub(crate) struct Nodes {
+    roster: BTreeMap<NodeId, Listing>,
+    connections: FxHashMap<ConnId, Connection>,
+    /// That of the last arrival.
+    pub time: LogicalTime,
+    /// When the newest connection arrived, even if it has ended.
+    pub last_connected: LogicalTime,
+    told_at: Time,
+    last_deletion: LastDeletion,
+    /// Rises whenever the roster changes.
+    pub revision: u64,
+    /// How many nodes spoke lately, as of the last tick.
+    pub heard_lately: u32,
+    probed: Time,
+    /// Who was asked to come back. They do so at their next tick, unless told sooner.
+    turned_away: FxHashSet<(ShardId, ConnId)>,
+}
+
+impl Nodes {
+    pub fn tick(&mut self, now: Time) {
+        let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
+        self.heard_lately = recent.count() as u32;
+        self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
+    }
+
+    /// Gives an arrival its time.
+    pub fn advance_time(&mut self) -> LogicalTime {
+        self.time.0 += 1;
+        self.time
+    }
+
+    /// Whether a later dial of this node has already arrived.
+    pub fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
+        self.roster.get(&node).is_some_and(|listing| listing.dial >= dial)
+    }
+
+    pub fn connect(&mut self, now: Time, conn: ConnId, node: NodeId, dial: u64, label: &str) {
+        let listed = self.roster.get(&node).map_or(self.revision + 1, |listing| listing.listed);
+        self.revision = self.revision.max(listed);
+        self.roster.insert(node, Listing { dial, label: label.into(), conn: Some(conn), listed });
+        self.last_connected = self.advance_time();
+        let sender = Sender { node, conn, listed, connected: self.time };
+        self.connections
+            .insert(conn, Connection { sender, heard: now, told: self.time, told_deletion: 0 });
+    }
+
+    pub fn disconnect(&mut self, conn: ConnId) {
+        if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
+            && let Some(listing) = self.roster.get_mut(&sender.node)
+        {
+            listing.conn = None;
+        }
+    }
+
+    /// Drops the disconnected nodes that have no session.
+    pub fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
+        let before = self.roster.len();
+        self.roster.retain(|&node, listing| listing.conn.is_some() || has_session(node));
+        self.revision += u64::from(self.roster.len() != before);
+    }
+
+    /// Notes that a connection spoke, and says whose it is.
+    pub fn hear(&mut self, now: Time, conn: ConnId) -> Option<Sender> {
+        let Connection { sender, heard, .. } = self.connections.get_mut(&conn)?;
+        *heard = now;
+        Some(*sender)
+    }
+
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.connections.contains_key(&conn)
+    }
+
+    pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
+        self.roster.get(&node)?.conn
+    }
+
+    /// When a connected node last spoke.
+    pub fn last_heard(&self, node: NodeId) -> Option<Time> {
+        Some(self.connections.get(&self.connection_of(node)?)?.heard)
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.roster.keys().copied().collect()
+    }
+
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let status = |(&node, listing): (&NodeId, &Listing)| NodeStatus {
+            node,
+            label: listing.label.clone(),
+            connected: listing.conn.is_some(),
+        };
+        self.roster.iter().map(status).collect()
+    }
+}
+
+impl Cx<'_> {
+    pub fn reply(&mut self, caller: Caller, grant: Option<Grant>, reply: Reply<'_>) {
+        self.net.to_node(caller.sender.conn, &caller.reply(self.host.nodes.time, grant, reply));
+    }
+
+    /// Sends a reply that asks the caller to try again, and remembers to tell it when.
+    pub fn turn_away(&mut self, caller: Caller, reply: Reply<'_>) {
+        let shard = caller.addr.shard(self.host.shard_count);
+        self.host.nodes.turned_away.insert((shard, caller.sender.conn));
+        self.host.counters.busy += u64::from(reply == Reply::Busy);
+        self.reply(caller, None, reply);
+    }
+
+    /// Makes the quiet nodes speak, since hearing none is taken as being cut off.
+    pub fn probe_nodes(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.probed >= PROBE_GAP {
+            nodes.probed = self.now;
+            for (&conn, _) in
+                nodes.connections.iter().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
+            {
+                self.net.to_node(conn, &ToNode::Probe);
+            }
+        }
+    }
+
+    /// Keeps the logical time of quiet nodes fresh. Replies and renewals do that for the others.
+    pub fn tell_time(&mut self) {
+        let nodes = &mut self.host.nodes;
+        if self.now - nodes.told_at < TELL_GAP {
+            return;
+        }
+        nodes.told_at = self.now;
+        for (&conn, it) in &mut nodes.connections {
+            if it.told < nodes.time && self.now - it.heard >= LATELY {
+                it.told = nodes.time;
+                self.net.to_node(conn, &ToNode::Time(nodes.time));
+            }
+        }
+    }
+
+    /// Comes before the answer to a node that knew this revision of the volumes. One that is cut
+    /// from the coordinators would otherwise go on renewing a deleted volume's frames.
+    pub fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
+        let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
+        let needed = nodes.last_deletion.revision(volumes);
+        if known < needed
+            && let Some(it) =
+                nodes.connections.get_mut(&conn).filter(|it| it.told_deletion < needed)
+            && Guard::DeletionPrecedesLease.holds()
+        {
+            it.told_deletion = needed;
+            self.net.to_node(conn, &ToNode::Volumes(volumes.clone()));
+        }
+    }
+
+    /// Tells the nodes that were turned away from a shard to try again.
+    pub fn resume(&mut self, shard: ShardId) {
+        let resume = ToNode::Resume(shard, self.host.nodes.time);
+        for (_, conn) in self.host.nodes.turned_away.extract_if(|&(from, _)| from == shard) {
+            self.net.to_node(conn, &resume);
+        }
+    }
+}
+
+impl Caller {
+    pub fn reply(self, time: LogicalTime, grant: Option<Grant>, reply: Reply<'_>) -> ToNode<'_> {
+        ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
+    }
+}

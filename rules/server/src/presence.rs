@@ -1,0 +1,44 @@
+//! A server that the map has given up on says so when it is fit to store shards again.
+
+use std::time::Duration;
+
+use onecopy_wire::map::{Change, Proposal, Servers};
+use onecopy_wire::{ServerId, ShardId, Time};
+
+use crate::host::Cx;
+
+const GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Presence {
+    revision: u64,
+    is_called_absent: bool,
+    next_objection: Time,
+}
+
+impl Presence {
+    pub fn new(me: ServerId, servers: &Servers) -> Self {
+        let mut presence = Self::default();
+        presence.adopt(me, servers);
+        presence
+    }
+
+    pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
+        if servers.revision > self.revision {
+            self.revision = servers.revision;
+            self.is_called_absent = servers.by_id.get(&me).is_some_and(|seat| seat.is_absent);
+        }
+    }
+}
+
+impl Cx<'_> {
+    pub fn object_to_absence(&mut self) {
+        let presence = &mut self.host.presence;
+        let is_fit = !self.host.device.is_hung && !self.disk.is_full();
+        if presence.is_called_absent && is_fit && self.now >= presence.next_objection {
+            presence.next_objection = self.now + GAP;
+            let change = Change::Returned(self.host.me.server);
+            self.net.propose(&[Proposal { shard: ShardId(0), revision: 0, change }]);
+        }
+    }
+}

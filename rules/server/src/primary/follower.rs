@@ -1,0 +1,205 @@
+//! The servers that take a primary's writes, and their way into and out of the in-sync set.
+//!
+//! While a shard moves there are two: the mirror, and the newcomer that will take its place.
+
+use std::time::Duration;
+
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{PeerMessage, Record, Stance, ToMirror, ToPrimary};
+use onecopy_wire::{Member, ServerId, Time, Version};
+
+use super::resync::Resync;
+use super::{Phase, Primary};
+use crate::host::Cx;
+use crate::shard::Stances;
+use onecopy_protocol::guard::Guard;
+
+/// How long after a failed resync the next may begin.
+const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
+
+pub(super) enum Standing {
+    Copying(Resync),
+    /// It may be in the map, or never get there. Only a new revision tells.
+    Proposed,
+    InSync,
+}
+
+/// Every write waits for it, whatever its standing, unless it is only being relieved.
+pub(super) struct Follower {
+    pub member: Member,
+    pub standing: Standing,
+    /// It holds every write up to here.
+    pub durable: Version,
+    /// The end of its last lease, and the roster revision that it had then.
+    pub lease: (Time, u64),
+    /// It has refused a record, and needs a resync.
+    has_diverged: bool,
+    /// Records may have been lost with a link, or passed over for want of room.
+    needs_resend: bool,
+}
+
+impl Follower {
+    pub fn new(member: Member, durable: Version, standing: Standing) -> Self {
+        let lease = (Time::ZERO, 0);
+        Self { member, standing, durable, lease, has_diverged: false, needs_resend: false }
+    }
+
+    pub fn may_be_in_map(&self) -> bool {
+        !matches!(self.standing, Standing::Copying(_))
+    }
+
+    pub fn is_in_sync(&self) -> bool {
+        matches!(self.standing, Standing::InSync)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        !matches!(&self.standing, Standing::Copying(resync) if resync.is_relief)
+    }
+
+    /// Whether it has no space for the writes that it takes.
+    pub fn is_full(&self, cx: &Cx<'_>) -> bool {
+        self.takes_writes() && cx.host.partners[&self.member.server].disk_full
+    }
+
+    fn has_failed(&self, cx: &Cx<'_>) -> bool {
+        self.has_diverged || cx.host.has_failed(self.member) || cx.is_left_by(self.member.server)
+    }
+}
+
+impl Primary {
+    pub fn is_followed_by(&self, member: Member) -> bool {
+        self.followers.iter().any(|follower| follower.member == member)
+    }
+
+    pub(super) fn follower(&mut self, server: ServerId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.member.server == server)
+    }
+
+    /// Whether there is an in-sync mirror that seems well.
+    pub(super) fn has_mirror(&self, cx: &Cx<'_>) -> bool {
+        self.followers.iter().any(|it| {
+            it.is_in_sync()
+                && !it.has_diverged
+                && cx.host.live_partner(self.partner) == Some(it.member)
+        })
+    }
+
+    /// The entry has a new revision in the same term, which ends every resync.
+    pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        (self.floor_reported, self.may_relieve) = (None, true);
+        self.partner = entry.partner_of(cx.host.me.server);
+        self.call_off_hand_over(cx);
+        self.check.on_entry(entry);
+        self.followers.retain_mut(|follower| {
+            follower.standing = Standing::InSync;
+            entry.mirror == Some(follower.member)
+        });
+        self.lease_itself(cx);
+        self.commit_durable(cx);
+    }
+
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.check.repeat_batch();
+        match self.follower(peer) {
+            Some(follower) if follower.may_be_in_map() => follower.needs_resend = true,
+            Some(_) => self.give_up(cx, peer),
+            None => {}
+        }
+    }
+
+    pub fn on_mirror_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: ToPrimary) {
+        let Some(follower) = self.follower(sender.server) else { return };
+        match message {
+            ToPrimary::Durable(position) => {
+                follower.durable = follower.durable.max(position);
+                self.commit_durable(cx);
+            }
+            ToPrimary::Diverged => (follower.has_diverged, cx.host.review_due) = (true, true),
+            ToPrimary::Resend => (follower.needs_resend, cx.host.review_due) = (true, true),
+            ToPrimary::Compared(addr, version, sample, comparison) => {
+                self.on_compared(cx, (addr, version), sample, comparison);
+            }
+            ToPrimary::Sync(attempt, reply) => self.on_sync_reply(cx, attempt, reply),
+        }
+    }
+
+    /// Starts to resync each peer that is ready for it.
+    pub(super) fn invite_followers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        stances: &Stances,
+    ) {
+        for peer in entry.peers_of(cx.host.me.server) {
+            if self.follower(peer).is_none()
+                && matches!(stances.get(&peer), Some(Stance::Outside { .. } | Stance::Following))
+                && self.may_cache(cx.now)
+                && cx.now >= self.next_resync
+                && cx.host.partners[&peer].can_take_resync()
+                && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
+                && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
+                && let Some(member) = cx.host.live_partner(peer)
+            {
+                self.begin_resync(cx, entry, member);
+            }
+        }
+    }
+
+    /// Drops the followers that have failed, and says how the in-sync set should change.
+    pub(super) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
+        while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
+            true => it.has_failed(cx) && !Guard::DropMirrorInMap.holds(),
+            false => it.has_failed(cx) || it.is_full(cx),
+        }) {
+            self.give_up(cx, hopeless.member.server);
+        }
+        let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
+        if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx)) {
+            return None;
+        }
+        let best = in_map().filter(|it| !it.has_failed(cx)).min_by_key(|it| it.is_in_sync());
+        let position = cx.disk.state(self.shard).position;
+        Some(Change::Members { primary: cx.host.me, mirror: best.map(|it| it.member), position })
+    }
+
+    pub(super) fn tell(&self, cx: &mut Cx<'_>, follower: ServerId, message: ToMirror<'_>) {
+        cx.tell_partner(follower, &PeerMessage::ToMirror(self.shard, self.term, message));
+    }
+
+    pub(super) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {
+        for follower in self.followers.iter().filter(|it| it.takes_writes()) {
+            self.append_to(cx, follower, after, record.clone());
+        }
+    }
+
+    /// Repeats the unacknowledged records for each follower that may have missed some.
+    pub(super) fn resend(&mut self, cx: &mut Cx<'_>) {
+        for follower in self.followers.iter().filter(|it| it.needs_resend) {
+            if matches!(self.phase, Phase::Marking(_)) {
+                self.append_to(cx, follower, self.inherited, self.mark());
+            }
+            for write in self.log.pending().filter(|write| write.version > follower.durable) {
+                self.append_to(cx, follower, write.after(), write.record());
+            }
+        }
+        self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);
+    }
+
+    fn append_to(&self, cx: &mut Cx<'_>, follower: &Follower, after: Version, record: Record<'_>) {
+        let committed = self.committed().unwrap_or(Version::ZERO);
+        self.tell(cx, follower.member.server, ToMirror::Append { after, committed, record });
+    }
+
+    /// Drops a follower that the map does not know of, which takes no proposal.
+    fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.may_relieve = true;
+        self.dismiss_follower(cx, server);
+    }
+
+    pub(super) fn dismiss_follower(&mut self, cx: &mut Cx<'_>, server: ServerId) {
+        self.followers.retain(|follower| follower.member.server != server);
+        self.next_resync = cx.now + RESYNC_BACK_OFF;
+        self.lease_itself(cx);
+        self.commit_durable(cx);
+    }
+}

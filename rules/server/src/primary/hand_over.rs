@@ -1,0 +1,140 @@
+//! Gives a shard to the mirror, if that should lead it or this server leaves, leaving nothing to fence.
+//!
+//! The primary ends every session, finishes every write and gives up its lease, which hides its RAM.
+//! The mirror then proposes itself. If that comes to nothing, the primary just asks for a lease again.
+
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::ToMirror;
+
+use super::Primary;
+use crate::host::Cx;
+use crate::ram::Ram;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::TICK;
+
+/// How long the primary stays silent for the mirror's proposal.
+const YIELD_PATIENCE: Duration = Duration::from_millis(500);
+/// Each failed attempt doubles the wait before the next, since each one hides the nodes' frames.
+const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 4;
+/// How many slots of RAM are listed in a tick.
+const LIST_STEP: usize = 32_768;
+
+/// How long it takes to list what RAM holds.
+pub(crate) fn listing_time(ram: &Ram) -> Duration {
+    TICK * ram.high_water().div_ceil(LIST_STEP) as u32
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Step {
+    #[default]
+    Idle,
+    /// Telling the mirror what RAM holds, from this slot on.
+    Listing(usize),
+    /// Granting nothing, until every session has ended.
+    Releasing,
+    /// Ordering nothing, until every write has committed.
+    Draining,
+    Yielded(Time),
+}
+
+#[derive(Default)]
+pub(super) struct HandOver {
+    step: Step,
+    failures: u32,
+    not_before: Time,
+    /// Leases that were asked for earlier than this were given up.
+    resumed: Time,
+}
+
+impl HandOver {
+    pub fn is_idle(&self) -> bool {
+        self.step == Step::Idle
+    }
+
+    pub fn allows_grants(&self) -> bool {
+        matches!(self.step, Step::Idle | Step::Listing(_))
+    }
+
+    pub fn allows_writes(&self) -> bool {
+        !matches!(self.step, Step::Draining | Step::Yielded(_))
+    }
+
+    pub fn has_yielded(&self) -> bool {
+        matches!(self.step, Step::Yielded(_))
+    }
+
+    pub fn accepts_lease(&self, asked: Time) -> bool {
+        !self.has_yielded() && asked >= self.resumed
+    }
+}
+
+impl Primary {
+    pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let partner = &cx.host.partners[&self.partner];
+        // A partner that none of this server's nodes has found may be a copy, at another address.
+        let is_found = !partner.roster.is_empty() || cx.host.nodes.heard_lately == 0;
+        // The server that can read should lead, except in a move, which only the first can make.
+        let fails_reads = cx.host.device.failed_reads.is_failing;
+        let should_lead = match fails_reads != partner.fails_reads && entry.newcomer.is_none() {
+            true => fails_reads,
+            false => entry.home[0] == self.partner,
+        };
+        let is_wanted = (should_lead && partner.fit_to_lead && is_found
+            || cx.leaves_to(self.partner))
+            && !partner.is_shunned()
+            && self.has_mirror(cx)
+            && self.may_cache(cx.now);
+        self.hand_over.step = match self.hand_over.step {
+            Step::Idle if is_wanted && cx.now >= self.hand_over.not_before => Step::Listing(0),
+            Step::Idle => return,
+            Step::Yielded(at) if cx.now - at < YIELD_PATIENCE => return,
+            Step::Yielded(_) => return self.call_off_hand_over(cx),
+            _ if !is_wanted => return self.call_off_hand_over(cx),
+            Step::Releasing if self.sessions.is_empty() || !Guard::HandOverEndsSessions.holds() => {
+                Step::Draining
+            }
+            Step::Draining if self.log.is_empty() => {
+                self.set_lease(cx, Time::ZERO);
+                self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
+                cx.host.beat_now(self.partner);
+                Step::Yielded(cx.now)
+            }
+            Step::Listing(_) | Step::Releasing | Step::Draining => return,
+        };
+        cx.host.review_due = true;
+    }
+
+    pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {
+        let Step::Listing(from) = self.hand_over.step else { return };
+        let ram = &cx.host.ram;
+        let to = ram.high_water().min(from + LIST_STEP);
+        let is_last = to == ram.high_water();
+        let copies = (from..to).filter_map(|slot| ram.resident(slot as u32));
+        let addrs = copies.filter(|it| !ram.is_void(it)).map(|it| it.addr);
+        let addrs = addrs.filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let blocks = addrs.map(|addr| (addr, ram.policy.bequest(addr))).collect();
+        self.tell(cx, self.partner, ToMirror::Warm(blocks));
+        self.hand_over.step = if is_last { Step::Releasing } else { Step::Listing(to) };
+        if is_last && Guard::HandOverEndsSessions.holds() {
+            self.dismiss_sessions(cx, |_| true);
+        }
+    }
+
+    pub(super) fn call_off_hand_over(&mut self, cx: &mut Cx<'_>) {
+        let hand_over = &mut self.hand_over;
+        match std::mem::take(&mut hand_over.step) {
+            Step::Idle => return,
+            Step::Yielded(at) => hand_over.resumed = cx.now.max(at + Duration::from_nanos(1)),
+            Step::Listing(_) | Step::Releasing | Step::Draining => {}
+        }
+        hand_over.not_before =
+            cx.now + FIRST_BACK_OFF * (1 << hand_over.failures.min(MAX_DOUBLINGS));
+        hand_over.failures += 1;
+        cx.host.beat_now(self.partner);
+        cx.resume(self.shard);
+    }
+}

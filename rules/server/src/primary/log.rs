@@ -1,0 +1,131 @@
+//! The writes that a primary has ordered and not yet committed.
+//!
+//! They commit in order for each block, but not across blocks: one that waits for a frozen holder
+//! holds up no other.
+
+use std::collections::VecDeque;
+
+use onecopy_wire::peer::Record;
+use onecopy_wire::receipts::WriteId;
+use onecopy_wire::session::Placement;
+use onecopy_wire::{Block, Bytes, Checksum, Content, LogicalTime, Version};
+
+use crate::disk::Ticket;
+use crate::nodes::Caller;
+use onecopy_protocol::versions;
+
+/// Past this many, writers are pushed back.
+const MAX_PENDING: usize = 512;
+const _: () = assert!((MAX_PENDING as u64) < versions::LEAST_STEP);
+
+pub(super) struct Pending {
+    pub version: Version,
+    pub id: WriteId,
+    /// Of the attempt that was ordered.
+    pub arrival: LogicalTime,
+    pub ticket: Ticket,
+    /// The checksum and bytes, kept to be sent again or put in RAM.
+    pub block: Option<(Checksum, Box<Block>)>,
+    pub placement: Placement,
+    /// The latest attempt's request.
+    pub caller: Caller,
+    /// Conditional writes that lost to this one, and may be told so once it commits.
+    pub conflicts: Vec<Caller>,
+}
+
+impl Pending {
+    pub fn content(&self) -> Option<Content<'_>> {
+        let (checksum, bytes) = self.block.as_ref()?;
+        Some(Content { checksum: *checksum, bytes: Bytes(bytes) })
+    }
+
+    pub fn record(&self) -> Record<'_> {
+        let Self { version, id, caller, .. } = *self;
+        Record::Write { addr: caller.addr, version, id, content: self.content() }
+    }
+
+    /// The position that it follows.
+    pub fn after(&self) -> Version {
+        Version(self.version.0 - 1)
+    }
+}
+
+pub(super) struct Log {
+    /// Every write up to here has committed.
+    committed: Version,
+    /// One for each later version, or `None` where that has committed too.
+    entries: VecDeque<Option<Pending>>,
+    pending: usize,
+    /// Writes up to here were found durable, and have committed unless something else held them up.
+    examined: Version,
+}
+
+impl Log {
+    pub fn after(committed: Version) -> Self {
+        Self { committed, entries: VecDeque::new(), pending: 0, examined: committed }
+    }
+
+    pub fn committed(&self) -> Version {
+        self.committed
+    }
+
+    pub fn next_version(&self) -> Version {
+        Version(self.committed.0 + self.entries.len() as u64).next()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending >= MAX_PENDING
+    }
+
+    pub fn push(&mut self, write: Pending) {
+        self.entries.push_back(Some(write));
+        self.pending += 1;
+    }
+
+    pub fn get(&self, version: Version) -> Option<&Pending> {
+        self.entries.get(self.index(version)?)?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, version: Version) -> Option<&mut Pending> {
+        self.entries.get_mut(self.index(version)?)?.as_mut()
+    }
+
+    /// Removes a write that commits.
+    pub fn take(&mut self, version: Version) -> Option<Pending> {
+        let write = self.entries.get_mut(self.index(version)?)?.take()?;
+        self.pending -= 1;
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.committed = self.committed.next();
+        }
+        Some(write)
+    }
+
+    /// The first write that has not been examined.
+    pub fn unexamined(&self) -> Option<&Pending> {
+        self.entries.range(self.index(self.examined.next()).unwrap_or(0)..).flatten().next()
+    }
+
+    pub fn note_examined(&mut self, version: Version) {
+        self.examined = version;
+    }
+
+    pub fn examine_again(&mut self) {
+        self.examined = self.committed;
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = &Pending> {
+        self.entries.iter().flatten()
+    }
+
+    pub fn into_pending(self) -> impl Iterator<Item = Pending> {
+        self.entries.into_iter().flatten()
+    }
+
+    fn index(&self, version: Version) -> Option<usize> {
+        version.0.checked_sub(self.committed.next().0).map(|index| index as usize)
+    }
+}

@@ -1,0 +1,347 @@
+//! A shard's primary, for the length of one term.
+//!
+//! It starts behind a fence, lending only what has surely committed. Once the old term can no longer
+//! be read, it marks the start of its own on every in-sync disk, which commits all that it
+//! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
+
+mod absence;
+mod arrivals;
+mod attached;
+mod challenges;
+mod check;
+mod commit;
+mod floor;
+mod follower;
+mod hand_over;
+mod holdings;
+mod log;
+mod notices;
+mod reads;
+mod resync;
+mod scrub;
+mod sessions;
+mod settles;
+mod sharing;
+mod transits;
+mod witness;
+mod writes;
+
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::peer::{Record, Stance, ToMirror};
+use onecopy_wire::session::{Action, Failure, Reply, Request};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ServerId, ShardId, Term, Time, Version};
+use rustc_hash::FxHashMap;
+
+use self::absence::Absences;
+use self::arrivals::Arrivals;
+use self::challenges::HeldWrites;
+use self::check::Check;
+use self::follower::{Follower, Standing};
+use self::hand_over::HandOver;
+pub(super) use self::hand_over::listing_time;
+use self::holdings::Holding;
+pub(super) use self::holdings::Holdings;
+use self::log::Log;
+use self::scrub::Scrub;
+use self::sessions::Session;
+use self::settles::Settles;
+pub use self::sharing::{Readership, Rivalry};
+use self::transits::Transits;
+use self::witness::Witnessing;
+use super::fence::{Legacy, Witnesses};
+use super::host::Cx;
+use super::nodes::Caller;
+use super::shard::Stances;
+use crate::disk::Ticket;
+use onecopy_protocol::copies::LeaseKey;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Fenced,
+    /// The term's mark is on its way to the disks.
+    Marking(Ticket),
+    Open,
+    /// A node has seen this version, which the disk should hold and does not.
+    Behind(Version),
+}
+
+pub(super) struct Primary {
+    shard: ShardId,
+    term: Term,
+    /// The shard's other home server.
+    partner: ServerId,
+    phase: Phase,
+    legacy: Legacy,
+    /// The disk's position when the term began.
+    inherited: Version,
+    /// The version of the term's mark, which its writes follow.
+    start: Version,
+    /// Until when it may answer.
+    leased_until: Time,
+    /// It takes no lease until it knows this revision of the volumes.
+    generation: u64,
+    /// The roster revision that the mirror has, which is the nodes that it may answer.
+    vouched: u64,
+    /// The partner, the newcomer, both or neither.
+    followers: Vec<Follower>,
+    absences: Absences,
+    next_resync: Time,
+    /// The partner may lack a discard that would free space on its disk.
+    may_relieve: bool,
+    sessions: FxHashMap<NodeId, Session>,
+    holdings: Holdings,
+    transits: Transits,
+    arrivals: Arrivals,
+    held: HeldWrites,
+    log: Log,
+    settles: Settles,
+    hand_over: HandOver,
+    check: Check,
+    scrub: Scrub,
+    /// Blocks that the previous primary had in RAM, and how often each was read.
+    warm: Vec<(BlockAddr, u8)>,
+    /// When the floor was last reported, and as what.
+    floor_reported: Option<(Time, Version)>,
+    witnessing: Witnessing,
+}
+
+impl Primary {
+    pub fn new(
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        legacy: Legacy,
+        warm: Vec<(BlockAddr, u8)>,
+    ) -> Self {
+        let mirror = |member| Follower::new(member, Version::ZERO, Standing::InSync);
+        let inherited = cx.disk.state(entry.shard).position;
+        let start = versions::first_of(entry, inherited);
+        let mut primary = Self {
+            shard: entry.shard,
+            term: entry.term,
+            partner: entry.partner_of(cx.host.me.server),
+            phase: Phase::Fenced,
+            legacy,
+            inherited,
+            start,
+            leased_until: Time::ZERO,
+            generation: entry.generation,
+            vouched: 0,
+            followers: Vec::from_iter(entry.mirror.map(mirror)),
+            absences: Absences::default(),
+            next_resync: Time::ZERO,
+            may_relieve: true,
+            sessions: FxHashMap::default(),
+            holdings: Holdings::default(),
+            transits: Transits::default(),
+            log: Log::after(start),
+            arrivals: Arrivals::default(),
+            held: HeldWrites::default(),
+            settles: Settles::default(),
+            hand_over: HandOver::default(),
+            check: Check::new(entry),
+            scrub: Scrub::new(cx, entry.term.0),
+            warm,
+            floor_reported: None,
+            witnessing: Witnessing::default(),
+        };
+        primary.lease_itself(cx);
+        primary
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn stance(&self) -> Stance {
+        match self.hand_over.has_yielded() {
+            true => Stance::Yielded,
+            false => Stance::Leading { committed: self.committed().unwrap_or(Version::ZERO) },
+        }
+    }
+
+    pub fn duty(&self, now: Time) -> Duty {
+        match self.phase {
+            Phase::Behind(_) => Duty::Behind,
+            _ if self.may_cache(now) && self.hand_over.allows_grants() => Duty::Serving,
+            _ => Duty::Starting,
+        }
+    }
+
+    /// Whether a block whose published version is `version` can be read now.
+    pub fn may_show(&self, now: Time, version: Version) -> bool {
+        self.is_leased(now) && (self.phase == Phase::Open || Some(version) <= self.committed())
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
+        // A node never asks for a block whose grant it still uses. But a check may cross a grant.
+        let is_holder = |it: &Holding| it.node == caller.sender.node;
+        let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
+        let is_settle = matches!(request.action, Action::Settle);
+        if !is_check && !is_settle && self.holdings.get(caller.addr).is_some_and(is_holder) {
+            self.release(cx, caller.addr);
+        }
+        self.admit(cx, caller, request, None);
+    }
+
+    /// `held` is the arrival of a write that was held, and whose turn has come.
+    fn admit(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        request: Request<'_>,
+        held: Option<LogicalTime>,
+    ) {
+        if let Phase::Behind(_) = self.phase {
+            return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
+        }
+        if !self.may_answer(cx.now, caller.sender) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
+        match (request.action, refusal) {
+            // Not even a receipt answers a write that has to wait.
+            (_, Some(Reply::Busy)) => cx.turn_away(caller, Reply::Busy),
+            (Action::Write(write), refusal) => {
+                self.write(cx, caller, (&request, write), held, refusal)
+            }
+            (_, Some(refusal)) => cx.reply(caller, None, refusal),
+            (Action::Settle, None) => self.settle(cx, caller),
+            (Action::Read | Action::Scan | Action::Claim, None)
+                if self.awaits_old_write(caller) =>
+            {
+                cx.turn_away(caller, Reply::Busy);
+            }
+            (Action::Read, None) => self.read(cx, caller, true),
+            (Action::Scan, None) => self.read(cx, caller, false),
+            (Action::Check, None) => reads::check(cx, caller),
+            (Action::Claim, None) => self.claim(cx, caller),
+            (Action::Reclaim { version, checksum }, None) => {
+                self.reclaim(cx, caller, version, checksum)
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx<'_>) {
+        self.lease_itself(cx);
+        self.expire_sessions(cx);
+        self.expire_challenges(cx);
+        self.note_ended_writes(cx);
+        self.holdings.sweep();
+        self.tend_witnesses(cx);
+        self.log.examine_again();
+        self.commit_durable(cx);
+        self.pump_resyncs(cx);
+        self.pump_check(cx);
+        self.scrub(cx);
+        self.send_warm_list(cx);
+        if self.may_cache(cx.now) {
+            self.warm_up(cx);
+            cx.resume(self.shard);
+        }
+    }
+
+    /// Keeps the mirror's flash cache as warm as this server's, ready for a takeover.
+    pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[BlockAddr]) {
+        let own = favoured.iter().filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let addrs: Vec<_> = own.copied().collect();
+        if !addrs.is_empty() && self.has_mirror(cx) {
+            self.tell(cx, self.partner, ToMirror::Favour(addrs));
+        }
+    }
+
+    /// Takes whatever step is due, and says what to ask of the coordinators.
+    pub fn review(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        stances: &Stances,
+        witnesses: &mut Witnesses,
+    ) -> Option<Change> {
+        let earlier_terms = entry.loss_accepted_below..self.start;
+        if let Some(seen) = witnesses.seen_past(self.inherited, earlier_terms) {
+            self.phase = Phase::Behind(seen);
+        }
+        self.check_not_set_back(witnesses.seen_by(self.term).max(entry.floor));
+        self.resend(cx);
+        if self.phase != Phase::Fenced {
+            witnesses.dismiss(self.term);
+        } else if self.legacy.is_fenced(cx.now, cx.host.settings.fence, self.term, witnesses) {
+            let mark = self.mark();
+            self.phase = Phase::Marking(cx.stage(self.shard, &mark));
+            self.append(cx, self.inherited, mark);
+        }
+        self.review_hand_over(cx, entry);
+        self.invite_followers(cx, entry, stances);
+        self.review_followers(cx)
+            .or_else(|| self.report_check(cx))
+            .or_else(|| self.report_absence(cx, entry))
+            .or_else(|| self.report_floor(cx, entry))
+    }
+
+    /// Ends the term. Returns what this server would have to wait out if it led again.
+    pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> Legacy {
+        let mut legacy = Legacy::unknown(cx.now, self.committed());
+        if self.hand_over.has_yielded() {
+            legacy.note_yield(self.log.committed());
+        }
+        self.set_lease(cx, Time::ZERO);
+        if Guard::DeposedEmptiesRam.holds() {
+            let token = cx.host.next_token();
+            cx.host.ram.void_shard(self.shard, token);
+        }
+        let mut callers: Vec<_> = self.transits.readers().collect();
+        callers.extend(self.held.all().map(|(caller, _)| caller).chain(self.settles.callers()));
+        for write in self.log.into_pending() {
+            // A resync undoes it, unless the new primary holds it too.
+            cx.publish(write.ticket, write.caller.addr);
+            callers.push(write.caller);
+            callers.extend(write.conflicts);
+        }
+        for caller in callers {
+            cx.reply(caller, None, Reply::NotPrimary(*entry));
+        }
+        legacy
+    }
+
+    /// The record that starts the term.
+    fn mark(&self) -> Record<'static> {
+        Record::Mark { position: self.start, term: self.term, complete: true, receipts: None }
+    }
+
+    /// A position up to which every write has committed.
+    fn committed(&self) -> Option<Version> {
+        match self.phase {
+            Phase::Open => Some(self.log.committed()),
+            Phase::Fenced | Phase::Marking(_) => self.legacy.committed,
+            Phase::Behind(_) => None,
+        }
+    }
+
+    /// Whether it may make a cached copy.
+    fn may_cache(&self, now: Time) -> bool {
+        let has_expired = self.legacy.has_expired(now) || !Guard::CachesAfterTimedFence.holds();
+        self.phase == Phase::Open && has_expired && self.is_leased(now)
+    }
+
+    fn lease_key(&self) -> LeaseKey {
+        LeaseKey { shard: self.shard, epoch: self.term.0 as u32 }
+    }
+}
+
+/// What to answer if the request's block is in no volume.
+fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
+    let volumes = &cx.host.volumes;
+    // A shrink discards the blocks that it has cut off.
+    let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
+    let may_pass_end = is_discard || matches!(request.action, Action::Settle);
+    let failure = match volumes.by_id.get(&request.addr.volume()) {
+        Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
+        Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
+        None => Failure::UnknownVolume,
+    };
+    let is_behind = volumes.revision < request.volumes_revision;
+    Some(if is_behind { Reply::Busy } else { Reply::Failed(failure) })
+}

@@ -1,0 +1,128 @@
+//! Orders writes: each gets a version once, and goes to both disks and the holder at the same time.
+
+use onecopy_wire::receipts::{Attempt, Fingerprint, WriteId};
+use onecopy_wire::session::{Demand, Failure, Reply, Request, Write};
+use onecopy_wire::{BlockAddr, LogicalTime, Version};
+
+use super::log::Pending;
+use super::{Phase, Primary};
+use crate::disk::Ticket;
+use crate::host::Cx;
+use crate::nodes::Caller;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions;
+
+fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
+    let Write { number, confirmed_below, content, if_version, .. } = *write;
+    let moment = if Guard::ReceiptNamesMoment.holds() { write.moment } else { 0 };
+    let fingerprint = match Guard::ReceiptNamesWrite.holds() {
+        true => Fingerprint::of(caller.addr, content.map(|it| it.checksum), if_version, moment),
+        false => Fingerprint::default(),
+    };
+    WriteId { node: caller.sender.node, number, confirmed_below, fingerprint }
+}
+
+impl Primary {
+    /// `refusal` is the answer if the block is in no volume.
+    pub(super) fn write(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        (request, write): (&Request<'_>, Write<'_>),
+        held: Option<LogicalTime>,
+        refusal: Option<Reply<'static>>,
+    ) {
+        if self.phase != Phase::Open || !self.hand_over.allows_writes() || cx.host.is_fileless {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let id = id_of(caller, &write);
+        let reply = match self.earlier_attempt(cx, id, write.retry_after) {
+            Attempt::None => refusal.or_else(|| {
+                let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
+                self.order(cx, caller, (id, arrival), write)
+            }),
+            Attempt::Unknown => Some(Reply::Failed(Failure::OutcomeUnknown)),
+            Attempt::Ordered(version) => match self.log.get_mut(version) {
+                Some(pending) if pending.caller.addr == caller.addr => {
+                    pending.caller = caller;
+                    None
+                }
+                _ => Some(Reply::Written(version)),
+            },
+        };
+        if let Some(reply) = reply {
+            cx.host.counters.busy += u64::from(reply == Reply::Busy);
+            cx.reply(caller, None, reply);
+        }
+    }
+
+    /// A first attempt has none, even if a restored node has made the very same write before.
+    fn earlier_attempt(&self, cx: &Cx<'_>, id: WriteId, retry_after: Option<Version>) -> Attempt {
+        let after = retry_after.or((!Guard::OnlyRetryHasReceipt.holds()).then_some(self.start));
+        match after.filter(|_| Guard::RetryAppliesOnce.holds()) {
+            Some(after) => cx.disk.state(self.shard).receipts.find(id, after),
+            None => Attempt::None,
+        }
+    }
+
+    /// Returns the reply, unless that must wait for a commit.
+    fn order(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        (id, arrival): (WriteId, LogicalTime),
+        write: Write<'_>,
+    ) -> Option<Reply<'static>> {
+        let addr = caller.addr;
+        let last = self.last_version(cx, addr);
+        if write.if_version.is_some_and(|expected| expected != last) {
+            let Some(winner) = self.log.get_mut(last) else { return Some(Reply::Conflict(last)) };
+            winner.conflicts.retain(|other| other.sender.node != caller.sender.node);
+            winner.conflicts.push(caller);
+            return None;
+        }
+        match write.content {
+            // Trimming a thin volume must not fill it with tombstones.
+            None if last == Version::ZERO => return Some(Reply::Written(last)),
+            _ if self.log.next_version() > versions::LAST => {
+                return Some(Reply::Failed(Failure::OutOfVersions));
+            }
+            Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
+            Some(it) if !it.is_intact() => return Some(Reply::Failed(Failure::DamagedInTransit)),
+            Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
+            _ if self.log.is_full() => return Some(Reply::Busy),
+            _ => {}
+        }
+        let mut pending = Pending {
+            version: self.log.next_version(),
+            id,
+            arrival,
+            ticket: Ticket::default(),
+            block: write.content.map(|content| (content.checksum, Box::new(*content.bytes.0))),
+            placement: write.placement,
+            caller,
+            conflicts: Vec::new(),
+        };
+        self.append(cx, pending.after(), pending.record());
+        pending.ticket = cx.stage(self.shard, &pending.record());
+        self.transits.begin(addr).writes.push(pending.version);
+        self.log.push(pending);
+        self.recall(cx, addr, Demand::Drop);
+        None
+    }
+
+    /// That of the block's last ordered write, committed or not.
+    pub(super) fn last_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
+        let uncommitted = self.transits.writes(addr).last().copied();
+        uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr))
+    }
+
+    /// Whether an uncommitted write is to one of the chosen blocks.
+    pub fn is_writing(&self, chosen: impl Fn(BlockAddr) -> bool) -> bool {
+        self.log.pending().any(|write| chosen(write.caller.addr))
+    }
+
+    fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
+        cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx))
+    }
+}

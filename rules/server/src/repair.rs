@@ -1,0 +1,270 @@
+//! Gets back the blocks that this disk owes, from whichever other server has them.
+//!
+//! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
+//! are only the searches under way. A version names its bytes, so any copy of it will do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{PeerMessage, Record, Supply};
+use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
+use smallvec::SmallVec;
+
+use crate::device::{Load, Purpose};
+use crate::disk::{Flaw, Loaded};
+use crate::host::Cx;
+use onecopy_protocol::guard::Guard;
+
+/// How often one search asks the others and reads its own disk again.
+const ROUNDS: u8 = 3;
+/// How long a round waits for an answer. A later one is still stored.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Past this many searches, a failed load stays failed.
+const MAX_SEARCHES: usize = 1024;
+/// Past this many, the walk through the owed blocks waits.
+const WALK_BELOW: usize = 8;
+/// The pause between two walks doubles between these.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A long list may pause for this much longer a block, so that lost ones are no lasting load.
+const PAUSE_PER_BLOCK: Duration = Duration::from_millis(10);
+
+/// A block at one version.
+pub(crate) type Wanted = (BlockAddr, Version);
+
+/// Why a load ended without bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shortfall {
+    /// Nobody who is in reach or in sync can read it.
+    NoCopy,
+    /// Somebody has yet to say.
+    NoAnswer,
+}
+
+/// A load's bytes, or none for zeros.
+pub(crate) type Bytes<'a> = Result<Option<Content<'a>>, Shortfall>;
+
+/// Loads that had failed, and how the search for their block ended.
+pub(crate) type Ended<'a> = (SmallVec<[Load; 1]>, Bytes<'a>);
+
+#[derive(Default)]
+struct Search {
+    loads: SmallVec<[Load; 1]>,
+    /// Of this disk's bytes, if they were read and only a CRC vouches for them.
+    unconfirmed: Option<Checksum>,
+    rounds: u8,
+    /// Those who have yet to answer in this round.
+    asked: SmallVec<[ServerId; 4]>,
+    /// Those who have said that they cannot supply it.
+    refused: SmallVec<[ServerId; 4]>,
+    /// `None` while its own disk is being read.
+    deadline: Option<Time>,
+}
+
+/// One shard's repairs.
+#[derive(Default)]
+pub(crate) struct Repairs {
+    searches: BTreeMap<Wanted, Search>,
+    /// The last block that the walk through the owed ones has reached.
+    walked: Option<BlockAddr>,
+    next_walk: Time,
+    pause: Duration,
+}
+
+impl Repairs {
+    /// More is owed, or somebody new can be asked.
+    pub fn hurry(&mut self) {
+        (self.next_walk, self.pause) = (Time::ZERO, Duration::ZERO);
+    }
+
+    /// Keeps a load that failed, or found `unconfirmed` bytes, until a search has ended. Says whether
+    /// there was room.
+    pub fn take_over(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        load: Load,
+        unconfirmed: Option<Checksum>,
+    ) -> bool {
+        let has_room = self.searches.len() < MAX_SEARCHES;
+        if has_room {
+            let search = self.search(cx, entry, (load.addr, load.version));
+            search.loads.push(load);
+            search.unconfirmed = unconfirmed.or(search.unconfirmed);
+        }
+        has_room
+    }
+
+    /// Starts searches for the next owed blocks.
+    pub fn walk(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        while cx.now >= self.next_walk
+            && self.searches.len() < WALK_BELOW
+            && cx.disk.damage(entry.shard).owed > 0
+            && cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            && Guard::OwedIsAskedAgain.holds()
+        {
+            self.walked = cx.disk.owed(entry.shard, self.walked, 1).pop();
+            if let Some(addr) = self.walked {
+                cx.host.resync_budget.spend(1.0);
+                self.search(cx, entry, (addr, cx.disk.version(entry.shard, addr)));
+            } else {
+                let owed = cx.disk.damage(entry.shard).owed.try_into().unwrap_or(u32::MAX);
+                let longest = LONGEST_PAUSE + PAUSE_PER_BLOCK * owed;
+                self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, longest);
+                self.next_walk = cx.now + self.pause;
+            }
+        }
+    }
+
+    /// Goes on without the answers that are overdue.
+    pub fn expire(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        for (&wanted, search) in &mut self.searches {
+            if search.deadline.is_some_and(|deadline| deadline <= cx.now) {
+                search.read_again(cx, entry, wanted);
+            }
+        }
+    }
+
+    /// Takes in an answer. `is_current`: the block is at that version, with no write under way.
+    pub fn on_supply<'a>(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        (sender, supply): (ServerId, Supply<'a>),
+        wanted: Wanted,
+        is_current: bool,
+    ) -> Option<Ended<'a>> {
+        let (addr, version) = wanted;
+        if self.is_contradicted(cx, entry, wanted, supply) {
+            if !is_current {
+                return Some((self.searches.remove(&wanted)?.loads, Err(Shortfall::NoAnswer)));
+            }
+            cx.dispute(entry.shard, addr);
+        }
+        let condition = cx.disk.condition(entry.shard, addr);
+        let bytes = match supply {
+            Supply::Confirmed(content) => Some(content),
+            Supply::Unconfirmed(_) if condition.is_disputed() => {
+                cx.tell_partner(sender, &PeerMessage::Supply(addr, version, Supply::Disputed));
+                None
+            }
+            Supply::Unconfirmed(content) => Some(Some(content)),
+            Supply::Disputed | Supply::Nothing => None,
+        };
+        if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
+            let is_owed =
+                is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
+            if is_owed && cx.disk.has_room() {
+                tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block");
+                cx.apply(entry.shard, &Record::Copy { addr, version, content });
+                cx.host.counters.repairs += 1;
+            }
+            return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
+        }
+        let search = self.searches.get_mut(&wanted)?;
+        search.asked.retain(|it| *it != sender);
+        // Bytes that were damaged on their way are no refusal.
+        if bytes.is_none() && !search.refused.contains(&sender) {
+            search.refused.push(sender);
+        }
+        if search.asked.is_empty() && search.deadline.is_some() {
+            search.read_again(cx, entry, wanted);
+        }
+        None
+    }
+
+    /// Takes in the read of its own disk that ends a round.
+    pub fn on_read_again<'a>(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        wanted: Wanted,
+        loaded: Loaded<'a>,
+        is_current: bool,
+    ) -> Option<Ended<'a>> {
+        let search = self.searches.get_mut(&wanted).filter(|it| it.deadline.is_none())?;
+        let bytes = match loaded.content() {
+            // The read was of a later version.
+            _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(Shortfall::NoAnswer),
+            Some(content) => Ok(content),
+            None if search.rounds < ROUNDS => {
+                search.ask(cx, entry, wanted);
+                return None;
+            }
+            None => Err(search.give_up(cx, entry, wanted.0, is_current)),
+        };
+        Some((self.searches.remove(&wanted)?.loads, bytes))
+    }
+
+    /// Whether this disk's copy is unconfirmed, and the answer shows that another differs from it.
+    fn is_contradicted(
+        &self,
+        cx: &Cx<'_>,
+        entry: &ShardEntry,
+        wanted: Wanted,
+        supply: Supply<'_>,
+    ) -> bool {
+        let own = self.searches.get(&wanted).and_then(|search| search.unconfirmed);
+        let differs = match supply {
+            Supply::Confirmed(Some(theirs)) | Supply::Unconfirmed(theirs) => {
+                own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
+            }
+            Supply::Disputed => true,
+            Supply::Confirmed(None) | Supply::Nothing => false,
+        };
+        let condition = cx.disk.condition(entry.shard, wanted.0);
+        differs && condition.is_unconfirmed && !condition.is_disputed()
+    }
+
+    fn search(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) -> &mut Search {
+        self.searches.entry(wanted).or_insert_with(|| {
+            let mut search = Search::default();
+            search.ask(cx, entry, wanted);
+            search
+        })
+    }
+}
+
+impl Search {
+    fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) {
+        let sources = entry.sources_of(cx.host.me.server);
+        self.asked = sources.filter(|&id| cx.host.live_partner(id).is_some()).collect();
+        (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + PATIENCE));
+        for &source in &self.asked {
+            cx.tell_partner(source, &PeerMessage::Want(wanted.0, wanted.1));
+        }
+        if self.asked.is_empty() {
+            self.read_again(cx, entry, wanted);
+        }
+    }
+
+    fn read_again(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) {
+        self.deadline = None;
+        cx.load(entry.shard, Load { addr, version, term: entry.term, purpose: Purpose::Retry });
+    }
+
+    fn give_up(
+        &self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        addr: BlockAddr,
+        is_current: bool,
+    ) -> Shortfall {
+        let host = &*cx.host;
+        let silent = || entry.sources_of(host.me.server).filter(|id| !self.refused.contains(id));
+        let is_lost = silent().all(|id| host.has_stayed_away(id, cx.now));
+        let may_answer =
+            silent().any(|id| entry.has_in_sync(id) || host.live_partner(id).is_some());
+        if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
+            && is_current
+            && is_lost != flaw.is_lost
+        {
+            if is_lost {
+                tracing::warn!(block = ?addr, "no server can read a block");
+            }
+            cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
+        }
+        if may_answer { Shortfall::NoAnswer } else { Shortfall::NoCopy }
+    }
+}

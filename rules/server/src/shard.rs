@@ -1,0 +1,271 @@
+//! One shard on one server: its role, and how that follows the map.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_wire::peer::{ShardBeat, Stance, ToMirror};
+use onecopy_wire::session::{Failure, Reply, Request};
+use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
+
+use crate::candidate::Candidate;
+use crate::cursor::Cursor;
+use crate::fence::{Legacy, Witnesses};
+use crate::host::Cx;
+use crate::mirror::Mirror;
+use crate::nodes::Caller;
+use crate::primary::Primary;
+use crate::repair::Repairs;
+use onecopy_protocol::known_map::merge_entry;
+
+/// How soon a proposal that had no effect is made again.
+const PROPOSAL_GAP: Duration = Duration::from_millis(200);
+
+pub(crate) enum Role {
+    Outside(Candidate),
+    /// In sync, or on its way there.
+    Mirror(Mirror),
+    Primary(Box<Primary>),
+}
+
+/// What each peer last said on the present link, knowing the present entry.
+pub(crate) type Stances = BTreeMap<ServerId, Stance>;
+
+pub(crate) struct Shard {
+    pub entry: ShardEntry,
+    pub role: Role,
+    pub repairs: Repairs,
+    /// How far the disk has been read again, if that has not ended for this shard.
+    pub unread: Option<Cursor>,
+    me: ServerId,
+    stances: Stances,
+    witnesses: Witnesses,
+    /// This process has been in sync with a partner, so its disk is no longer in doubt.
+    pub was_paired: bool,
+    /// When the members were last proposed, at the present revision.
+    proposed: Option<Time>,
+}
+
+impl Shard {
+    pub fn new(me: ServerId, entry: ShardEntry) -> Self {
+        Self {
+            entry,
+            role: Role::Outside(Candidate::default()),
+            repairs: Repairs::default(),
+            unread: None,
+            me,
+            stances: Stances::new(),
+            witnesses: Witnesses::default(),
+            was_paired: false,
+            proposed: None,
+        }
+    }
+
+    pub fn partner(&self) -> ServerId {
+        self.entry.partner_of(self.me)
+    }
+
+    pub fn is_shared_with(&self, server: ServerId) -> bool {
+        self.entry.peers_of(self.me).any(|peer| peer == server)
+    }
+
+    pub fn primary(&self) -> Option<&Primary> {
+        if let Role::Primary(primary) = &self.role { Some(primary) } else { None }
+    }
+
+    pub fn primary_mut(&mut self) -> Option<&mut Primary> {
+        if let Role::Primary(primary) = &mut self.role { Some(primary) } else { None }
+    }
+
+    /// The primary, if `follower` takes its writes in `term`.
+    pub fn led(&mut self, follower: Member, term: Term) -> Option<&mut Primary> {
+        let is_current = self.entry.term == term;
+        self.primary_mut().filter(|primary| is_current && primary.is_followed_by(follower))
+    }
+
+    pub fn stance(&self, cx: &Cx<'_>) -> Stance {
+        match &self.role {
+            Role::Primary(primary) => primary.stance(),
+            Role::Mirror(_) => Stance::Following,
+            Role::Outside(_) => {
+                Stance::Outside { position: cx.disk.state(self.entry.shard).complete_position() }
+            }
+        }
+    }
+
+    /// Whether a live primary has yet to bring this server in sync.
+    pub fn is_catching_up(&self, cx: &Cx<'_>) -> bool {
+        self.entry.home.contains(&self.me)
+            && !self.entry.in_sync().any(|member| member == cx.host.me)
+            && self.entry.primary.is_some_and(|it| cx.host.live_partner(self.partner()) == Some(it))
+    }
+
+    /// Takes in an entry, and changes role if it says so.
+    pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
+        let Some(old) = merge_entry(&mut self.entry, heard) else {
+            if let Role::Primary(primary) = &mut self.role {
+                primary.on_witnessed(cx, None, self.entry.floor);
+            }
+            return;
+        };
+        let (entry, me) = (self.entry, Some(cx.host.me));
+        (self.proposed, self.stances) = (None, Stances::new());
+        self.repairs.hurry();
+        if entry.involves(self.me) {
+            cx.meet_peers(&entry);
+        }
+        if !self.was_paired && entry.mirror.is_some() && entry.in_sync().any(|it| Some(it) == me) {
+            self.was_paired = true;
+            self.witnesses.forget_versions();
+        }
+        let is_planned = cx.host.partners[&old.partner_of(self.me)].is_leaving();
+        if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() && !is_planned {
+            cx.host.counters.failovers += u64::from(old.in_sync().any(|it| Some(it) == me));
+        }
+        let [primary, mirror] = [entry.primary, entry.mirror].map(|it| Some(it?.server.0));
+        tracing::info!(shard = entry.shard.0, term = entry.term.0, primary, mirror, "new members");
+        match &mut self.role {
+            Role::Primary(primary) if entry.term == old.term => primary.on_entry(cx, &entry),
+            Role::Mirror(mirror) if entry.term == old.term && entry.mirror == me => {
+                mirror.join(cx.now);
+            }
+            _ => self.change_role(cx, &old),
+        }
+        cx.resume(entry.shard);
+    }
+
+    fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
+        let (entry, me) = (&self.entry, Some(cx.host.me));
+        let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
+        let (legacy, warm) = match old_role {
+            Role::Mirror(mirror) if old.mirror == me => mirror.into_legacy(),
+            Role::Primary(primary) => (primary.step_down(cx, entry), Vec::new()),
+            // The first primary of a shard has nobody to wait out.
+            _ if entry.term == Term(1) && entry.primary == me => (Legacy::default(), Vec::new()),
+            _ => (Legacy::unknown(cx.now, None), Vec::new()),
+        };
+        if entry.primary == me {
+            self.role = Role::Primary(Box::new(Primary::new(cx, entry, legacy, warm)));
+        } else if entry.mirror == me {
+            self.role = Role::Mirror(Mirror::new(entry, self.partner(), legacy));
+        }
+    }
+
+    /// Takes whatever step is due, and says what to ask of the coordinators.
+    pub fn review(&mut self, cx: &mut Cx<'_>) -> Option<Proposal> {
+        if cx.host.device.is_hung {
+            return None;
+        }
+        let (entry, stance) = (&self.entry, self.stances.get(&self.partner()).copied());
+        let change = match &mut self.role {
+            Role::Outside(candidate) => candidate.review(cx, entry, stance, &self.witnesses),
+            Role::Mirror(mirror) => {
+                mirror.close_gap(cx);
+                mirror.review(cx, entry, stance)
+            }
+            Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
+        }?;
+        if !cx.may_propose(&self.entry, change) {
+            return None;
+        }
+        // A primary paces its own reports, which must not hold up a failover.
+        if self.primary().is_none() || matches!(change, Change::Members { .. }) {
+            if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
+                return None;
+            }
+            self.proposed = Some(cx.now);
+        }
+        Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
+        match &mut self.role {
+            Role::Primary(primary) if request.term == self.entry.term => {
+                primary.on_request(cx, caller, request);
+            }
+            Role::Outside(candidate) if candidate.is_behind => {
+                cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
+            }
+            _ => cx.turn_away(caller, Reply::NotPrimary(self.entry)),
+        }
+    }
+
+    pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
+        self.witnesses.note(node, term, seen);
+        cx.host.review_due = true;
+    }
+
+    /// A partner has heard that this server's disk holds `position`, perhaps from an earlier run.
+    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, partner: ServerId, position: Version) {
+        self.witnesses.note_seen(position);
+        if let Some(primary) = self.primary_mut() {
+            primary.on_witnessed(cx, Some(partner), position);
+        }
+        cx.host.review_due |= !self.was_paired;
+    }
+
+    /// Says whether the sender gets a lease.
+    pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
+        if beat.entry.revision == self.entry.revision {
+            self.stances.insert(sender.server, beat.stance);
+        }
+        match &mut self.role {
+            Role::Mirror(mirror)
+                if self.entry.primary == Some(sender) && self.entry.term == beat.entry.term =>
+            {
+                mirror.on_stance(cx, beat.stance)
+            }
+            Role::Primary(primary) if self.entry.mirror == Some(sender) => {
+                primary.on_mirror_damage(beat.damage);
+                false
+            }
+            _ => false,
+        }
+    }
+
+    pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
+        self.stances.remove(&peer);
+        match &mut self.role {
+            Role::Primary(primary) => primary.on_link_changed(cx, peer),
+            Role::Mirror(mirror) => mirror.report_position(cx),
+            Role::Outside(_) => {}
+        }
+    }
+
+    pub fn on_primary_message(
+        &mut self,
+        cx: &mut Cx<'_>,
+        sender: Member,
+        term: Term,
+        message: ToMirror<'_>,
+    ) {
+        if let ToMirror::SyncBegin { entry, .. } = message
+            && entry.shard == self.entry.shard
+        {
+            if entry.revision != self.entry.revision
+                || entry.primary != Some(sender)
+                || entry.has_in_sync(self.me)
+                || cx.disk.state(entry.shard).is_ahead_of(&entry)
+            {
+                return;
+            }
+            self.role = Role::Mirror(Mirror::new(&entry, sender.server, Legacy::default()));
+        }
+        if let Role::Mirror(mirror) = &mut self.role
+            && (self.entry.primary, self.entry.term) == (Some(sender), term)
+        {
+            if let ToMirror::SyncHole(..) = message {
+                self.repairs.hurry();
+            }
+            mirror.on_message(cx, message);
+        }
+    }
+
+    pub fn on_durable(&mut self, cx: &mut Cx<'_>) {
+        match &mut self.role {
+            Role::Primary(primary) => primary.commit_durable(cx),
+            Role::Mirror(mirror) => mirror.on_durable(cx),
+            Role::Outside(candidate) => cx.host.review_due |= candidate.is_marking(),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The shards that a server stores, and how that set follows the map.
+
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
+use rustc_hash::FxHashMap;
+
+use crate::host::Cx;
+use crate::leftovers::Leftovers;
+use crate::primary::Primary;
+use crate::shard::Shard;
+use onecopy_protocol::known_map::merge_entry;
+
+pub(crate) struct Shards {
+    pub by_id: FxHashMap<ShardId, Shard>,
+    /// Indexed by shard id. Current only for the shards that are stored elsewhere.
+    entries: Vec<ShardEntry>,
+    pub leftovers: Leftovers,
+}
+
+impl Shards {
+    pub fn new(cx: &mut Cx<'_>, map: &ClusterMap) -> Self {
+        let (by_id, leftovers) = Default::default();
+        let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
+        for entry in &map.shards {
+            if entry.involves(cx.host.me.server) {
+                shards.take_up(cx, entry);
+            } else if map.servers.revision > 0 {
+                // A map in which nothing ever moved may be that of coordinators who lost theirs.
+                shards.leftovers.note(cx, entry);
+            }
+        }
+        shards
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.by_id.values_mut()
+    }
+
+    pub fn shared_with(&mut self, partner: ServerId) -> impl Iterator<Item = &mut Shard> {
+        self.all().filter(move |shard| shard.is_shared_with(partner))
+    }
+
+    /// Whether some shard needs a link between `me` and `other`.
+    pub fn needs_link(&self, me: ServerId, other: ServerId) -> bool {
+        let mut entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
+        entries.any(|entry| entry.links_of(me).any(|id| id == other))
+    }
+
+    pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
+        self.all().filter_map(Shard::primary_mut)
+    }
+
+    pub fn id_of(&self, addr: BlockAddr) -> ShardId {
+        addr.shard(self.entries.len())
+    }
+
+    pub fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
+        self.by_id.get_mut(&self.id_of(addr))
+    }
+
+    pub fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
+        self.of(addr)?.primary_mut()
+    }
+
+    /// What was last heard of a shard that is stored elsewhere.
+    pub fn elsewhere(&self, addr: BlockAddr) -> ShardEntry {
+        self.entries[self.id_of(addr).0 as usize]
+    }
+
+    pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
+        let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
+        if let Some(shard) = self.by_id.get_mut(&heard.shard) {
+            shard.adopt(cx, heard);
+            *known = shard.entry;
+            if !known.involves(cx.host.me.server) {
+                self.by_id.remove(&heard.shard);
+                self.leftovers.note(cx, known);
+            }
+        } else if let Some(old) = merge_entry(known, heard) {
+            if heard.involves(cx.host.me.server) {
+                self.take_up(cx, &heard);
+            } else if !(old.former.is_empty() && heard.former.is_empty()) {
+                self.leftovers.note(cx, &heard);
+            }
+        }
+    }
+
+    fn take_up(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        cx.meet_peers(entry);
+        self.leftovers.spare(entry.shard);
+        self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));
+    }
+}
