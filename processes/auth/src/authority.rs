@@ -12,7 +12,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ED25519, date_time_ymd,
 };
 
-use crate::credential::read_private;
+use crate::credential::{read_private, write_private};
 use crate::pass::CLAIMS_OID;
 use crate::register::Register;
 use crate::{CredentialError, Holder, Pass, tls};
@@ -133,10 +133,4 @@ fn params(name: &str, host_names: impl IntoIterator<Item = String>) -> Certifica
     params.distinguished_name.push(DnType::CommonName, name);
     (params.not_before, params.not_after) = (date_time_ymd(1970, 1, 1), date_time_ymd(9999, 1, 1));
     params
-}
-
-/// Replaces a file in one step. At no moment can another user read it.
-pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
-    durable::replace(path, text.as_bytes(), 0o600)
-        .map_err(|cause| CredentialError::Write { path: path.into(), cause })
 }

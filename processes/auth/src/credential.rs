@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, thread};
 
+use onecopy_os::durable;
 use onecopy_os::sync::RwLock;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::{ClusterId, Serial};
@@ -189,4 +190,10 @@ pub(crate) fn read_private(path: &Path) -> Result<Vec<u8>, CredentialError> {
         0 => Ok(text),
         _ => Err(CredentialError::Exposed(path.into())),
     }
+}
+
+/// Replaces a file in one step. At no moment can another user read it.
+pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialError> {
+    durable::replace(path, text.as_bytes(), 0o600)
+        .map_err(|cause| CredentialError::Write { path: path.into(), cause })
 }

@@ -1,10 +1,11 @@
 //! Who is at the other end of a connection.
 //!
-//! A cluster's [`Authority`] issues a [`Credential`] to each process. Every connection opens with a
+//! A cluster's authority issues a [`Credential`] to each process. Every connection opens with a
 //! TLS 1.3 handshake in which both ends show theirs, and a [`Channel`] passes on no byte, in either
 //! direction, before the other end has proved its [`Pass`]. Encryption stops after the handshake
 //! only if both ends allow that. What a holder may do is for servers and coordinators to enforce.
 
+#[cfg(feature = "authority")]
 mod authority;
 mod calendar;
 mod channel;
@@ -12,11 +13,13 @@ mod credential;
 mod error;
 mod pass;
 mod provider;
+#[cfg(feature = "authority")]
 mod register;
 mod stream;
 mod tls;
 mod token;
 
+#[cfg(feature = "authority")]
 pub use authority::Authority;
 pub use channel::{Channel, MAX_RECORD};
 pub use credential::{Credential, Encryption};

@@ -127,6 +127,7 @@ pub struct Pass {
 }
 
 impl Pass {
+    #[cfg(feature = "authority")]
     pub(crate) fn new(cluster: ClusterId, holder: Holder, valid_for: Option<Duration>) -> Self {
         let expires = valid_for.map(|life| calendar::now().saturating_add(life).as_secs());
         Self { cluster, serial: Serial(onecopy_os::random::number()), holder, expires }

@@ -8,7 +8,7 @@ use std::{fs, io};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::authority::write_private;
+use crate::credential::write_private;
 use crate::{CredentialError, Pass};
 
 const FILE: &str = "issued.crt";

@@ -7,7 +7,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::CredentialError;
-use crate::authority::write_private;
+use crate::credential::write_private;
 
 /// The SHA-256 of a token, as `sha256sum` prints it for the token's file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,9 @@
 use std::env;
 use std::path::{Path, PathBuf};
 
-use onecopy_auth::{Authority, Credential, CredentialError, Holder, TokenDigest};
+#[cfg(feature = "authority")]
+use onecopy_auth::Authority;
+use onecopy_auth::{Credential, CredentialError, Holder, TokenDigest};
 
 use crate::{ClusterFile, Role};
 
@@ -24,6 +26,7 @@ impl From<Role> for Holder {
 impl ClusterFile {
     /// Makes the directory of credentials, which must not exist, with a new authority and a
     /// credential for each process and for an administrator.
+    #[cfg(feature = "authority")]
     pub fn create_credentials(&self) -> Result<(), CredentialError> {
         let holders = self.roles().map(Holder::from).chain([Holder::first_admin()]);
         Authority::create_with(&self.credentials, self.id, holders).map(drop)
@@ -37,6 +40,7 @@ impl ClusterFile {
     }
 
     /// The authority, on the machine that has its key.
+    #[cfg(feature = "authority")]
     pub fn authority(&self) -> Result<Authority, CredentialError> {
         Authority::open(&self.credentials, self.id)
     }
