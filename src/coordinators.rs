@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use onecopy_auth::Holder;
-use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, Panel, replace_file};
+use onecopy_cluster::{Address, ClusterFile, Control, CoordinatorEntry, VoterSet, replace_file};
 use onecopy_inspect::name_some;
 use onecopy_os::durable;
 use serde_json::json;
@@ -50,13 +50,13 @@ pub fn drain(DrainOptions { ids }: DrainOptions, global: &Global) -> Result<()> 
 fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     let (path, file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, draft) = (Control::new(&file), path.with_added_extension("next"));
-    let old = control.panel()?;
+    let old = control.voter_set()?;
     for &id in drain.iter().filter(|id| !old.ids().contains(id)) {
         // An interrupted run may have drained it, and left it in the file.
         ensure!(file.coordinator(id).is_ok(), "there is no coordinator {id}; see `onecopy status`");
     }
     let kept = old.members.iter().filter(|it| !drain.contains(&it.id)).cloned();
-    let mut next = Panel { generation: old.generation + 1, members: kept.collect() };
+    let mut next = VoterSet { generation: old.generation + 1, members: kept.collect() };
     let is_new = |address: &&Address| next.members.iter().all(|it| it.address != **address);
     let drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
     let newcomers = newcomers(&file, &old, &drafted, add.iter().filter(is_new))?;
@@ -95,7 +95,7 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
 /// Each gets an id that no credential has named, unless an interrupted run has given it one.
 fn newcomers<'a>(
     file: &ClusterFile,
-    old: &Panel,
+    old: &VoterSet,
     drafted: &[CoordinatorEntry],
     addresses: impl Iterator<Item = &'a Address>,
 ) -> Result<Vec<CoordinatorEntry>> {

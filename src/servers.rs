@@ -67,15 +67,15 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
         file.servers.push(entry.clone());
         file.validate()?;
     }
-    let (seat, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
-    let authority = (seat.is_none() || !is_listed).then(|| file.authority()).transpose()?;
+    let (info, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
+    let authority = (info.is_none() || !is_listed).then(|| file.authority()).transpose()?;
     // The file comes last, so a server that only the map lists was left by an interrupted run.
     let is_in_map =
-        !is_listed && seat.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
+        !is_listed && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
     let added = (!is_in_map).then_some(&entry);
     let moving = control.change_servers(added, replaces.map(ServerId).as_slice())?;
     if let Some(authority) = authority
-        && (seat.is_none()
+        && (info.is_none()
             || !authority.issued()?.iter().any(|it| it.holder == Role::Server(id).into()))
     {
         authority.issue(Role::Server(id).into(), None)?;

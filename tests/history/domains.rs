@@ -51,8 +51,8 @@ fn a_new_address_is_reported_until_the_map_has_it() {
     expect_warning(&cluster, "file-differs", "server 1");
     cluster.onecopy("update-servers").ok();
     assert!(status(&file).warnings.is_empty());
-    let seats = Control::new(&file).map().unwrap().servers.by_id;
-    assert_eq!(seats[&ServerId(1)].address, file.servers[1].address.as_str());
+    let infos = Control::new(&file).map().unwrap().servers.by_id;
+    assert_eq!(infos[&ServerId(1)].address, file.servers[1].address.as_str());
     assert!(cluster.onecopy("update-servers").ok().contains("already"));
 }
 

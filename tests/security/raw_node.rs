@@ -3,7 +3,7 @@
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_wire::frame;
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::session::{Action, Failure, Grant, Reply, Request, ToNode, ToServer};
+use onecopy_wire::session::{Action, Failure, LeasedGrant, Reply, Request, ToNode, ToServer};
 use onecopy_wire::{BlockAddr, Time};
 
 use crate::common::eventually;
@@ -25,7 +25,7 @@ impl RawNode {
     }
 
     /// Repeats a request until it is answered, and gives the grant or the failure.
-    pub fn ask(&mut self, action: Action<'_>) -> Result<Option<Grant>, Failure> {
+    pub fn ask(&mut self, action: Action<'_>) -> Result<Option<LeasedGrant>, Failure> {
         let (addr, term) = (self.addr, self.map.locate(self.addr).term);
         let volumes_revision = self.map.volumes.revision;
         let request = Request { id: 1, addr, term, volumes_revision, generation: None, action };

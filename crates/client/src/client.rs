@@ -20,8 +20,8 @@ use onecopy_protocol::settings::Population;
 use onecopy_wire::NodeId;
 use onecopy_wire::map::ClusterMap;
 
-use crate::engine::{AnyFrames, Engine, Identity};
 use crate::hub::{Hub, background};
+use crate::runtime::{AnyFrames, Identity, Runtime};
 use crate::{Counters, Error, Options, Queue, Result};
 
 /// How many changes to the map may wait for the background thread.
@@ -41,7 +41,7 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub hub: Arc<Hub>,
     pub pool: Reader,
-    /// The hits that never reached the engine.
+    /// The hits that never reached the runtime.
     pub hits: Striped<AtomicU64>,
     pub shards: usize,
     id: NodeId,
@@ -82,8 +82,8 @@ impl Client {
         let copy_log = CopyLog::from_env(Owner::Node(id)).map_err(Error::system("log copies"))?;
         let label = options.label.clone();
         let identity = Identity { credential: credential.clone(), seed, label, copy_log };
-        let (engine, pool) = engine(file, options, identity, map, size_bell, frames)?;
-        let hub = Hub::new(engine, poller.waker(), options, poll);
+        let (runtime, pool) = runtime(file, options, identity, map, size_bell, frames)?;
+        let hub = Hub::new(runtime, poller.waker(), options, poll);
         let client = Shared {
             hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
             pool,
@@ -127,14 +127,14 @@ impl Client {
     /// What the node has done so far.
     pub fn counters(&self) -> Counters {
         let mut counters =
-            self.0.hub.with_own_engine(|engine| engine.counters()).unwrap_or_default();
+            self.0.hub.with_own_runtime(|runtime| runtime.counters()).unwrap_or_default();
         counters.local_hits += self.0.hits.iter().map(|hits| hits.load(Relaxed)).sum::<u64>();
         counters
     }
 
     /// How many blocks its cache holds.
     pub fn cached_blocks(&self) -> usize {
-        self.0.hub.with_own_engine(|engine| engine.cached_blocks()).unwrap_or(0)
+        self.0.hub.with_own_runtime(|runtime| runtime.cached_blocks()).unwrap_or(0)
     }
 
     /// Gives every cached block up and tells the servers, so that nobody waits for a lease. Calls
@@ -144,14 +144,14 @@ impl Client {
     }
 }
 
-fn engine(
+fn runtime(
     file: &ClusterFile,
     options: &Options,
     identity: Identity,
     map: ClusterMap,
     size_bell: SyncSender<()>,
     frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
-) -> Result<(Engine, Reader)> {
+) -> Result<(Runtime, Reader)> {
     let reserving = || Error::system("reserve memory for a cache of this size");
     let pool = Pool::new(options.frames(), map.shards.len()).map_err(reserving())?;
     let reader = pool.reader();
@@ -163,8 +163,8 @@ fn engine(
     };
     let file = &file.as_of(&map);
     let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
-    let engine = Engine::new(file, identity, node, options, size_bell);
-    Ok((engine.map_err(Error::system("make a poller"))?, reader))
+    let runtime = Runtime::new(file, identity, node, options, size_bell);
+    Ok((runtime.map_err(Error::system("make a poller"))?, reader))
 }
 
 impl Shared {

@@ -17,11 +17,10 @@
 //! - A hit takes no lock and makes no system call.
 //! - An operation runs to its end whether or not its caller still waits, so no grant is orphaned.
 //! - Some thread always answers recalls and renews leases, whatever the application is doing.
-//! - No code of the application (a waker, an iterator) runs under the engine's lock.
+//! - No code of the application (a waker, an iterator) runs under the runtime's lock.
 
 mod client;
 mod counters;
-mod engine;
 mod engine_mode;
 mod error;
 mod hub;
@@ -31,6 +30,7 @@ mod options;
 mod queue;
 mod recording;
 mod request;
+mod runtime;
 mod volume;
 
 pub use client::Client;

@@ -40,8 +40,8 @@ impl Client {
         find: impl Fn(&Volumes) -> Option<&map::Volume>,
     ) -> Result<Option<map::Volume>> {
         let hub = &self.0.hub;
-        let known = || hub.with_engine(|engine| find(engine.volumes()).cloned());
-        if hub.with_engine(|engine| engine.is_closed()) {
+        let known = || hub.with_runtime(|runtime| find(runtime.volumes()).cloned());
+        if hub.with_runtime(|runtime| runtime.is_closed()) {
             return Err(Error::Closed);
         }
         let began = clock::now();
@@ -51,8 +51,8 @@ impl Client {
             // They may only have been slow, and only they can say that there is no such volume.
             Err(_) => Some(self.0.control.volumes()?),
         };
-        hub.with_engine(|engine| {
-            engine.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
+        hub.with_runtime(|runtime| {
+            runtime.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
         });
         hub.send();
         Ok(known())
@@ -63,7 +63,7 @@ impl Client {
         let (hub, give_up) = (&self.0.hub, clock::now() + PRIMARIES_TIMEOUT);
         loop {
             let has_heard =
-                hub.with_engine(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));
+                hub.with_runtime(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));
             hub.send();
             if has_heard != Some(false) || clock::now() >= give_up {
                 return has_heard == Some(true);

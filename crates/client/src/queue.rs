@@ -13,10 +13,10 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slab::Slab;
 
-use crate::engine::Recipient;
 use crate::hub::{Hub, Waiter, watch_sockets};
 use crate::mailbox::{Delivery, Mailbox};
 use crate::options::validate_depth;
+use crate::runtime::Recipient;
 use crate::volume::Prepared;
 use crate::{Client, Completion, Error, Request, Result, Volume};
 
@@ -99,11 +99,11 @@ impl Queue {
                     waker.wake();
                 }
             }
-            Prepared::ForEngine(addr, operation) => {
+            Prepared::ForRuntime(addr, operation) => {
                 let is_write = matches!(operation, Operation::Write { .. });
                 let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
                 let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to);
-                self.hub().with_engine(|engine| engine.submit(addr, operation, recipient));
+                self.hub().with_runtime(|runtime| runtime.submit(addr, operation, recipient));
                 self.unsent = true;
             }
         }

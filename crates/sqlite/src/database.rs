@@ -61,7 +61,8 @@ impl Database {
     }
 
     pub fn length(&self, file: File) -> u64 {
-        self.unsent(file).map_or_else(|| self.lock.seat().length(file), |unsent| unsent.length)
+        self.unsent(file)
+            .map_or_else(|| self.lock.lock_entry().length(file), |unsent| unsent.length)
     }
 
     /// Fills `into`, with zeros past the end. Says whether the file had all of it.
@@ -75,7 +76,7 @@ impl Database {
         }
         // The length may be that of a later transaction, if the lock was broken.
         if present < into.len() && self.lock.is_held() {
-            self.lock.seat().confirm()?;
+            self.lock.lock_entry().confirm()?;
         }
         into[present..].fill(0);
         Ok(present == into.len())
@@ -91,7 +92,7 @@ impl Database {
             return Ok(None);
         }
         let page = self.volume.read(file.block(index))?;
-        self.lock.seat().confirm()?;
+        self.lock.lock_entry().confirm()?;
         Ok(Some(page))
     }
 
@@ -103,7 +104,7 @@ impl Database {
                 self.truncate(file, 0)
             }
             File::Database if self.length(File::Journal) == 0 => {
-                self.lock.seat().confirm().and(Err(Error::NoJournal))
+                self.lock.lock_entry().confirm().and(Err(Error::NoJournal))
             }
             // A restore copies this mark, and SQLite could then never open the database.
             File::Database if offset == 0 && bytes.get(FORMATS) == Some(&WAL_FORMATS) => {
@@ -139,7 +140,7 @@ impl Database {
         self.last_read = None;
         let placement = if *file == File::Journal { Placement::Uncached } else { Placement::Keep };
         while !blocks.is_empty() {
-            self.lock.seat().confirm()?;
+            self.lock.lock_entry().confirm()?;
             let results = self.volume.batch(blocks.iter().map(|(&index, bytes)| {
                 let block = file.block(index);
                 let if_version = Some(self.versions.get(&block).copied().unwrap_or_default());
@@ -183,8 +184,12 @@ impl Database {
     }
 
     fn set_length(&self, file: File, length: u64) -> Result<()> {
-        let mut seat = self.lock.seat();
-        if seat.length(file) == length { seat.confirm() } else { seat.renew(Some((file, length))) }
+        let mut lock_entry = self.lock.lock_entry();
+        if lock_entry.length(file) == length {
+            lock_entry.confirm()
+        } else {
+            lock_entry.renew(Some((file, length)))
+        }
     }
 
     fn load(&mut self, file: File, index: u64) -> Result<Page> {
@@ -196,7 +201,7 @@ impl Database {
         };
         // SQLite peeks at the header before it takes any lock.
         if self.lock.is_held() {
-            self.lock.seat().confirm()?;
+            self.lock.lock_entry().confirm()?;
             self.last_read = Some((block, page.clone()));
         }
         self.forget_old_versions();

@@ -13,6 +13,6 @@ mod database;
 mod error;
 mod ffi;
 mod lock;
-mod seat;
+mod lock_entry;
 mod shared;
 mod vacancy;

@@ -12,7 +12,7 @@ use onecopy_wire::Time;
 
 use crate::control::{Holder, Level};
 use crate::error::{Error, Result};
-use crate::seat::Seat;
+use crate::lock_entry::LockEntry;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A reader keeps its lock this long after a transaction, so that a run of them writes nothing.
@@ -36,7 +36,7 @@ enum Use {
 }
 
 struct State {
-    seat: Seat,
+    lock_entry: LockEntry,
     usage: Use,
 }
 
@@ -47,15 +47,15 @@ pub struct Lock {
 
 impl Lock {
     pub fn new(volume: Volume) -> Result<Self> {
-        let state = State { seat: Seat::new(volume)?, usage: Use::Unlocked };
+        let state = State { lock_entry: LockEntry::new(volume)?, usage: Use::Unlocked };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
         let keeper = onecopy_os::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
         Ok(Self { shared, keeper: Some(keeper?) })
     }
 
-    pub fn seat(&self) -> MappedMutexGuard<'_, Seat> {
-        MutexGuard::map(self.shared.0.lock(), |state| &mut state.seat)
+    pub fn lock_entry(&self) -> MappedMutexGuard<'_, LockEntry> {
+        MutexGuard::map(self.shared.0.lock(), |state| &mut state.lock_entry)
     }
 
     pub fn is_held(&self) -> bool {
@@ -68,8 +68,11 @@ impl Lock {
         }
         // Pending keeps new readers out while the old ones finish. It is not needed if there are none.
         let (is_pending, has_company) = {
-            let seat = self.seat();
-            (seat.mine().is_some_and(|it| it.level == Level::Pending), seat.others().count() > 0)
+            let lock_entry = self.lock_entry();
+            (
+                lock_entry.mine().is_some_and(|it| it.level == Level::Pending),
+                lock_entry.others().count() > 0,
+            )
         };
         if level == Level::Exclusive && !is_pending {
             if !has_company && self.try_raise(level)?.is_empty() {
@@ -84,14 +87,14 @@ impl Lock {
         let mut state = self.shared.0.lock();
         let Use::Locked { has_written } = state.usage else { return Ok(()) };
         if keep_shared {
-            return state.seat.lower(true);
+            return state.lock_entry.lower(true);
         }
-        if !has_written && state.seat.others().all(|other| other.level == Level::Shared) {
+        if !has_written && state.lock_entry.others().all(|other| other.level == Level::Shared) {
             state.usage = Use::Lingering(clock::now() + LINGER);
             return Ok(());
         }
         state.usage = Use::Unlocked;
-        state.seat.lower(false)
+        state.lock_entry.lower(false)
     }
 
     /// Gives up only on a holder that is seen to live, or a caller that never retries would be
@@ -121,7 +124,7 @@ impl Lock {
 
     fn try_raise(&self, level: Level) -> Result<Vec<Holder>> {
         let mut state = self.shared.0.lock();
-        let blockers = state.seat.raise(level)?;
+        let blockers = state.lock_entry.raise(level)?;
         if blockers.is_empty() {
             state.usage = Use::Locked { has_written: level > Level::Shared };
             self.shared.1.notify_one();
@@ -134,16 +137,16 @@ impl State {
     /// Takes up a lingering lock again, unless a writer waits. Says whether it did.
     fn resume(&mut self) -> Result<bool> {
         let Use::Lingering(_) = self.usage else { return Ok(false) };
-        if clock::now() - self.seat.seen > COURTESY {
-            self.seat.refresh()?;
+        if clock::now() - self.lock_entry.seen > COURTESY {
+            self.lock_entry.refresh()?;
         }
-        let is_free = self.seat.others().all(|other| !other.blocks(Level::Shared));
-        if is_free && self.seat.confirm().is_ok() {
+        let is_free = self.lock_entry.others().all(|other| !other.blocks(Level::Shared));
+        if is_free && self.lock_entry.confirm().is_ok() {
             self.usage = Use::Locked { has_written: false };
             return Ok(true);
         }
         self.usage = Use::Unlocked;
-        self.seat.lower(false).map(|()| false)
+        self.lock_entry.lower(false).map(|()| false)
     }
 }
 
@@ -162,14 +165,14 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
     loop {
         match state.usage {
             Use::Unlocked => state = changed.wait(state),
-            Use::Closed => return drop(state.seat.lower(false)),
+            Use::Closed => return drop(state.lock_entry.lower(false)),
             Use::Lingering(until) if clock::now() >= until => {
                 state.usage = Use::Unlocked;
-                drop(state.seat.lower(false));
+                drop(state.lock_entry.lower(false));
             }
             Use::Locked { .. } | Use::Lingering(_) => {
-                if clock::now() - state.seat.written > HEARTBEAT {
-                    drop(state.seat.renew(None));
+                if clock::now() - state.lock_entry.written > HEARTBEAT {
+                    drop(state.lock_entry.renew(None));
                 }
                 MutexGuard::unlocked(&mut state, || thread::sleep(LINGER));
             }

@@ -91,8 +91,8 @@ impl Connection {
         let cluster = credential.cluster();
         let mut connection = Self { stream: Arc::new(stream), received: Vec::new(), leads: false };
         connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
-        let Welcome { panel, epoch, leads } = connection.receive(deadline)?;
-        roster.learn(panel);
+        let Welcome { voter_set, epoch, leads } = connection.receive(deadline)?;
+        roster.learn(voter_set);
         roster.note_epoch(to.id, epoch);
         Ok(Self { leads, ..connection })
     }

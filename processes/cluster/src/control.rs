@@ -17,7 +17,7 @@ use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
 use crate::messages::{Answer, Call};
 use crate::race::Racers;
 use crate::roster::Roster;
-use crate::{ClusterFile, Panel, ServerEntry};
+use crate::{ClusterFile, ServerEntry, VoterSet};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest pause after losing a compare-and-swap to another operator.
@@ -238,12 +238,12 @@ impl Control {
     }
 
     /// The set of coordinators that is at work.
-    pub fn panel(&self) -> Result<Panel, ControlError> {
-        self.volumes().map(|_| self.racers.roster.panel())
+    pub fn voter_set(&self) -> Result<VoterSet, ControlError> {
+        self.volumes().map(|_| self.racers.roster.voter_set())
     }
 
     /// Hands the map to the next set of coordinators, which must all be running.
-    pub fn change_coordinators(&self, next: Panel) -> Result<(), ControlError> {
+    pub fn change_coordinators(&self, next: VoterSet) -> Result<(), ControlError> {
         match self.racers.race(Call::Reseat(next), self.deadline())? {
             Answer::Reseated(result) => result.map_err(ControlError::Rejected),
             _ => Err(wrong_answer()),

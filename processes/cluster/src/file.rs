@@ -9,7 +9,7 @@ use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
 use onecopy_protocol::map_rules;
 use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
-use onecopy_wire::map::{ClusterMap, Seat, Servers};
+use onecopy_wire::map::{ClusterMap, ServerInfo, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -179,7 +179,9 @@ impl ClusterFile {
         let mut map = map_rules::initial_map(&self.failure_domains()?)?;
         for entry in &self.servers {
             let (address, domain) = (entry.address.to_string(), entry.plain_domain());
-            map.servers.by_id.insert(entry.id, Seat { address, domain, ..Seat::default() });
+            map.servers
+                .by_id
+                .insert(entry.id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
         Ok(map)
     }
@@ -187,9 +189,9 @@ impl ClusterFile {
     /// Adds the servers that have joined since it was written. Its own addresses stand.
     pub fn learn_servers(&mut self, servers: &Servers) {
         let known: BTreeSet<_> = self.servers.iter().map(|entry| entry.id).collect();
-        for (&id, seat) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
-            if let Ok(address) = seat.address.parse() {
-                let domain = seat.domain.clone();
+        for (&id, info) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
+            if let Ok(address) = info.address.parse() {
+                let domain = info.domain.clone();
                 self.servers.push(ServerEntry { id, address, domain, metrics: None });
             }
         }

@@ -34,6 +34,6 @@ pub use self::held::Gone;
 pub use self::host_notes::HostNotes;
 pub use self::link::{Interest, MapLink, OwnRun};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
-pub use self::roster::Panel;
+pub use self::roster::VoterSet;
 pub use self::units::{format_size, parse_size, parse_time};
 pub use self::validation::FileError;

@@ -13,7 +13,7 @@ use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
 use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorState, Interest, Panel};
+use crate::{CoordinatorState, Interest, VoterSet};
 
 /// The version of these messages, and of those between coordinators.
 pub const VERSION: u16 = 3;
@@ -43,7 +43,7 @@ pub struct Hello {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
     /// The set that the coordinator takes to be at work.
-    pub panel: Panel,
+    pub voter_set: VoterSet,
     /// The epoch of its map.
     pub epoch: Epoch,
     /// Whether it leads.
@@ -80,7 +80,7 @@ pub enum Call {
     Volumes,
     Basis(Action),
     Execute(Order),
-    Reseat(Panel),
+    Reseat(VoterSet),
 }
 
 /// The answer to a [`Call`].

@@ -11,9 +11,9 @@ impl ClusterFile {
     /// The servers in use that have another address or domain here than in `map`.
     pub fn relocated<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = &'a ServerEntry> {
         self.servers.iter().filter(|entry| {
-            map.servers.by_id.get(&entry.id).is_some_and(|seat| {
+            map.servers.by_id.get(&entry.id).is_some_and(|info| {
                 let is_same =
-                    seat.address == entry.address.as_str() && seat.domain == entry.plain_domain();
+                    info.address == entry.address.as_str() && info.domain == entry.plain_domain();
                 !is_same && !map.has_retired(entry.id)
             })
         })

@@ -54,13 +54,17 @@ pub struct CoordinatorStatus {
 impl Control {
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
-        let panel = self.racers.roster.panel();
+        let voter_set = self.racers.roster.voter_set();
         let all = thread::scope(|scope| {
             let ask = |entry| scope.spawn(move || self.status_of(entry));
-            let asked: Vec<_> = panel.members.iter().map(ask).collect();
+            let asked: Vec<_> = voter_set.members.iter().map(ask).collect();
             asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
         });
-        if self.racers.roster.generation() == panel.generation { all } else { self.coordinators() }
+        if self.racers.roster.generation() == voter_set.generation {
+            all
+        } else {
+            self.coordinators()
+        }
     }
 
     /// Asks one coordinator how it is, whether or not it is a member.

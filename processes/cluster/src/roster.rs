@@ -16,14 +16,14 @@ use crate::{ClusterFile, CoordinatorEntry};
 
 /// A set of coordinators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Panel {
+pub struct VoterSet {
     /// How many changes of the set led to it.
     pub generation: u64,
     /// Coordinators list none for generation 0, whose members are in the cluster file.
     pub members: Vec<CoordinatorEntry>,
 }
 
-impl Panel {
+impl VoterSet {
     /// Its members' ids.
     pub fn ids(&self) -> BTreeSet<u32> {
         self.members.iter().map(|entry| entry.id).collect()
@@ -50,7 +50,7 @@ impl Panel {
 #[derive(Debug)]
 pub(crate) struct Roster {
     listed: Vec<CoordinatorEntry>,
-    newest: Mutex<Panel>,
+    newest: Mutex<VoterSet>,
     epochs: Mutex<Epochs>,
     epoch_shown: Condvar,
     /// Read once, since calls run on threads of their own.
@@ -66,7 +66,7 @@ struct Epochs {
 impl Roster {
     pub fn new(file: &ClusterFile) -> Self {
         let listed = file.coordinators.clone();
-        let newest = Mutex::new(Panel { generation: 0, members: listed.clone() });
+        let newest = Mutex::new(VoterSet { generation: 0, members: listed.clone() });
         let needs_majority = Guard::LeaderOfShownEpoch.holds();
         Self {
             newest,
@@ -89,7 +89,7 @@ impl Roster {
 
     /// Waits until a majority has shown the epoch that `leader` has.
     pub fn confirm(&self, leader: u32, deadline: Instant) -> Result<(), Failure> {
-        let ids = self.panel().ids();
+        let ids = self.voter_set().ids();
         let mut epochs = self.epochs.lock();
         loop {
             let epoch = epochs.shown.get(&leader).copied();
@@ -107,7 +107,7 @@ impl Roster {
         }
     }
 
-    pub fn panel(&self) -> Panel {
+    pub fn voter_set(&self) -> VoterSet {
         self.newest.lock().clone()
     }
 
@@ -116,15 +116,15 @@ impl Roster {
     }
 
     /// The file's own addresses stand.
-    pub fn learn(&self, mut panel: Panel) {
+    pub fn learn(&self, mut voter_set: VoterSet) {
         let mut newest = self.newest.lock();
-        if panel.generation > newest.generation {
-            for member in &mut panel.members {
+        if voter_set.generation > newest.generation {
+            for member in &mut voter_set.members {
                 if let Some(own) = self.listed.iter().find(|it| it.id == member.id) {
                     member.clone_from(own);
                 }
             }
-            *newest = panel;
+            *newest = voter_set;
         }
     }
 }

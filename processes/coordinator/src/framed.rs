@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::seats::Seat;
+use crate::permits::Permit;
 
 /// The other side must take a frame in this time.
 const SEND_PATIENCE: Duration = Duration::from_secs(10);
@@ -53,7 +53,7 @@ pub struct Framed {
     channel: Channel,
     received: Vec<u8>,
     /// A caller's, once it has been let in.
-    seat: Option<Seat>,
+    permit: Option<Permit>,
     /// When a caller's unfinished frame must be whole.
     frame_due: Option<Instant>,
 }
@@ -74,12 +74,12 @@ impl Framed {
 
     fn new(stream: TcpStream, channel: Channel) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, channel, received: Vec::new(), seat: None, frame_due: None })
+        Ok(Self { stream, channel, received: Vec::new(), permit: None, frame_due: None })
     }
 
     /// From now on it is held to a caller's limits.
-    pub fn seat(&mut self, seat: Seat) -> io::Result<()> {
-        self.seat = Some(seat);
+    pub fn permit(&mut self, permit: Permit) -> io::Result<()> {
+        self.permit = Some(permit);
         socket::limit_unsent(&self.stream)
     }
 
@@ -98,10 +98,10 @@ impl Framed {
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
-        let Self { stream, channel, received, seat, frame_due } = self;
+        let Self { stream, channel, received, permit, frame_due } = self;
         let stream = stream.into_std();
         async move {
-            Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received, seat, frame_due })
+            Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received, permit, frame_due })
         }
     }
 
@@ -115,7 +115,7 @@ impl Framed {
                 return Ok(std::mem::replace(&mut self.received, rest).split_off(PREFIX));
             }
             self.hold(0)?;
-            if self.seat.is_some() && !self.received.is_empty() {
+            if self.permit.is_some() && !self.received.is_empty() {
                 let due = *self.frame_due.get_or_insert_with(|| Instant::now() + FRAME_PATIENCE);
                 timeout_at(due, self.fill()).await??;
             } else {
@@ -141,7 +141,7 @@ impl Framed {
 
     /// Reads from the socket once. Cancelling this loses nothing.
     async fn fill(&mut self) -> Result<(), Ended> {
-        unless_displaced(self.seat.as_ref(), self.stream.readable()).await??;
+        unless_displaced(self.permit.as_ref(), self.stream.readable()).await??;
         let mut wire = [0; 16 << 10];
         match self.stream.try_read(&mut wire) {
             Ok(0) => Err(io::Error::other("it hung up").into()),
@@ -160,7 +160,7 @@ impl Framed {
         if sent < wire.len() {
             self.hold(wire.capacity())?;
             let rest = timeout(SEND_PATIENCE, self.stream.write_all(&wire[sent..]));
-            unless_displaced(self.seat.as_ref(), rest).await???;
+            unless_displaced(self.permit.as_ref(), rest).await???;
             self.hold(0)?;
         }
         Ok(())
@@ -169,7 +169,7 @@ impl Framed {
     /// Charges a caller for what it has sent ahead or left unfinished, and for `unsent` bytes.
     fn hold(&mut self, unsent: usize) -> Result<(), Ended> {
         let bytes = self.received.capacity() + unsent;
-        self.seat.as_mut().map_or(Ok(()), |seat| seat.hold(bytes))
+        self.permit.as_mut().map_or(Ok(()), |permit| permit.hold(bytes))
     }
 
     /// Closes it. If we rejected the other side, it is first told why.
@@ -188,13 +188,13 @@ impl Framed {
 
 /// A caller loses its place only while it is waited for, so no order stops half-way.
 async fn unless_displaced<T>(
-    seat: Option<&Seat>,
+    permit: Option<&Permit>,
     wait: impl Future<Output = T>,
 ) -> Result<T, Ended> {
-    let Some(seat) = seat else { return Ok(wait.await) };
+    let Some(permit) = permit else { return Ok(wait.await) };
     tokio::select! {
         biased;
-        () = seat.displaced() => Err(Ended::Crowded),
+        () = permit.displaced() => Err(Ended::Crowded),
         outcome = wait => Ok(outcome),
     }
 }

@@ -1,4 +1,4 @@
-//! A leader's standing work: telling the links that it leads, committing their proposals, and
+//! A leader's ongoing work: telling the links that it leads, committing their proposals, and
 //! passing the lead on.
 
 use std::convert::Infallible;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
-use onecopy_cluster::{Interest, Panel};
+use onecopy_cluster::{Interest, VoterSet};
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
@@ -40,7 +40,7 @@ pub enum Command {
     /// Changes nothing, but takes a majority.
     Barrier,
     /// Ends this generation of coordinators, and names the next.
-    Reseat(Panel),
+    Reseat(VoterSet),
     /// Begins an epoch, named after its author.
     BeginEpoch,
     /// The result of an earlier release's command: the parts that changed, and all lost members.
@@ -67,7 +67,7 @@ pub struct Ledger {
     pub applied: LogId,
     /// The coordinators' ids, which change only with the generation.
     pub voters: BTreeSet<u32>,
-    pub panel: Panel,
+    pub voter_set: VoterSet,
     /// Of any coordinator there has been.
     pub highest_id: u32,
     pub state: MapState,
@@ -95,7 +95,7 @@ impl Ledger {
             applied: Self::origin(),
             highest_id: voters.last().copied().unwrap_or_default(),
             voters,
-            panel: Panel::default(),
+            voter_set: VoterSet::default(),
             state: MapState::default(),
             history: None,
             epoch: Epoch::default(),
@@ -159,10 +159,10 @@ impl Ledger {
         self.note_author(author);
         match command {
             Command::Barrier => {}
-            Command::Reseat(panel) => {
-                self.voters = panel.ids();
+            Command::Reseat(voter_set) => {
+                self.voters = voter_set.ids();
                 self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
-                self.panel = panel;
+                self.voter_set = voter_set;
             }
             Command::Form(..) if self.is_formed() => {}
             Command::Form(history, map) => {

@@ -22,10 +22,10 @@ mod log_file;
 mod machine;
 mod node;
 mod peers;
+mod permits;
 mod recovery;
 mod rights;
 mod runs;
-mod seats;
 #[cfg(test)]
 mod sim;
 mod store;

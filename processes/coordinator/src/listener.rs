@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
-use crate::seats::Seats;
+use crate::permits::Permits;
 use crate::{Error, calls, links, peers, rights};
 
 const MAX_CALLERS: u64 = 8192;
@@ -38,7 +38,7 @@ pub async fn accept(
     let listener = TcpListener::from_std(listener)?;
     let limit = open_files.saturating_sub(SPARE as u64 + OWN_FILES).clamp(16, MAX_CALLERS) as usize;
     let sockets = Arc::new(Semaphore::new(limit + SPARE));
-    let door = Door { node, peers, callers, seats: Seats::new(limit) };
+    let door = Door { node, peers, callers, permits: Permits::new(limit) };
     let mut strangers = Strangers::<JoinHandle<()>>::default();
     loop {
         let most = if sockets.available_permits() == 0 { 1 } else { MAX_STRANGERS };
@@ -64,7 +64,7 @@ struct Door {
     /// The runtimes that serve other coordinators, and everyone else.
     peers: Handle,
     callers: Handle,
-    seats: Arc<Seats>,
+    permits: Arc<Permits>,
 }
 
 impl Door {
@@ -96,12 +96,12 @@ impl Door {
         let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
         rights::check_purpose(&framed.peer().holder, purpose)?;
         if purpose != Purpose::Peer {
-            framed.seat(self.seats.take(&framed.peer().holder)?)?;
+            framed.permit(self.permits.take(&framed.peer().holder)?)?;
         }
         // In this order, since a reign begins after its epoch.
         let leads = self.node.reign.borrow().is_some();
         let epoch = *self.node.machine.epoch.borrow();
-        framed.reply(Welcome { panel: self.node.panel.clone(), epoch, leads }).await?;
+        framed.reply(Welcome { voter_set: self.node.voter_set.clone(), epoch, leads }).await?;
         Ok(purpose)
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
-use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, Panel};
+use onecopy_cluster::{ClusterFile, CoordinatorEntry, CoordinatorState, VoterSet};
 use onecopy_protocol::guard::Guard;
 use openraft::rt::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
@@ -32,7 +32,7 @@ pub struct Node {
     pub file: Arc<ClusterFile>,
     pub id: u32,
     /// A node lives for one generation.
-    pub panel: Panel,
+    pub voter_set: VoterSet,
     alone: bool,
     pub credential: Credential,
     /// Tells this process from an earlier one with the same id.
@@ -57,12 +57,13 @@ impl Node {
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
         credential.note_revoked(&ledger.borrow().state.map().revoked);
-        let (panel, alone) = (ledger.borrow().panel.clone(), ledger.borrow().voters.len() == 1);
+        let (voter_set, alone) =
+            (ledger.borrow().voter_set.clone(), ledger.borrow().voters.len() == 1);
         let (successor, epoch) = (watch::Sender::new(None), ledger.borrow().epoch);
         let epoch = watch::Sender::new(epoch);
         Self {
             file: Arc::new(file),
-            panel,
+            voter_set,
             alone,
             id,
             run: host::random(),
@@ -130,7 +131,8 @@ impl Node {
     pub fn peers(&self) -> Vec<Peer> {
         let ledger = self.machine.ledger.borrow();
         let is_drained = |id| id <= ledger.highest_id && !ledger.voters.contains(&id);
-        let unlisted = self.panel.members.iter().filter(|it| self.file.coordinator(it.id).is_err());
+        let unlisted =
+            self.voter_set.members.iter().filter(|it| self.file.coordinator(it.id).is_err());
         let known = self.file.coordinators.iter().chain(unlisted);
         known.filter(|it| it.id != self.id && !is_drained(it.id)).map(|it| self.peer(it)).collect()
     }
@@ -140,7 +142,7 @@ impl Node {
     }
 
     pub fn sender(&self) -> Sender {
-        Sender { id: self.id, run: self.run, generation: self.panel.generation }
+        Sender { id: self.id, run: self.run, generation: self.voter_set.generation }
     }
 
     /// Raft, once recovery has ended.

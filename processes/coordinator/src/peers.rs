@@ -26,7 +26,7 @@ use crate::image::Image;
 use crate::ledger::Ledger;
 use crate::machine::as_snapshot;
 use crate::node::Node;
-use crate::recovery::{self, Standing};
+use crate::recovery::{self, Progress};
 use crate::vetting;
 
 /// Comes with every request.
@@ -49,8 +49,8 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     /// The receiver's [`Vote`].
     Snapshot(Vote, Box<Ledger>),
-    /// [`Standing`]. The asker says how far it has committed.
-    Standing(Option<Mark>),
+    /// [`Progress`]. The asker says how far it has committed.
+    Progress(Option<Mark>),
     /// Nothing, if the receiver would take the asker's other requests.
     Vet,
     /// The receiver's image as it is.
@@ -76,7 +76,7 @@ pub enum Response {
     Appended(Appended),
     Voted(VoteResponse<Types>),
     Installed(Vote),
-    Standing(Standing),
+    Progress(Progress),
     Vetted(()),
     Image(Box<Image>),
     TakesOver(TransferLeaderResponse<Types>),
@@ -92,13 +92,13 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 /// Until recovery has ended, Raft's requests are all rejected.
 pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Response, Ended> {
     let generation = sender.generation;
-    node.is_outdated.fetch_or(generation > node.panel.generation, Relaxed);
-    let is_foreign = generation != node.panel.generation && Guard::RequestsNameSet.holds();
-    if is_foreign && !matches!(request, Request::Standing(_)) {
+    node.is_outdated.fetch_or(generation > node.voter_set.generation, Relaxed);
+    let is_foreign = generation != node.voter_set.generation && Guard::RequestsNameSet.holds();
+    if is_foreign && !matches!(request, Request::Progress(_)) {
         return Err(rejected("it belongs to another set of coordinators"));
     }
-    if generation == node.panel.generation
-        && !matches!(request, Request::Standing(_) | Request::Image)
+    if generation == node.voter_set.generation
+        && !matches!(request, Request::Progress(_) | Request::Image)
     {
         vetting::check(node, sender).await.map_err(rejected)?;
     }
@@ -124,7 +124,7 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         Request::TakeOver(request) => {
             Response::TakesOver(raft()?.handle_transfer_leader(request).await.map_err(rejected)?)
         }
-        Request::Standing(asker) => Response::Standing(Standing::towards(node, asker)),
+        Request::Progress(asker) => Response::Progress(Progress::towards(node, asker)),
         Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -43,7 +43,7 @@ const PARTED: &str = "neither is erased; start each coordinator on its own lates
 
 /// What one coordinator tells a recovering one about itself.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Progress {
     run: u64,
     generation: u64,
     voters: BTreeSet<u32>,
@@ -59,7 +59,7 @@ pub struct Standing {
     last: LogId,
 }
 
-impl Standing {
+impl Progress {
     pub fn votes_in(&self, generation: u64) -> bool {
         self.voting && self.generation == generation
     }
@@ -73,7 +73,7 @@ impl Standing {
         let image = node.machine.store.image();
         Self {
             run: node.run,
-            generation: node.panel.generation,
+            generation: node.voter_set.generation,
             voters: image.snapshot.voters.clone(),
             voting: raft.is_some(),
             leading: raft.is_some_and(|raft| raft.is_leader()),
@@ -133,16 +133,16 @@ struct Recovery<'a> {
 
 impl Recovery<'_> {
     async fn attempt(&mut self) -> Result<Image, String> {
-        let own = Standing::of(self.node);
+        let own = Progress::of(self.node);
         let everyone = self.peers.iter_mut().chain(&mut self.outsiders);
-        let mut answers = join_all(everyone.map(|peer| standing(self.node, peer, &own))).await;
+        let mut answers = join_all(everyone.map(|peer| progress(self.node, peer, &own))).await;
         answers.truncate(self.peers.len());
         self.check_voters(&own.voters)?;
         let heard =
             || answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
-        if heard().filter(|(_, standing)| standing.voting).count() > own.voters.len() / 2 {
-            let leaders = heard().filter(|(_, standing)| standing.leading);
-            let newest = leaders.max_by_key(|(_, standing)| *standing.vote.leader_id());
+        if heard().filter(|(_, progress)| progress.voting).count() > own.voters.len() / 2 {
+            let leaders = heard().filter(|(_, progress)| progress.leading);
+            let newest = leaders.max_by_key(|(_, progress)| *progress.vote.leader_id());
             let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
             // They forget the process before this one, and no later election waits for a dial back.
             let reached = self.peers.iter_mut().zip(&answers).filter(|(_, answer)| answer.is_ok());
@@ -161,7 +161,7 @@ impl Recovery<'_> {
             )
         })?;
         // An entry could pass unseen from one that restarts during a round to one already asked.
-        let runs: Vec<_> = others.iter().map(|standing| standing.run).collect();
+        let runs: Vec<_> = others.iter().map(|progress| progress.run).collect();
         if std::mem::replace(&mut self.runs, runs) != self.runs {
             return Err("it is comparing the coordinators' logs".into());
         }
@@ -176,15 +176,15 @@ impl Recovery<'_> {
         let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
         vetted.await.into_iter().collect::<Result<(), _>>()?;
         // Whoever leads first must know of a start that has had no epoch yet.
-        let cold_start = match others.iter().any(|standing| standing.voting) {
-            true => others.iter().filter_map(|standing| standing.cold_start).max(),
+        let cold_start = match others.iter().any(|progress| progress.voting) {
+            true => others.iter().filter_map(|progress| progress.cold_start).max(),
             false => Some(image.last().index),
         };
         cold_start.map(|index| self.node.cold_start.set(index));
         Ok(image)
     }
 
-    fn check_first_founding(&self, own: &Standing, others: &[Standing]) -> Result<(), String> {
+    fn check_first_founding(&self, own: &Progress, others: &[Progress]) -> Result<(), String> {
         let ids = [self.node.id].into_iter().chain(self.peers.iter().map(|peer| peer.entry.id));
         let mut all = ids.zip([own].into_iter().chain(others));
         if let Some((id, why)) = all.find_map(|(id, it)| Some((id, it.earlier_run.as_ref()?))) {
@@ -214,8 +214,8 @@ impl Recovery<'_> {
 
     async fn most_advanced(
         &mut self,
-        own: &Standing,
-        others: &[Standing],
+        own: &Progress,
+        others: &[Progress],
     ) -> Result<Image, String> {
         let ahead = others.iter().enumerate().filter(|(_, other)| other.last > own.last);
         let mut image: Image = match ahead.max_by_key(|(_, other)| other.last) {
@@ -223,14 +223,14 @@ impl Recovery<'_> {
             None => self.node.machine.store.image().clone(),
         };
         let all = || others.iter().chain([own]);
-        if all().any(|standing| standing.last > image.last()) {
+        if all().any(|progress| progress.last > image.last()) {
             return Err("the most advanced log changed while it was fetched".into());
         }
-        let mut marks = all().filter_map(|standing| standing.committed);
+        let mut marks = all().filter_map(|progress| progress.committed);
         if marks.any(|mark| !image.holds(mark)) && Guard::HistoriesStayApart.holds() {
             return Err(format!("the coordinators' disks hold different histories; {PARTED}"));
         }
-        let votes = all().map(|standing| standing.vote).chain([image.vote]);
+        let votes = all().map(|progress| progress.vote).chain([image.vote]);
         let highest = votes.map(|vote| *vote.leader_id()).max().expect("there is our own");
         // Not committed, so that a coordinator that once led must be elected again.
         image.vote = Vote::new(highest.term, highest.node_id);
@@ -240,9 +240,9 @@ impl Recovery<'_> {
 
 /// A majority of empty directories may hide disks that are yet to be mounted, and that alone hold
 /// the last changes. Going on without those would start a history that shuts them out.
-fn check_memories(image: &Image, all: Vec<&Standing>) -> Result<(), String> {
-    let empty = Vec::from_iter(all.iter().filter(|standing| standing.committed.is_none()));
-    let mut marks = empty.iter().filter_map(|standing| standing.remembered);
+fn check_memories(image: &Image, all: Vec<&Progress>) -> Result<(), String> {
+    let empty = Vec::from_iter(all.iter().filter(|progress| progress.committed.is_none()));
+    let mut marks = empty.iter().filter_map(|progress| progress.remembered);
     if empty.len() <= all.len() / 2 || marks.all(|mark| image.holds(mark)) {
         return Ok(());
     }
@@ -261,11 +261,11 @@ pub fn check_descent(node: &Node, image: &Image) -> Result<(), String> {
     Err(format!("its disk holds another history than the others' map; {PARTED}"))
 }
 
-/// The standing of a peer in the same history and set. One in a newer set ends this node's generation.
-pub async fn standing(node: &Node, peer: &mut Peer, own: &Standing) -> Result<Standing, String> {
-    let standing: Standing = fetch(peer, Request::Standing(own.committed)).await?;
+/// The progress of a peer in the same history and set. One in a newer set ends this node's generation.
+pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Progress, String> {
+    let progress: Progress = fetch(peer, Request::Progress(own.committed)).await?;
     let contradicts = |mark| node.machine.store.image().contradicts(mark);
-    let has_parted = standing.contradicts || standing.committed.is_some_and(contradicts);
+    let has_parted = progress.contradicts || progress.committed.is_some_and(contradicts);
     if has_parted && Guard::HistoriesStayApart.holds() {
         let CoordinatorEntry { id, address, .. } = &peer.entry;
         return Err(format!(
@@ -273,17 +273,17 @@ pub async fn standing(node: &Node, peer: &mut Peer, own: &Standing) -> Result<St
             node.id
         ));
     }
-    if (standing.generation, &standing.voters) != (own.generation, &own.voters) {
+    if (progress.generation, &progress.voters) != (own.generation, &own.voters) {
         // An empty disk has only its cluster file's word for who votes.
-        let knowledge = |it: &Standing| (it.generation, it.last != Ledger::origin());
-        if knowledge(&standing) > knowledge(own) {
-            succession::follow(node, peer, standing.generation).await;
+        let knowledge = |it: &Progress| (it.generation, it.last != Ledger::origin());
+        if knowledge(&progress) > knowledge(own) {
+            succession::follow(node, peer, progress.generation).await;
         }
-        let differs = format!("it takes the coordinators to be {:?}", standing.voters);
+        let differs = format!("it takes the coordinators to be {:?}", progress.voters);
         return Err(failed(peer, &Ended::Rejected(differs)));
     }
-    node.vetted.note(peer.entry.id, standing.run);
-    Ok(standing)
+    node.vetted.note(peer.entry.id, progress.run);
+    Ok(progress)
 }
 
 async fn fetch<T: DeserializeOwned>(peer: &mut Peer, request: Request) -> Result<T, String> {

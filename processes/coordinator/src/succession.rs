@@ -10,22 +10,22 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use onecopy_cluster::messages::Answer;
-use onecopy_cluster::{CoordinatorEntry, CoordinatorState, Panel};
+use onecopy_cluster::{CoordinatorEntry, CoordinatorState, VoterSet};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
 use crate::peers::{Peer, Request, Sender};
-use crate::recovery::{self, Standing};
+use crate::recovery::{self, Progress};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// A coordinator hangs up on everyone when it learns of another set, which a new one soon does.
 const GRACE: Duration = Duration::from_millis(600);
 
 /// The leader's side. Only the next generation confirms a change, when the caller asks again.
-pub async fn change(node: &Node, next: Panel) -> Result<Answer, String> {
+pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
     node.confirm().await?;
-    if next == node.panel {
+    if next == node.voter_set {
         // Until they all vote, one failure could stop the map.
         let all_vote = standings(node, &next).await?.iter().all(|it| it.votes_in(next.generation));
         let done = all_vote.then_some(Answer::Reseated(Ok(())));
@@ -40,8 +40,8 @@ pub async fn change(node: &Node, next: Panel) -> Result<Answer, String> {
     Err("it is handing over to the new coordinators".into())
 }
 
-fn check(ledger: &Ledger, next: &Panel) -> Result<(), String> {
-    if next.generation != ledger.panel.generation + 1 {
+fn check(ledger: &Ledger, next: &VoterSet) -> Result<(), String> {
+    if next.generation != ledger.voter_set.generation + 1 {
         return Err("the coordinators were changed meanwhile; see `onecopy status`".into());
     }
     next.check_after(&ledger.voters)?;
@@ -55,15 +55,15 @@ fn check(ledger: &Ledger, next: &Panel) -> Result<(), String> {
     }
 }
 
-async fn standings(node: &Node, next: &Panel) -> Result<Vec<Standing>, String> {
+async fn standings(node: &Node, next: &VoterSet) -> Result<Vec<Progress>, String> {
     let others = next.members.iter().filter(|it| it.id != node.id);
     let asked = others.map(|member| async move {
         let mut peer = node.peer(node.file.coordinator(member.id).unwrap_or(member));
         let started = Instant::now();
-        let mut answer = peer.ask(Request::Standing(None)).await;
+        let mut answer = peer.ask(Request::Progress(None)).await;
         while answer.is_err() && started.elapsed() < GRACE {
             sleep(PAUSE).await;
-            answer = peer.ask(Request::Standing(None)).await;
+            answer = peer.ask(Request::Progress(None)).await;
         }
         answer.map_err(|it| recovery::failed(&peer, &it) + "; start it, and try again")
     });
@@ -81,7 +81,7 @@ pub async fn look_out(node: &Node) -> Infallible {
                 CoordinatorState::NoMajority | CoordinatorState::Recovering
             );
             if is_adrift || node.is_outdated.load(Relaxed) {
-                let _ = recovery::standing(node, &mut peer, &Standing::of(node)).await;
+                let _ = recovery::progress(node, &mut peer, &Progress::of(node)).await;
             }
         }
     };

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::node::Node;
 use crate::peers::Sender;
-use crate::recovery::{self, Standing};
+use crate::recovery::{self, Progress};
 
 /// By id, the process that last answered at its address and was in our history.
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub async fn check(node: &Node, sender: Sender) -> Result<(), String> {
     let id = sender.id;
     let peer = node.peers().into_iter().find(|peer| peer.entry.id == id);
     let mut peer = peer.ok_or_else(|| format!("it knows of no other coordinator {id}"))?;
-    let found = recovery::standing(node, &mut peer, &Standing::of(node)).await;
+    let found = recovery::progress(node, &mut peer, &Progress::of(node)).await;
     found.map_err(|why| format!("it has dialled back, and finds that {why}"))?;
     node.vetted.has(sender).then_some(()).ok_or_else(|| {
         format!(

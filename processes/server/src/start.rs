@@ -77,8 +77,8 @@ pub fn start(
             return stopped_or_refused.map(|_| None);
         }
     };
-    if let Some(seat) = map.servers.by_id.get(&id).filter(|seat| seat.address != own_address) {
-        Search::start(&seat.address, me, &credential)?.finish()?;
+    if let Some(info) = map.servers.by_id.get(&id).filter(|info| info.address != own_address) {
+        Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
     lineage.begin(|| map_link.mark(), poller.waker())?;

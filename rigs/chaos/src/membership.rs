@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use onecopy_check::record::Entry;
 use onecopy_cluster::{
-    ClusterFile, Control, ControlError, CoordinatorEntry, Panel, Role, ServerEntry,
+    ClusterFile, Control, ControlError, CoordinatorEntry, Role, ServerEntry, VoterSet,
 };
 use onecopy_os::clock;
 use onecopy_wire::ServerId;
@@ -27,7 +27,8 @@ impl Stage {
     /// Starts `added` new coordinators, and asks for them to join and for `drained` to leave.
     pub fn begin_succession(&mut self, added: u32, drained: &[Party]) -> Result<Succession> {
         let control = Control::new(self.cluster.file()).with_timeout(SETTLE_PATIENCE);
-        let (generation, mut file) = (control.panel()?.generation + 1, self.cluster.file().clone());
+        let (generation, mut file) =
+            (control.voter_set()?.generation + 1, self.cluster.file().clone());
         file.coordinators.retain(|it| !drained.contains(&Role::Coordinator(it.id).into()));
         let kept = file.coordinators.len();
         for _ in 0..added {
@@ -39,7 +40,7 @@ impl Stage {
             self.start_with(&file, Role::Coordinator(entry.id))?;
             persist(|| control.status_of(entry).pid.context("a new coordinator does not answer"))?;
         }
-        let next = Panel { generation, members: file.coordinators.clone() };
+        let next = VoterSet { generation, members: file.coordinators.clone() };
         // It is refused while a member of the new set is away.
         let asking = thread::spawn(move || persist(|| control.change_coordinators(next.clone())));
         Ok(Succession { file, asking })

@@ -31,7 +31,7 @@ impl fmt::Debug for Short<&PeerMessage<'_>> {
             PeerMessage::Beat(beat) => {
                 write!(f, "Beat hears {} fit {}", beat.nodes_heard, beat.fit_to_lead)?;
                 beat.shards.iter().try_for_each(|shard| {
-                    write!(f, " {:?} {:?}", Short(&shard.entry), shard.stance)
+                    write!(f, " {:?} {:?}", Short(&shard.entry), shard.reported_role)
                 })
             }
             PeerMessage::ToPrimary(shard, _, ToPrimary::Sync(attempt, SyncReply::Digests(_))) => {

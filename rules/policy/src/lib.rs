@@ -21,4 +21,4 @@ mod shadow;
 
 pub use duel::Lookup;
 pub use frames::FramePolicy;
-pub use ram::{RamPolicy, Standing};
+pub use ram::{RamPolicy, Rank};

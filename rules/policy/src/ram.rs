@@ -28,12 +28,12 @@ const DUEL_GAP: usize = 64;
 
 /// A block's class, and when it came to RAM.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Standing {
+pub struct Rank {
     class: u16,
     step: u16,
 }
 
-/// The history of a server's blocks, and the standing of those in its RAM.
+/// The history of a server's blocks, and the rank of those in its RAM.
 pub struct RamPolicy {
     history: History,
     forecast: Forecast,
@@ -41,7 +41,7 @@ pub struct RamPolicy {
     duel: Duel,
     slots: usize,
     /// Slot `n` is in sample `n % samples.len()`, so that a sample takes only three cache lines.
-    samples: Vec<[Standing; SAMPLE]>,
+    samples: Vec<[Rank; SAMPLE]>,
     hand: usize,
     evictions: usize,
     evictions_per_step: usize,
@@ -62,7 +62,7 @@ impl RamPolicy {
             shadow: Shadow::new(slots),
             duel: Duel::new(slots),
             slots,
-            samples: vec![[Standing::default(); SAMPLE]; slots.div_ceil(SAMPLE).max(1)],
+            samples: vec![[Rank::default(); SAMPLE]; slots.div_ceil(SAMPLE).max(1)],
             hand: 0,
             evictions: 0,
             evictions_per_step: slots.div_ceil(STEPS_PER_TURNOVER).max(1),
@@ -107,27 +107,27 @@ impl RamPolicy {
         self.store(entry, Record { is_held: false, ..record });
     }
 
-    /// A block is to be in RAM from now on, if its standing earns it a slot.
-    pub fn offer(&mut self, addr: BlockAddr) -> Standing {
+    /// A block is to be in RAM from now on, if its rank earns it a slot.
+    pub fn offer(&mut self, addr: BlockAddr) -> Rank {
         let (entry, record) = self.recall(addr);
         // Mostly the block has just been evicted, and its record says so.
         if entry.record.is_none_or(|it| it.is_held || it.age(self.step) > 0) {
             self.store(entry, Record { is_held: false, ..record });
         }
-        Standing { class: record.kind.class(), step: self.step as u16 }
+        Rank { class: record.kind.class(), step: self.step as u16 }
     }
 
     /// The block to give up for a newcomer, among a sample of the slots that `may_go`. `None` if
     /// the newcomer is worth less than any of them.
-    pub fn victim(&mut self, newcomer: Standing, may_go: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn victim(&mut self, newcomer: Rank, may_go: impl Fn(u32) -> bool) -> Option<u32> {
         let stride = self.samples.len();
         self.hand = if self.hand + 1 == stride { 0 } else { self.hand + 1 };
         let slot_at = |place: usize| (place * stride + self.hand) as u32;
         let sample = &self.samples[self.hand][..(self.slots - self.hand).div_ceil(stride)];
         let bar = self.rank(newcomer, 0);
         let mut least = bar;
-        for (place, &standing) in sample.iter().enumerate() {
-            let rank = self.rank(standing, place as u8);
+        for (place, &rank) in sample.iter().enumerate() {
+            let rank = self.rank(rank, place as u8);
             if rank < least && may_go(slot_at(place)) {
                 least = rank;
             }
@@ -136,9 +136,9 @@ impl RamPolicy {
     }
 
     /// Records which block a slot holds.
-    pub fn place(&mut self, slot: u32, standing: Standing) {
+    pub fn place(&mut self, slot: u32, rank: Rank) {
         let stride = self.samples.len() as u32;
-        self.samples[(slot % stride) as usize][(slot / stride) as usize] = standing;
+        self.samples[(slot % stride) as usize][(slot / stride) as usize] = rank;
     }
 
     /// How often a block was read, for a server that takes it over with [`Self::inherit`].
@@ -165,7 +165,7 @@ impl RamPolicy {
     }
 
     /// Orders by worth, and equals by age, the oldest lowest. The low byte is the `place`.
-    fn rank(&self, Standing { class, step }: Standing, place: u8) -> u64 {
+    fn rank(&self, Rank { class, step }: Rank, place: u8) -> u64 {
         let age = (self.step as u16).wrapping_sub(step);
         let worth = self.forecast.worth(class, age.into()) * self.duel.weight(age.into());
         u64::from(worth.to_bits()) << 24 | u64::from(!age) << 8 | u64::from(place)

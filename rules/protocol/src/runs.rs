@@ -47,7 +47,7 @@ impl Run {
 
     /// Whether it takes the place of `holder`, which is alive.
     pub fn displaces(&self, holder: &Self, map: &ClusterMap) -> bool {
-        let address = map.servers.by_id.get(&self.member.server).map_or("", |seat| &seat.address);
+        let address = map.servers.by_id.get(&self.member.server).map_or("", |info| &info.address);
         let start = |run: &Self| run.since.unwrap_or(u64::MAX);
         if self.member == holder.member {
             false
@@ -77,7 +77,7 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::map::{Seat, ShardEntry};
+    use onecopy_wire::map::{ServerInfo, ShardEntry};
     use onecopy_wire::{Incarnation, ServerId, ShardId};
 
     use super::Reach::{Nobody, Nodes, Others};
@@ -93,7 +93,9 @@ mod tests {
         let mut map = ClusterMap::default();
         map.shards
             .push(ShardEntry { primary, ..ShardEntry::unformed(ShardId(0), [0, 1].map(ServerId)) });
-        map.servers.by_id.insert(ServerId(0), Seat { address: "home".into(), ..Seat::default() });
+        map.servers
+            .by_id
+            .insert(ServerId(0), ServerInfo { address: "home".into(), ..ServerInfo::default() });
         map
     }
 

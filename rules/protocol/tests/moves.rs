@@ -1,7 +1,7 @@
 //! Which shards move when servers join, drain and stay away.
 
 use onecopy_protocol::map_rules::{Action, MapState, NewServer, Order, Refusal, initial_map};
-use onecopy_wire::map::{Change, Proposal, Seat, ShardEntry};
+use onecopy_wire::map::{Change, Proposal, ServerInfo, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, Version};
 
 /// A formed cluster whose servers do at once whatever the map asks.
@@ -17,7 +17,7 @@ impl Cluster {
         let placed = Vec::from_iter((0..servers).map(|id| (ServerId(id), id % domains)));
         let mut map = initial_map(&placed).unwrap();
         for NewServer { id, address, domain } in (0..servers).map(|id| new_server(id, domains)) {
-            map.servers.by_id.insert(id, Seat { address, domain, ..Seat::default() });
+            map.servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
         let mut cluster = Self { state: MapState::new(map), domains, copies: 0 };
         cluster.settle();

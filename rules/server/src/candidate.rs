@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::Member;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::Stance;
+use onecopy_wire::peer::ReportedRole;
 
 use crate::disk::Ticket;
 use crate::fence::Witnesses;
@@ -35,11 +35,11 @@ impl Candidate {
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        partner_stance: Option<Stance>,
+        partner_reported_role: Option<ReportedRole>,
         witnesses: &Witnesses,
     ) -> Option<Change> {
         self.is_behind = false;
-        if !has_turn(cx, entry, partner_stance) {
+        if !has_turn(cx, entry, partner_reported_role) {
             return None;
         }
         let state = cx.disk.state(entry.shard);
@@ -58,7 +58,7 @@ impl Candidate {
         if self.is_behind {
             return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
         }
-        if let Some(Stance::Outside { position: Some(mirrored) }) = partner_stance
+        if let Some(ReportedRole::Outside { position: Some(mirrored) }) = partner_reported_role
             && entry.mirror.is_some()
             && let torn = torn::unacknowledged(cx, entry, mirrored, witnesses)
             && !torn.is_empty()
@@ -82,7 +82,7 @@ impl Server {
 }
 
 /// Whether nobody else can lead, or has a better disk.
-fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> bool {
+fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_reported_role: Option<ReportedRole>) -> bool {
     let is_me = |member: &Member| member.server == cx.host.me.server;
     let is_first = entry.home[0] == cx.host.me.server;
     if entry.primary.is_none() {
@@ -97,7 +97,8 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_stance: Option<Stance>) -> 
         return cx.host.was_dialled || cx.host.live_partner(partner).is_some();
     };
     let has_restarted = cx.host.live_partner(other.server).is_some_and(|live| live != other);
-    let Some(Stance::Outside { position: theirs }) = partner_stance.filter(|_| has_restarted)
+    let Some(ReportedRole::Outside { position: theirs }) =
+        partner_reported_role.filter(|_| has_restarted)
     else {
         return false;
     };

@@ -12,7 +12,7 @@ use onecopy_protocol::timing::LEASE;
 
 /// What a server would inherit if it became a shard's primary now.
 #[derive(Clone, Default)]
-pub(crate) struct Legacy {
+pub(crate) struct PreviousTerm {
     /// Until then, copies of the old term may be readable.
     pub leased_until: Time,
     /// Until then, they may be readable by nodes that are not on the roster.
@@ -23,7 +23,7 @@ pub(crate) struct Legacy {
     pub committed: Option<Version>,
 }
 
-impl Legacy {
+impl PreviousTerm {
     /// For when a lease may have been given to anyone until now.
     pub fn unknown(now: Time, committed: Option<Version>) -> Self {
         let until = now + LEASE;

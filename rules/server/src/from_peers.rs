@@ -99,7 +99,7 @@ impl Shards {
             && !self.all().any(|shard| shard.is_catching_up(cx));
         let shards = self.shared_with(id).map(|it| ShardBeat {
             entry: it.entry,
-            stance: it.stance(cx),
+            reported_role: it.reported_role(cx),
             damage: cx.disk.damage(it.entry.shard),
         });
         Beat {

@@ -48,7 +48,7 @@ pub use io::{ConnId, ServerIo, ServerNet};
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{Member, NodeId, ShardId};
-pub use primary::{Readership, Rivalry};
+pub use primary::{Contention, Readership};
 
 use self::host::{Cx, Host};
 use self::shards::Shards;

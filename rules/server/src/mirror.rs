@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::{PeerMessage, Record, Stance, SyncReply, ToMirror, ToPrimary};
+use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use crate::disk::Ticket;
-use crate::fence::Legacy;
+use crate::fence::PreviousTerm;
 use crate::host::Cx;
 use onecopy_protocol::guard::Guard;
 
@@ -33,7 +33,7 @@ pub(crate) struct Mirror {
     pub shard: ShardId,
     pub term: Term,
     primary: ServerId,
-    legacy: Legacy,
+    previous_term: PreviousTerm,
     acks: VecDeque<(Ticket, Ack)>,
     durable: Option<Version>,
     gap: Option<Gap>,
@@ -44,12 +44,12 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
-    pub fn new(entry: &ShardEntry, primary: ServerId, legacy: Legacy) -> Self {
+    pub fn new(entry: &ShardEntry, primary: ServerId, previous_term: PreviousTerm) -> Self {
         Self {
             shard: entry.shard,
             term: entry.term,
             primary,
-            legacy,
+            previous_term,
             acks: VecDeque::new(),
             durable: None,
             gap: None,
@@ -60,39 +60,43 @@ impl Mirror {
 
     /// It is in the in-sync set. Until a moment ago the primary may have needed no lease.
     pub fn join(&mut self, now: Time) {
-        self.legacy = Legacy::unknown(now, self.legacy.committed);
+        self.previous_term = PreviousTerm::unknown(now, self.previous_term.committed);
     }
 
-    pub fn into_legacy(self) -> (Legacy, Vec<(BlockAddr, u8)>) {
-        (self.legacy, self.warm)
+    pub fn into_previous_term(self) -> (PreviousTerm, Vec<(BlockAddr, u8)>) {
+        (self.previous_term, self.warm)
     }
 
     pub fn review(
         &self,
         cx: &Cx<'_>,
         entry: &ShardEntry,
-        primary_stance: Option<Stance>,
+        primary_reported_role: Option<ReportedRole>,
     ) -> Option<Change> {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         let has_failed =
             cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
-        (has_failed || primary_stance == Some(Stance::Yielded)).then(|| Change::Members {
-            primary: cx.host.me,
-            mirror: (!has_failed && !cx.is_left_by(self.primary)).then_some(primary),
-            position: cx.disk.state(self.shard).position,
+        (has_failed || primary_reported_role == Some(ReportedRole::Yielded)).then(|| {
+            Change::Members {
+                primary: cx.host.me,
+                mirror: (!has_failed && !cx.is_left_by(self.primary)).then_some(primary),
+                position: cx.disk.state(self.shard).position,
+            }
         })
     }
 
     /// Takes in the primary's heartbeat. Says whether it gets a lease.
-    pub fn on_stance(&mut self, cx: &Cx<'_>, stance: Stance) -> bool {
-        match stance {
-            Stance::Leading { committed } => {
-                self.legacy.note_committed(committed);
-                self.legacy.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
+    pub fn on_reported_role(&mut self, cx: &Cx<'_>, reported_role: ReportedRole) -> bool {
+        match reported_role {
+            ReportedRole::Leading { committed } => {
+                self.previous_term.note_committed(committed);
+                self.previous_term.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
                 return true;
             }
-            Stance::Yielded => self.legacy.note_yield(cx.disk.state(self.shard).position),
-            Stance::Following | Stance::Outside { .. } => {}
+            ReportedRole::Yielded => {
+                self.previous_term.note_yield(cx.disk.state(self.shard).position)
+            }
+            ReportedRole::Following | ReportedRole::Outside { .. } => {}
         }
         false
     }
@@ -100,7 +104,7 @@ impl Mirror {
     pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
         match message {
             ToMirror::Append { after, committed, record } => {
-                self.legacy.note_committed(committed);
+                self.previous_term.note_committed(committed);
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
-use onecopy_wire::session::{Grant, Reply, ToNode};
+use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
 use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ShardId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -175,7 +175,7 @@ impl Nodes {
 }
 
 impl Cx<'_> {
-    pub fn reply(&mut self, caller: Caller, grant: Option<Grant>, reply: Reply<'_>) {
+    pub fn reply(&mut self, caller: Caller, grant: Option<LeasedGrant>, reply: Reply<'_>) {
         self.net.to_node(caller.sender.conn, &caller.reply(self.host.nodes.time, grant, reply));
     }
 
@@ -240,7 +240,12 @@ impl Cx<'_> {
 }
 
 impl Caller {
-    pub fn reply(self, time: LogicalTime, grant: Option<Grant>, reply: Reply<'_>) -> ToNode<'_> {
+    pub fn reply(
+        self,
+        time: LogicalTime,
+        grant: Option<LeasedGrant>,
+        reply: Reply<'_>,
+    ) -> ToNode<'_> {
         ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
     }
 }

@@ -26,7 +26,7 @@ impl Presence {
     pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
         if servers.revision > self.revision {
             self.revision = servers.revision;
-            self.is_called_absent = servers.by_id.get(&me).is_some_and(|seat| seat.is_absent);
+            self.is_called_absent = servers.by_id.get(&me).is_some_and(|info| info.is_absent);
         }
     }
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{ShardBeat, Stance, ToMirror};
+use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
 use crate::candidate::Candidate;
 use crate::cursor::Cursor;
-use crate::fence::{Legacy, Witnesses};
+use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
 use crate::mirror::Mirror;
 use crate::nodes::Caller;
@@ -29,7 +29,7 @@ pub(crate) enum Role {
 }
 
 /// What each peer last said on the present link, knowing the present entry.
-pub(crate) type Stances = BTreeMap<ServerId, Stance>;
+pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
 
 pub(crate) struct Shard {
     pub entry: ShardEntry,
@@ -38,7 +38,7 @@ pub(crate) struct Shard {
     /// How far the disk has been read again, if that has not ended for this shard.
     pub unread: Option<Cursor>,
     me: ServerId,
-    stances: Stances,
+    reported_roles: ReportedRoles,
     witnesses: Witnesses,
     /// This process has been in sync with a partner, so its disk is no longer in doubt.
     pub was_paired: bool,
@@ -54,7 +54,7 @@ impl Shard {
             repairs: Repairs::default(),
             unread: None,
             me,
-            stances: Stances::new(),
+            reported_roles: ReportedRoles::new(),
             witnesses: Witnesses::default(),
             was_paired: false,
             proposed: None,
@@ -83,13 +83,13 @@ impl Shard {
         self.primary_mut().filter(|primary| is_current && primary.is_followed_by(follower))
     }
 
-    pub fn stance(&self, cx: &Cx<'_>) -> Stance {
+    pub fn reported_role(&self, cx: &Cx<'_>) -> ReportedRole {
         match &self.role {
-            Role::Primary(primary) => primary.stance(),
-            Role::Mirror(_) => Stance::Following,
-            Role::Outside(_) => {
-                Stance::Outside { position: cx.disk.state(self.entry.shard).complete_position() }
-            }
+            Role::Primary(primary) => primary.reported_role(),
+            Role::Mirror(_) => ReportedRole::Following,
+            Role::Outside(_) => ReportedRole::Outside {
+                position: cx.disk.state(self.entry.shard).complete_position(),
+            },
         }
     }
 
@@ -109,7 +109,7 @@ impl Shard {
             return;
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
-        (self.proposed, self.stances) = (None, Stances::new());
+        (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
         self.repairs.hurry();
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
@@ -137,17 +137,19 @@ impl Shard {
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
-        let (legacy, warm) = match old_role {
-            Role::Mirror(mirror) if old.mirror == me => mirror.into_legacy(),
+        let (previous_term, warm) = match old_role {
+            Role::Mirror(mirror) if old.mirror == me => mirror.into_previous_term(),
             Role::Primary(primary) => (primary.step_down(cx, entry), Vec::new()),
             // The first primary of a shard has nobody to wait out.
-            _ if entry.term == Term(1) && entry.primary == me => (Legacy::default(), Vec::new()),
-            _ => (Legacy::unknown(cx.now, None), Vec::new()),
+            _ if entry.term == Term(1) && entry.primary == me => {
+                (PreviousTerm::default(), Vec::new())
+            }
+            _ => (PreviousTerm::unknown(cx.now, None), Vec::new()),
         };
         if entry.primary == me {
-            self.role = Role::Primary(Box::new(Primary::new(cx, entry, legacy, warm)));
+            self.role = Role::Primary(Box::new(Primary::new(cx, entry, previous_term, warm)));
         } else if entry.mirror == me {
-            self.role = Role::Mirror(Mirror::new(entry, self.partner(), legacy));
+            self.role = Role::Mirror(Mirror::new(entry, self.partner(), previous_term));
         }
     }
 
@@ -156,14 +158,17 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
-        let (entry, stance) = (&self.entry, self.stances.get(&self.partner()).copied());
+        let (entry, reported_role) =
+            (&self.entry, self.reported_roles.get(&self.partner()).copied());
         let change = match &mut self.role {
-            Role::Outside(candidate) => candidate.review(cx, entry, stance, &self.witnesses),
+            Role::Outside(candidate) => candidate.review(cx, entry, reported_role, &self.witnesses),
             Role::Mirror(mirror) => {
                 mirror.close_gap(cx);
-                mirror.review(cx, entry, stance)
+                mirror.review(cx, entry, reported_role)
             }
-            Role::Primary(primary) => primary.review(cx, entry, &self.stances, &mut self.witnesses),
+            Role::Primary(primary) => {
+                primary.review(cx, entry, &self.reported_roles, &mut self.witnesses)
+            }
         }?;
         if !cx.may_propose(&self.entry, change) {
             return None;
@@ -207,13 +212,13 @@ impl Shard {
     /// Says whether the sender gets a lease.
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
         if beat.entry.revision == self.entry.revision {
-            self.stances.insert(sender.server, beat.stance);
+            self.reported_roles.insert(sender.server, beat.reported_role);
         }
         match &mut self.role {
             Role::Mirror(mirror)
                 if self.entry.primary == Some(sender) && self.entry.term == beat.entry.term =>
             {
-                mirror.on_stance(cx, beat.stance)
+                mirror.on_reported_role(cx, beat.reported_role)
             }
             Role::Primary(primary) if self.entry.mirror == Some(sender) => {
                 primary.on_mirror_damage(beat.damage);
@@ -224,7 +229,7 @@ impl Shard {
     }
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
-        self.stances.remove(&peer);
+        self.reported_roles.remove(&peer);
         match &mut self.role {
             Role::Primary(primary) => primary.on_link_changed(cx, peer),
             Role::Mirror(mirror) => mirror.report_position(cx),
@@ -249,7 +254,7 @@ impl Shard {
             {
                 return;
             }
-            self.role = Role::Mirror(Mirror::new(&entry, sender.server, Legacy::default()));
+            self.role = Role::Mirror(Mirror::new(&entry, sender.server, PreviousTerm::default()));
         }
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)

@@ -197,7 +197,7 @@ impl Volumes {
 
 /// A storage server's line in the map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct ServerInfo {
     /// Where to dial it, for processes whose cluster file does not say.
     pub address: String,
     /// What it may fail together with. Without one, it fails alone.
@@ -214,7 +214,7 @@ pub struct Servers {
     /// Rises with every change. At zero, the cluster is as it was formed.
     pub revision: u64,
     /// The servers.
-    pub by_id: BTreeMap<ServerId, Seat>,
+    pub by_id: BTreeMap<ServerId, ServerInfo>,
 }
 
 /// The whole map.
@@ -236,7 +236,7 @@ impl ClusterMap {
         let needs_it = |it: &ShardEntry| {
             it.involves(server) || it.former.contains(server) && it.former.awaits_check()
         };
-        self.servers.by_id.get(&server).is_some_and(|seat| seat.is_draining)
+        self.servers.by_id.get(&server).is_some_and(|info| info.is_draining)
             && !self.shards.iter().any(needs_it)
     }
 

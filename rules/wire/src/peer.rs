@@ -96,14 +96,14 @@ pub struct ShardBeat {
     /// The newest entry that the sender knows.
     pub entry: ShardEntry,
     /// What the sender is to the shard.
-    pub stance: Stance,
+    pub reported_role: ReportedRole,
     /// What is wrong with the sender's copy.
     pub damage: Damage,
 }
 
 /// What a server is to a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stance {
+pub enum ReportedRole {
     /// The primary, which wants a lease.
     Leading {
         /// Every write up to here has committed.

@@ -216,7 +216,7 @@ pub enum ToNode<'a> {
         /// The server's.
         time: LogicalTime,
         /// Lets the node cache the block.
-        grant: Option<Grant>,
+        grant: Option<LeasedGrant>,
         /// The result.
         #[serde(borrow)]
         reply: Reply<'a>,
@@ -275,7 +275,7 @@ pub struct Lease {
 
 /// The right to hold a block's one cached copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
+pub struct LeasedGrant {
     /// Names the copy.
     pub token: Token,
     /// The session that it belongs to, renewed.

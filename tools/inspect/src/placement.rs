@@ -20,7 +20,7 @@ pub struct Placement {
 
 impl Placement {
     pub(crate) fn of(file: &ClusterFile, map: &ClusterMap) -> Self {
-        let domain = |id| map.servers.by_id.get(&id).and_then(|seat| seat.domain.as_ref());
+        let domain = |id| map.servers.by_id.get(&id).and_then(|info| info.domain.as_ref());
         let same = map.shards.iter().filter(|entry| {
             let [first, second] = entry.home.map(domain);
             first.is_some() && first == second || file.share_a_domain(entry.home)

@@ -129,8 +129,8 @@ impl Status {
             (false, true) => Verdict::Unavailable,
         };
         let report = |entry: &ServerEntry| ServerReport::of(entry, &census.servers[&entry.id]);
-        let seat = |id: &ServerId| map.as_ref()?.servers.by_id.get(id);
-        let is_draining = |id: &ServerId| seat(id).is_some_and(|seat| seat.is_draining);
+        let info = |id: &ServerId| map.as_ref()?.servers.by_id.get(id);
+        let is_draining = |id: &ServerId| info(id).is_some_and(|info| info.is_draining);
         let any = |state| coordinators.iter().any(|coordinator| coordinator.state == state);
         let coordinated = any(CoordinatorState::Leader) && !any(CoordinatorState::Recovering);
         let mut status = Self {

@@ -8,7 +8,7 @@ use onecopy_cluster::ControlError;
 use onecopy_os::random;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::{Refusal, VolumeRef};
-use onecopy_protocol::node::Standing;
+use onecopy_protocol::node::AttachmentState;
 use onecopy_wire::VolumeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
@@ -73,7 +73,7 @@ impl EngineVolume {
     pub fn detach(&self) -> Result<()> {
         self.volume.hub().check_origin()?;
         if !self.volume.hub().finish_writes(Duration::MAX) {
-            let is_superseded = standing(&self.volume) == Some(Standing::Superseded);
+            let is_superseded = attachment_state(&self.volume) == Some(AttachmentState::Superseded);
             return Err(if is_superseded { Error::Superseded } else { Error::UnfinishedWrite });
         }
         self.close();
@@ -88,7 +88,7 @@ impl EngineVolume {
     pub(super) fn explain(&self, error: Error) -> Error {
         match error {
             Error::Closed | Error::Failed { cause: Failure::Attached, .. }
-                if standing(&self.volume) == Some(Standing::Superseded) =>
+                if attachment_state(&self.volume) == Some(AttachmentState::Superseded) =>
             {
                 Error::Superseded
             }
@@ -108,10 +108,10 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
     let (hub, control) = (volume.hub(), &client.0.control);
     let refused = || Error::Attached(name.to_owned());
 
-    let replacing = hub.with_engine(|engine| engine.volumes().attachment(id));
-    hub.with_engine(|engine| engine.drive(|node, io| node.look_at(io, id)));
-    let found = wait_for(volume, patience, |it| it != Standing::Looking)?;
-    if found == Standing::Occupied && access != Access::TakeOver {
+    let replacing = hub.with_runtime(|runtime| runtime.volumes().attachment(id));
+    hub.with_runtime(|runtime| runtime.drive(|node, io| node.look_at(io, id)));
+    let found = wait_for(volume, patience, |it| it != AttachmentState::Looking)?;
+    if found == AttachmentState::Occupied && access != Access::TakeOver {
         return Err(refused());
     }
     let attachment = match control.attach(volume, client.id(), replacing) {
@@ -119,12 +119,12 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
         result => result?.attachment.ok_or_else(refused)?,
     };
     let map = control.map()?;
-    hub.with_engine(|engine| {
-        engine.drive(|node, io| node.attach(io, id, attachment.generation, map))
+    hub.with_runtime(|runtime| {
+        runtime.drive(|node, io| node.attach(io, id, attachment.generation, map))
     });
-    wait_for(volume, patience, |it| it != Standing::Clearing)?;
-    match wait_for(volume, Duration::MAX, |it| !matches!(it, Standing::Waiting(_)))? {
-        Standing::Superseded => Err(Error::Superseded),
+    wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
+    match wait_for(volume, Duration::MAX, |it| !matches!(it, AttachmentState::Waiting(_)))? {
+        AttachmentState::Superseded => Err(Error::Superseded),
         _ => Ok(attachment),
     }
 }
@@ -132,14 +132,14 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
 fn wait_for(
     volume: &Volume,
     patience: Duration,
-    reached: impl Fn(Standing) -> bool,
-) -> Result<Standing> {
+    reached: impl Fn(AttachmentState) -> bool,
+) -> Result<AttachmentState> {
     let began = Instant::now();
     volume.hub().send();
     loop {
-        match standing(volume).filter(|&it| reached(it)) {
-            Some(standing) => return Ok(standing),
-            None if volume.hub().with_engine(|engine| engine.is_closed()) => {
+        match attachment_state(volume).filter(|&it| reached(it)) {
+            Some(attachment_state) => return Ok(attachment_state),
+            None if volume.hub().with_runtime(|runtime| runtime.is_closed()) => {
                 return Err(Error::Closed);
             }
             None if began.elapsed() > patience => return Err(Error::ShardUnavailable),
@@ -148,6 +148,6 @@ fn wait_for(
     }
 }
 
-fn standing(volume: &Volume) -> Option<Standing> {
-    volume.hub().with_own_engine(|engine| engine.standing()).flatten()
+fn attachment_state(volume: &Volume) -> Option<AttachmentState> {
+    volume.hub().with_own_runtime(|runtime| runtime.attachment_state()).flatten()
 }

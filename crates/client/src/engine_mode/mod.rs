@@ -153,8 +153,8 @@ impl EngineVolume {
             EngineRequest::Discard(block) => Request::Discard(block),
         });
         match (request, prepared) {
-            (EngineRequest::Claim(_), Prepared::ForEngine(addr, _)) => {
-                Prepared::ForEngine(addr, Operation::Claim)
+            (EngineRequest::Claim(_), Prepared::ForRuntime(addr, _)) => {
+                Prepared::ForRuntime(addr, Operation::Claim)
             }
             (_, prepared) => prepared,
         }
@@ -171,7 +171,7 @@ impl EngineVolume {
     fn give_up(&self, grant: Grant, reason: Reason, bytes: Option<&Block>) -> bool {
         let hub = self.volume.hub();
         let was_current =
-            hub.with_own_engine(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
+            hub.with_own_runtime(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
         hub.send_soon();
         was_current.flatten() == Some(true)
     }

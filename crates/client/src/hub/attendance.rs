@@ -106,7 +106,7 @@ impl Attendance {
 
     /// For the background thread, before it waits: takes the sockets if their last attendant has
     /// not come back, and tells when to look in again. A caller that has the sockets meets the
-    /// engine's `deadline` too, so waking for that would only contend for the lock.
+    /// runtime's `deadline` too, so waking for that would only contend for the lock.
     pub fn look_in(&self, now: Time, deadline: Time) -> Time {
         // Set first, so that a caller either sees this or has its activity seen.
         self.dozing.store(true, SeqCst);

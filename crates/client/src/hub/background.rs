@@ -11,16 +11,16 @@ use onecopy_os::clock;
 use onecopy_wire::map::MapUpdate;
 
 use super::Hub;
-use crate::engine::Engine;
+use crate::runtime::Runtime;
 
 /// How long servers get to read a closing node's last messages. A server that misses them frees
 /// the node's grants when the lease runs out.
 const GOODBYE: Duration = Duration::from_millis(500);
 
-/// Runs until the engine is closed.
+/// Runs until the runtime is closed.
 pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
     if let Err(error) = serve(hub, &mut poller, updates).and_then(|()| linger(hub, &mut poller)) {
-        hub.with_engine(|engine| engine.fail(&error));
+        hub.with_runtime(|runtime| runtime.fail(&error));
     }
 }
 
@@ -29,30 +29,30 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
         let next_look = hub.attendance.look_in(clock::now(), hub.deadline());
         let arrived = !poller.wait(next_look)?.is_empty();
         for update in updates.try_iter() {
-            hub.with_engine(|engine| engine.on_map(update));
+            hub.with_runtime(|runtime| runtime.on_map(update));
         }
         let summoned = hub.attendance.take_summons();
         if arrived || summoned || clock::now() >= hub.deadline() {
-            let mut engine = hub.lock();
-            if engine.is_closed() {
-                hub.unlock(engine);
+            let mut runtime = hub.lock();
+            if runtime.is_closed() {
+                hub.unlock(runtime);
                 return Ok(());
             }
-            engine.turn();
-            if hub.unlock(engine) || summoned {
+            runtime.turn();
+            if hub.unlock(runtime) || summoned {
                 poller.stay_awake(clock::now());
             }
         }
     }
 }
 
-/// Fetches the volumes whenever an operation lies past one's known end, until the engine is closed.
+/// Fetches the volumes whenever an operation lies past one's known end, until the runtime is closed.
 /// That blocks, so it has a thread of its own.
 pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
     for () in bell {
-        if let Some(unconfirmed) = hub.with_engine(|engine| engine.unconfirmed()) {
+        if let Some(unconfirmed) = hub.with_runtime(|runtime| runtime.unconfirmed()) {
             let volumes = control.volumes().ok();
-            hub.with_engine(|engine| engine.confirm_sizes(unconfirmed, volumes));
+            hub.with_runtime(|runtime| runtime.confirm_sizes(unconfirmed, volumes));
             hub.send();
         }
     }
@@ -62,9 +62,9 @@ pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
 fn linger(hub: &Hub, poller: &mut Poller) -> io::Result<()> {
     let _dependant = hub.attendance.depend();
     let give_up = clock::now() + GOODBYE;
-    while hub.with_engine(|engine| engine.has_links()) && clock::now() < give_up {
+    while hub.with_runtime(|runtime| runtime.has_links()) && clock::now() < give_up {
         poller.wait(give_up.min(hub.deadline()))?;
-        hub.with_engine(Engine::turn);
+        hub.with_runtime(Runtime::turn);
     }
     Ok(())
 }

@@ -1,11 +1,11 @@
-//! Shares one engine among threads, and decides which of them does its I/O.
+//! Shares one runtime among threads, and decides which of them does its I/O.
 //!
-//! Waking a core takes longer than a RAM hit. So a caller that waits takes the engine's turns
+//! Waking a core takes longer than a RAM hit. So a caller that waits takes the runtime's turns
 //! itself, and the background thread listens to the sockets only while no caller does.
 
 mod attendance;
 pub(crate) mod background;
-mod errands;
+mod submissions;
 mod wait;
 
 use std::sync::Arc;
@@ -16,28 +16,28 @@ use std::{io, thread};
 
 use attendance::Attendance;
 pub(crate) use attendance::watch_sockets;
-use errands::Errands;
 use onecopy_net::{Poller, Waker};
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::{Mutex, MutexGuard};
 use onecopy_os::{LeaseClock, clock, spin};
 use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr, Time};
+use submissions::Submissions;
 pub(crate) use wait::{Waiter, cooperate};
 
-use crate::engine::{Engine, Recipient};
+use crate::runtime::{Recipient, Runtime};
 use crate::{Driver, Error, Options, Result};
 
 pub(crate) struct Hub {
     /// In a forked child, nothing else here may be locked, sent through or dropped.
     origin: Origin,
-    engine: Mutex<Engine>,
-    errands: Errands,
-    /// How many threads need the engine. Those that only poll give way to them.
+    runtime: Mutex<Runtime>,
+    submissions: Submissions,
+    /// How many threads need the runtime. Those that only poll give way to them.
     contenders: AtomicUsize,
-    /// [`Engine::deadline`], as of its last unlock.
+    /// [`Runtime::deadline`], as of its last unlock.
     deadline: AtomicU64,
-    /// [`Engine::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
+    /// [`Runtime::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
     trusted_until: AtomicU64,
     pub lease_clock: Arc<LeaseClock>,
     pub max_in_flight: usize,
@@ -54,19 +54,19 @@ pub(crate) struct Hub {
 impl Hub {
     /// `background` wakes the poller that the background thread will wait on.
     pub fn new(
-        engine: Engine,
+        runtime: Runtime,
         background: Waker,
         options: &Options,
         poll: Duration,
     ) -> io::Result<Self> {
-        let sockets = engine.sockets();
+        let sockets = runtime.sockets();
         let sentry = Poller::new(Duration::ZERO)?;
         watch_sockets(sentry.waker(), &sockets)?;
         Ok(Self {
             origin: Origin::here(),
-            lease_clock: engine.lease_clock(),
-            engine: Mutex::new(engine),
-            errands: Errands::default(),
+            lease_clock: runtime.lease_clock(),
+            runtime: Mutex::new(runtime),
+            submissions: Submissions::default(),
             contenders: 0.into(),
             deadline: 0.into(),
             trusted_until: 0.into(),
@@ -90,32 +90,34 @@ impl Hub {
         if self.is_inherited() { Err(Error::Inherited) } else { Ok(()) }
     }
 
-    /// As [`Self::with_engine`], unless it is inherited.
-    pub fn with_own_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> Option<R> {
-        (!self.is_inherited()).then(|| self.with_engine(work))
+    /// As [`Self::with_runtime`], unless it is inherited.
+    pub fn with_own_runtime<R>(&self, work: impl FnOnce(&mut Runtime) -> R) -> Option<R> {
+        (!self.is_inherited()).then(|| self.with_runtime(work))
     }
 
-    /// Does something with the engine, and then wakes the callers whose operations that ended.
-    pub fn with_engine<R>(&self, work: impl FnOnce(&mut Engine) -> R) -> R {
-        assert!(!self.is_inherited(), "a child must leave its parent's engine alone");
-        let mut engine = self.lock();
+    /// Does something with the runtime, and then wakes the callers whose operations that ended.
+    pub fn with_runtime<R>(&self, work: impl FnOnce(&mut Runtime) -> R) -> R {
+        assert!(!self.is_inherited(), "a child must leave its parent's runtime alone");
+        let mut runtime = self.lock();
         // They were called first.
-        self.errands.submit(&mut engine);
-        let result = work(&mut engine);
-        self.unlock(engine);
+        self.submissions.submit(&mut runtime);
+        let result = work(&mut runtime);
+        self.unlock(runtime);
         result
     }
 
-    /// Gives the engine an operation, by the next [`Self::send`] at the latest.
+    /// Gives the runtime an operation, by the next [`Self::send`] at the latest.
     pub fn submit(&self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
         match (self.driver, operation) {
             (Driver::Caller, Operation::Read) => {
-                self.errands.leave((addr, Operation::Read, recipient));
+                self.submissions.leave((addr, Operation::Read, recipient));
             }
             (Driver::Caller, Operation::Scan) => {
-                self.errands.leave((addr, Operation::Scan, recipient));
+                self.submissions.leave((addr, Operation::Scan, recipient));
             }
-            (_, operation) => self.with_engine(|engine| engine.submit(addr, operation, recipient)),
+            (_, operation) => {
+                self.with_runtime(|runtime| runtime.submit(addr, operation, recipient))
+            }
         }
     }
 
@@ -124,9 +126,9 @@ impl Hub {
         match self.driver {
             _ if self.is_inherited() => {}
             Driver::Caller => {
-                self.errands.ask_to_send();
-                if let Some(engine) = self.engine.try_lock() {
-                    self.unlock(engine);
+                self.submissions.ask_to_send();
+                if let Some(runtime) = self.runtime.try_lock() {
+                    self.unlock(runtime);
                 }
                 self.attendance.note_activity();
             }
@@ -144,7 +146,7 @@ impl Hub {
     /// Lets the writes in flight end, for at most `patience`. Tells whether they all succeeded.
     pub fn finish_writes(&self, patience: Duration) -> bool {
         let give_up = clock::now() + patience;
-        let look = || self.with_engine(|engine| (engine.has_writes(), engine.failed_writes()));
+        let look = || self.with_runtime(|runtime| (runtime.has_writes(), runtime.failed_writes()));
         let (mut has_writes, failed_before) = look();
         while has_writes && clock::now() < give_up {
             self.send();
@@ -154,13 +156,13 @@ impl Hub {
         !has_writes && look().1 == failed_before
     }
 
-    /// Closes the engine, after which the background thread ends.
+    /// Closes the runtime, after which the background thread ends.
     pub fn close(&self) {
-        self.with_engine(Engine::close);
+        self.with_runtime(Runtime::close);
         self.attendance.summon();
     }
 
-    /// See [`Engine::trusted_until`].
+    /// See [`Runtime::trusted_until`].
     pub fn trusted_until(&self) -> Option<Time> {
         Some(Time(self.trusted_until.load(Acquire)))
             .filter(|&until| until != Time::NEVER && !self.is_inherited())
@@ -170,53 +172,53 @@ impl Hub {
         Time(self.deadline.load(Relaxed))
     }
 
-    /// Takes a turn, unless another thread is using the engine or needs to.
+    /// Takes a turn, unless another thread is using the runtime or needs to.
     fn try_turn(&self) {
         if self.contenders.load(Relaxed) == 0
-            && let Some(mut engine) = self.engine.try_lock()
+            && let Some(mut runtime) = self.runtime.try_lock()
         {
-            engine.turn();
-            self.unlock(engine);
+            runtime.turn();
+            self.unlock(runtime);
         }
     }
 
     /// A turn takes microseconds, and a thread that sleeps on the lock loses far more.
-    fn lock(&self) -> MutexGuard<'_, Engine> {
-        if let Some(engine) = self.engine.try_lock() {
-            return engine;
+    fn lock(&self) -> MutexGuard<'_, Runtime> {
+        if let Some(runtime) = self.runtime.try_lock() {
+            return runtime;
         }
         self.contenders.fetch_add(1, Relaxed);
         let poll_until = clock::now() + self.poll;
-        let engine = loop {
+        let runtime = loop {
             if !spin::goes_on(clock::now(), poll_until) {
-                break self.engine.lock();
+                break self.runtime.lock();
             }
-            if let Some(engine) = self.engine.try_lock() {
-                break engine;
+            if let Some(runtime) = self.runtime.try_lock() {
+                break runtime;
             }
         };
         self.contenders.fetch_sub(1, Relaxed);
-        engine
+        runtime
     }
 
-    /// Runs others' errands, unlocks, and tells whether it woke anyone. No lock ends any other way.
-    fn unlock(&self, engine: MutexGuard<'_, Engine>) -> bool {
-        let mut woke = self.unlock_once(engine);
-        while self.errands.are_due()
-            && let Some(engine) = self.engine.try_lock()
+    /// Runs others' submissions, unlocks, and tells whether it woke anyone. No lock ends any other way.
+    fn unlock(&self, runtime: MutexGuard<'_, Runtime>) -> bool {
+        let mut woke = self.unlock_once(runtime);
+        while self.submissions.are_due()
+            && let Some(runtime) = self.runtime.try_lock()
         {
-            woke |= self.unlock_once(engine);
+            woke |= self.unlock_once(runtime);
         }
         woke
     }
 
-    fn unlock_once(&self, mut engine: MutexGuard<'_, Engine>) -> bool {
-        self.errands.run(&mut engine);
-        let wakers = engine.take_wakers();
-        self.deadline.store(engine.deadline().0, Relaxed);
-        self.trusted_until.store(engine.trusted_until().unwrap_or(Time::NEVER).0, Release);
-        engine.note_published();
-        drop(engine);
+    fn unlock_once(&self, mut runtime: MutexGuard<'_, Runtime>) -> bool {
+        self.submissions.run(&mut runtime);
+        let wakers = runtime.take_wakers();
+        self.deadline.store(runtime.deadline().0, Relaxed);
+        self.trusted_until.store(runtime.trusted_until().unwrap_or(Time::NEVER).0, Release);
+        runtime.note_published();
+        drop(runtime);
         if wakers.is_empty() {
             return false;
         }

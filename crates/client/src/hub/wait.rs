@@ -1,4 +1,4 @@
-//! The three ways to wait for the engine: a blocked thread, a future, and a queue's owner.
+//! The three ways to wait for the runtime: a blocked thread, a future, and a queue's owner.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -15,7 +15,7 @@ use onecopy_wire::Time;
 use super::Hub;
 use super::attendance::Attendant;
 use crate::Driver;
-use crate::engine::Engine;
+use crate::runtime::Runtime;
 
 /// Wakes one thread, whether it polls or is parked.
 struct Signal {
@@ -45,7 +45,7 @@ impl Wake for Signal {
     }
 }
 
-/// A thread that waits, and does the engine's I/O meanwhile.
+/// A thread that waits, and does the runtime's I/O meanwhile.
 pub(crate) struct Waiter<'a> {
     hub: &'a Hub,
     signal: Arc<Signal>,
@@ -76,11 +76,11 @@ impl<'a> Waiter<'a> {
         }
     }
 
-    /// Does the I/O that is due. It waits for the engine's lock, since a caller who skipped its turn
+    /// Does the I/O that is due. It waits for the runtime's lock, since a caller who skipped its turn
     /// and went to sleep on ready sockets would spin, and keep the lock's holder off its core.
     pub fn take_turn(&mut self) {
         if self.attend() {
-            self.hub.with_engine(Engine::turn);
+            self.hub.with_runtime(Runtime::turn);
         }
     }
 

@@ -10,9 +10,9 @@ use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::{Prepared, Volume};
-use crate::engine::{Recipient, Remainder};
 use crate::hub::Hub;
 use crate::mailbox::{Delivery, Mailbox};
+use crate::runtime::{Recipient, Remainder};
 use crate::{Completion, Page, Request, Response, Result};
 
 /// What becomes of a batch's operations beyond `max_in_flight`.
@@ -75,10 +75,10 @@ impl Volume {
             let is_full = outstanding.count == hub.max_in_flight;
             match prepare(request) {
                 Prepared::Done(result) => finish(Completion { tag, result }.into()),
-                Prepared::ForEngine(addr, operation) if is_full && excess == Excess::Copied => {
+                Prepared::ForRuntime(addr, operation) if is_full && excess == Excess::Copied => {
                     rest.push((tag, addr, operation));
                 }
-                Prepared::ForEngine(addr, operation) => {
+                Prepared::ForRuntime(addr, operation) => {
                     if is_full {
                         hub.send();
                         finish(outstanding.next().await);
@@ -92,7 +92,7 @@ impl Volume {
         if !rest.is_empty() {
             outstanding.count += rest.len();
             let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0), rest);
-            hub.with_own_engine(|engine| engine.submit_remainder(rest));
+            hub.with_own_runtime(|runtime| runtime.submit_remainder(rest));
         }
         if outstanding.count > 0 {
             hub.send();
@@ -165,7 +165,7 @@ impl Volume {
         outstanding.count = 1;
         let range =
             Remainder::discards(Recipient::of_range(outstanding.mailbox()), self.id, blocks);
-        self.hub().with_own_engine(|engine| engine.submit_remainder(range));
+        self.hub().with_own_runtime(|runtime| runtime.submit_remainder(range));
         self.hub().send();
         outstanding.next().await.completion.result.map(drop)
     }

@@ -13,8 +13,8 @@ use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, VolumeId};
 
-use crate::engine::{Engine, Recipient};
 use crate::hub::Hub;
+use crate::runtime::{Recipient, Runtime};
 use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOptions};
 
 /// An array of blocks, read and written through its client's cache. Clones are cheap.
@@ -33,12 +33,12 @@ pub struct Volume {
 pub(crate) enum Prepared<'a> {
     /// A hit, or bad input.
     Done(Result<Response>),
-    ForEngine(BlockAddr, Operation<&'a Block>),
+    ForRuntime(BlockAddr, Operation<&'a Block>),
 }
 
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
-        let is_deleted = client.0.hub.with_engine(|engine| engine.watch_deletion(id));
+        let is_deleted = client.0.hub.with_runtime(|runtime| runtime.watch_deletion(id));
         Self { client, id, name: name.into(), is_deleted, recording: None }
     }
 
@@ -59,8 +59,8 @@ impl Volume {
 
     /// Its size in blocks, as the node last heard. Zero once it is deleted.
     pub fn blocks(&self) -> u64 {
-        let blocks = |engine: &mut Engine| Some(engine.volumes().by_id.get(&self.id)?.blocks);
-        self.hub().with_own_engine(blocks).flatten().unwrap_or(0)
+        let blocks = |runtime: &mut Runtime| Some(runtime.volumes().by_id.get(&self.id)?.blocks);
+        self.hub().with_own_runtime(blocks).flatten().unwrap_or(0)
     }
 
     /// The node that it was opened through.
@@ -100,12 +100,12 @@ impl Volume {
         let hub = self.hub();
         let mut taken = 0;
         for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
-            let read = |engine: &mut Engine| {
-                engine
+            let read = |runtime: &mut Runtime| {
+                runtime
                     .has_room()
-                    .then(|| engine.submit(addr, Operation::Read, Recipient::of_prefetch()))
+                    .then(|| runtime.submit(addr, Operation::Read, Recipient::of_prefetch()))
             };
-            if hub.with_own_engine(read).flatten().is_none() {
+            if hub.with_own_runtime(read).flatten().is_none() {
                 break;
             }
             taken += 1;
@@ -117,7 +117,7 @@ impl Volume {
     /// Evicts a block now, if it is cached, and so offers it to storage RAM.
     pub fn evict(&self, block: u64) {
         if let Some(addr) = self.addr(block) {
-            self.hub().with_own_engine(|engine| engine.drive(|node, io| node.evict(io, addr)));
+            self.hub().with_own_runtime(|runtime| runtime.drive(|node, io| node.evict(io, addr)));
             self.hub().send_soon();
         }
     }
@@ -133,7 +133,7 @@ impl Volume {
             return Prepared::Done(Ok(Response::Read(page)));
         }
         match self.validate(request) {
-            Ok((addr, operation)) => Prepared::ForEngine(addr, operation),
+            Ok((addr, operation)) => Prepared::ForRuntime(addr, operation),
             Err(error) => Prepared::Done(Err(error)),
         }
     }

@@ -155,9 +155,10 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
 
 unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
     let refreshed = with(file, |database, _| {
-        let mut seat = database.lock.seat();
-        let refreshed = seat.refresh();
-        *is_reserved = c_int::from(seat.others().chain(seat.mine()).any(|it| it.owns_journal));
+        let mut lock_entry = database.lock.lock_entry();
+        let refreshed = lock_entry.refresh();
+        *is_reserved =
+            c_int::from(lock_entry.others().chain(lock_entry.mine()).any(|it| it.owns_journal));
         refreshed
     });
     code(refreshed, SQLITE_IOERR_CHECKRESERVEDLOCK)

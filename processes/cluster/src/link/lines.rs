@@ -22,7 +22,7 @@ impl Shared {
     pub fn dial_members(self: &Arc<Self>) {
         let mut state = self.state.lock();
         state.thread_error = None;
-        for to in self.roster.panel().members {
+        for to in self.roster.voter_set().members {
             if state.failures.contains_key(&to.id) {
                 continue;
             }
@@ -48,7 +48,7 @@ impl Shared {
                 tracing::warn!("coordinator {id} at {address}: {failure}");
                 warned = Some(failure.to_string());
             }
-            let is_member = self.roster.panel().ids().contains(&to.id);
+            let is_member = self.roster.voter_set().ids().contains(&to.id);
             // A call may have heard of this one's successor.
             self.dial_members();
             let mut state = self.state.lock();

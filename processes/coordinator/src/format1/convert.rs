@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_cluster::{CoordinatorEntry, Panel};
+use onecopy_cluster::{CoordinatorEntry, VoterSet};
 use onecopy_protocol::map_rules::MapState;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::{ClusterMap, Seat, Servers, ShardEntry, Share, Volume, Volumes};
+use onecopy_wire::map::{ClusterMap, ServerInfo, Servers, ShardEntry, Share, Volume, Volumes};
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
 };
@@ -23,13 +23,16 @@ pub fn ledger(old: &old::Ledger) -> Ledger {
     let mut ledger = Ledger::at(old.applied, state, old.authors.clone().into());
     ledger.history = (!old.state.map.shards.is_empty()).then_some(HistoryId::UNNAMED);
     ledger.voters.clone_from(&old.voters);
-    (ledger.panel, ledger.highest_id) = (panel(&old.panel), old.highest_id);
+    (ledger.voter_set, ledger.highest_id) = (voter_set(&old.voter_set), old.highest_id);
     ledger
 }
 
-pub fn panel(old: &old::Panel) -> Panel {
+pub fn voter_set(old: &old::VoterSet) -> VoterSet {
     let entry = |(id, address, metrics)| CoordinatorEntry { id, address, metrics };
-    Panel { generation: old.generation, members: old.members.iter().cloned().map(entry).collect() }
+    VoterSet {
+        generation: old.generation,
+        members: old.members.iter().cloned().map(entry).collect(),
+    }
 }
 
 pub fn lost(old: &old::MapState) -> BTreeSet<Member> {
@@ -38,7 +41,7 @@ pub fn lost(old: &old::MapState) -> BTreeSet<Member> {
 
 pub fn map(old: &old::ClusterMap) -> ClusterMap {
     let volumes = old.volumes.by_id.values().map(volume).map(|it| (it.id, it));
-    let seats = old.servers.by_id.iter().map(|(&id, it)| (ServerId(id), seat(it)));
+    let infos = old.servers.by_id.iter().map(|(&id, it)| (ServerId(id), info(it)));
     ClusterMap {
         shards: old.shards.iter().map(shard).collect(),
         volumes: Volumes {
@@ -46,7 +49,7 @@ pub fn map(old: &old::ClusterMap) -> ClusterMap {
             last_id: VolumeId(old.volumes.last_id),
             by_id: volumes.collect(),
         },
-        servers: Servers { revision: old.servers.revision, by_id: seats.collect() },
+        servers: Servers { revision: old.servers.revision, by_id: infos.collect() },
         revoked: old.revoked.iter().copied().map(Serial).collect(),
     }
 }
@@ -98,8 +101,8 @@ fn volume(old: &old::Volume) -> Volume {
     }
 }
 
-fn seat(old: &old::Seat) -> Seat {
-    Seat {
+fn info(old: &old::ServerInfo) -> ServerInfo {
+    ServerInfo {
         address: old.address.clone(),
         domain: old.domain.clone(),
         is_draining: old.is_draining,

@@ -57,7 +57,7 @@ fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -
             return Command::Form(HistoryId::UNNAMED, convert::map(&state.map));
         }
         old::Command::Form(_) | old::Command::Barrier => return Command::Barrier,
-        old::Command::Reseat(panel) => return Command::Reseat(convert::panel(&panel)),
+        old::Command::Reseat(voter_set) => return Command::Reseat(convert::voter_set(&voter_set)),
         old::Command::Propose(proposals) => state.propose(&proposals, unix_seconds),
         old::Command::Execute(order) => state.execute(&order, unix_seconds),
     }
@@ -111,7 +111,7 @@ mod tests {
                 assert_eq!(got.state, wanted.state);
                 assert!(got.has_passed(image(sample).mark().unwrap()));
                 assert_eq!((got.applied, got.mark()), (wanted.applied, wanted.mark()));
-                assert_eq!((&got.panel, &got.voters), (&wanted.panel, &wanted.voters));
+                assert_eq!((&got.voter_set, &got.voters), (&wanted.voter_set, &wanted.voters));
             }
         }
     }

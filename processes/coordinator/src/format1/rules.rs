@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use super::moves;
 use super::types::{
-    Action, Attachment, Change, MapState, Member, NewServer, Order, Outcome, Proposal, Seat,
-    ServerId, ShardEntry, Volume, VolumeEdit, Volumes,
+    Action, Attachment, Change, MapState, Member, NewServer, Order, Outcome, Proposal, ServerId,
+    ServerInfo, ShardEntry, Volume, VolumeEdit, Volumes,
 };
 
 const LAST_TERM: u32 = (1 << 20) - 1;
@@ -48,8 +48,8 @@ impl MapState {
     }
 
     fn set_absent(&mut self, server: ServerId, is_absent: bool) -> bool {
-        let Some(seat) = self.map.servers.by_id.get_mut(&server) else { return false };
-        std::mem::replace(&mut seat.is_absent, is_absent) != is_absent && self.publish_servers()
+        let Some(info) = self.map.servers.by_id.get_mut(&server) else { return false };
+        std::mem::replace(&mut info.is_absent, is_absent) != is_absent && self.publish_servers()
     }
 
     fn publish_servers(&mut self) -> bool {
@@ -113,33 +113,36 @@ impl MapState {
     }
 
     fn change_servers(&mut self, add: Option<&NewServer>, drain: &[ServerId]) -> Option<()> {
-        let mut seats = self.map.servers.by_id.clone();
+        let mut infos = self.map.servers.by_id.clone();
         for id in drain {
-            seats.get_mut(id)?.is_draining = true;
+            infos.get_mut(id)?.is_draining = true;
         }
         if let Some(new) = add {
-            if seats.iter().any(|(&id, seat)| self.clashes(new, id, seat)) {
+            if infos.iter().any(|(&id, info)| self.clashes(new, id, info)) {
                 return None;
             }
             let (address, domain) = (new.address.clone(), new.domain.clone());
-            seats.insert(new.id, Seat { address, domain, is_draining: false, is_absent: false });
+            infos.insert(
+                new.id,
+                ServerInfo { address, domain, is_draining: false, is_absent: false },
+            );
         }
-        let staying = seats.iter().filter(|(_, seat)| !seat.is_draining);
+        let staying = infos.iter().filter(|(_, info)| !info.is_draining);
         let domains: BTreeSet<_> = staying.map(|(id, it)| it.domain.as_ref().ok_or(id)).collect();
         if domains.len() < 2 {
             return None;
         }
-        self.map.servers.by_id = seats;
+        self.map.servers.by_id = infos;
         self.publish_servers();
         Some(())
     }
 
-    fn clashes(&self, new: &NewServer, id: ServerId, seat: &Seat) -> bool {
+    fn clashes(&self, new: &NewServer, id: ServerId, info: &ServerInfo) -> bool {
         let has_retired = self.map.servers.by_id[&id].is_draining
             && !self.map.shards.iter().any(|entry| entry.involves(id));
-        seat.domain.is_some() != new.domain.is_some()
-            || id != new.id && seat.address == new.address && !has_retired
-            || id == new.id && !(seat.is_draining && seat.domain == new.domain)
+        info.domain.is_some() != new.domain.is_some()
+            || id != new.id && info.address == new.address && !has_retired
+            || id == new.id && !(info.is_draining && info.domain == new.domain)
     }
 }
 

@@ -42,14 +42,14 @@ pub enum Command {
     Propose(Vec<Proposal>),
     Execute(Order),
     Barrier,
-    Reseat(Panel),
+    Reseat(VoterSet),
 }
 
 #[derive(Deserialize)]
 pub struct Ledger {
     pub applied: LogId,
     pub voters: BTreeSet<u32>,
-    pub panel: Panel,
+    pub voter_set: VoterSet,
     pub highest_id: u32,
     pub state: MapState,
     _shard_changed: Vec<u64>,
@@ -61,7 +61,7 @@ pub struct Ledger {
 }
 
 #[derive(Deserialize)]
-pub struct Panel {
+pub struct VoterSet {
     pub generation: u64,
     /// Each one's id, address, and address for metrics.
     pub members: Vec<(u32, onecopy_cluster::Address, Option<onecopy_cluster::Address>)>,
@@ -141,11 +141,11 @@ pub struct Attachment {
 #[derive(Clone, Deserialize)]
 pub struct Servers {
     pub revision: u64,
-    pub by_id: BTreeMap<ServerId, Seat>,
+    pub by_id: BTreeMap<ServerId, ServerInfo>,
 }
 
 #[derive(Clone, Deserialize)]
-pub struct Seat {
+pub struct ServerInfo {
     pub address: String,
     pub domain: Option<String>,
     pub is_draining: bool,

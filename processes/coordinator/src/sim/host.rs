@@ -55,7 +55,7 @@ impl Line {
                 return Err(hung_up());
             }
             let is_foreign =
-                generation != node.panel.generation && !matches!(request, Request::Standing(_));
+                generation != node.voter_set.generation && !matches!(request, Request::Progress(_));
             let answer = peers::answer(&node, sender, request).await?;
             if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));

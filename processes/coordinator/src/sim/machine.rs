@@ -69,7 +69,7 @@ impl Machine {
     /// The generation that it would start in.
     pub fn stored_generation(&self) -> u64 {
         match self.read_disk() {
-            Found::Image(image) => image.snapshot.panel.generation,
+            Found::Image(image) => image.snapshot.voter_set.generation,
             Found::Nothing | Found::Damaged => 0,
         }
     }

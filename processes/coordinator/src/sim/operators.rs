@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::select_all;
 use onecopy_cluster::messages::{Answer, Call};
-use onecopy_cluster::{ClusterFile, CoordinatorEntry, Panel};
+use onecopy_cluster::{ClusterFile, CoordinatorEntry, VoterSet};
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -26,7 +26,7 @@ async fn call(call: Call) -> (Answer, u64) {
     let ask = async |id| loop {
         let call = call.clone();
         let asked = visit(id, |node| async move {
-            calls::answer(&node, call).await.map(|answer| (answer, node.panel.generation))
+            calls::answer(&node, call).await.map(|answer| (answer, node.voter_set.generation))
         });
         if let Ok(Ok(answer)) = asked.await {
             return answer;
@@ -103,7 +103,7 @@ impl World {
     }
 
     /// Hands out the file of `generation`, and draws any set that may follow it, with its newcomers.
-    fn draft(&mut self, generation: u64) -> (Panel, Vec<u32>) {
+    fn draft(&mut self, generation: u64) -> (VoterSet, Vec<u32>) {
         let old = self.sets[generation as usize].clone();
         let file = self.file_of(&old);
         old.iter().for_each(|&id| self.machine(id).file = file.clone());
@@ -114,7 +114,7 @@ impl World {
             let kept = old.iter().copied().choose_multiple(&mut self.rng, size - count);
             let ids = kept.into_iter().chain(newcomers.clone()).collect();
             let file = self.file_of(&ids);
-            let next = Panel { generation: generation + 1, members: file.coordinators.clone() };
+            let next = VoterSet { generation: generation + 1, members: file.coordinators.clone() };
             if ids != old && next.check_after(&old).is_ok() {
                 self.machines.extend(newcomers.iter().map(|&id| (id, Machine::new(file.clone()))));
                 self.note(format!("an operator drafts {ids:?}"));

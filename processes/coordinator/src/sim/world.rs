@@ -126,7 +126,7 @@ impl World {
         (task, self.started.elapsed()).hash(&mut self.fingerprint);
         let Some(id) = owner.machine() else { return };
         let Some(node) = self.machines[&id].node.clone() else { return };
-        let (ledger, generation) = (node.machine.ledger.borrow(), node.panel.generation);
+        let (ledger, generation) = (node.machine.ledger.borrow(), node.voter_set.generation);
         let votes = node.raft().is_ok();
         if self.machine(id).phase.replace((generation, votes)) != Some((generation, votes)) {
             let (voters, doing) = (&ledger.voters, if votes { "votes" } else { "recovers" });
@@ -141,7 +141,7 @@ impl World {
             self.sets.push(ledger.voters.clone());
         }
         let revision = ledger.state.map().volumes.revision;
-        let state = (ledger.applied, ledger.mark(), ledger.panel.generation, revision);
+        let state = (ledger.applied, ledger.mark(), ledger.voter_set.generation, revision);
         let first = *self.history.entry(ledger.position()).or_insert(state);
         if first != state && !self.may_part {
             self.broken(format!("two histories: coordinator {id} has {state:?}, not {first:?}"));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use onecopy_cluster::{Control, ControlError, CoordinatorState, Interest, Panel, Role};
+use onecopy_cluster::{Control, ControlError, CoordinatorState, Interest, Role, VoterSet};
 use onecopy_wire::{ServerId, ShardId};
 
 use crate::harness::{Cluster, Watcher, eventually, takeover};
@@ -11,14 +11,15 @@ use crate::harness::{Cluster, Watcher, eventually, takeover};
 const NEXT: &str = "next.toml";
 
 /// Starts those of `ids` that are new, and returns the set to change to.
-pub fn prepare(cluster: &mut Cluster, ids: &[u32]) -> Panel {
-    let (first_new, generation) = (cluster.ids().end, cluster.control.panel().unwrap().generation);
+pub fn prepare(cluster: &mut Cluster, ids: &[u32]) -> VoterSet {
+    let (first_new, generation) =
+        (cluster.ids().end, cluster.control.voter_set().unwrap().generation);
     let members = cluster.draft(NEXT, ids);
     for entry in members.iter().filter(|it| it.id >= first_new) {
         cluster.start_with(entry.id, NEXT);
         eventually("it to answer", || cluster.control.status_of(entry).pid);
     }
-    Panel { generation: generation + 1, members }
+    VoterSet { generation: generation + 1, members }
 }
 
 fn change(cluster: &mut Cluster, ids: &[u32]) {
@@ -178,13 +179,13 @@ fn unsafe_changes_are_refused() {
         (2, &[0, 1, 5], "coordinator 5 at"),
         (1, &[0, 1, 5], "changed meanwhile"),
     ] {
-        let next = Panel { generation, members: cluster.draft(NEXT, ids) };
+        let next = VoterSet { generation, members: cluster.draft(NEXT, ids) };
         let refusal = cluster.control.change_coordinators(next).unwrap_err().to_string();
         assert!(refusal.contains(words), "{refusal}");
     }
     let server = cluster.file.credential_of(Role::Server(ServerId(0))).unwrap();
     let control = Control::with_credential(&cluster.file, server);
-    let refusal = control.change_coordinators(Panel::default()).unwrap_err().to_string();
+    let refusal = control.change_coordinators(VoterSet::default()).unwrap_err().to_string();
     assert!(refusal.contains("administrator"), "{refusal}");
-    assert_eq!(cluster.control.panel().unwrap().generation, 1);
+    assert_eq!(cluster.control.voter_set().unwrap().generation, 1);
 }

@@ -47,7 +47,7 @@ impl Heads {
             let read = head.read_journal(device, older.end, &mut note);
             match read.ok().and_then(|_| blocks.check(device)) {
                 None => head = older,
-                // A sweep that began and ended in this commit left no trace of what they replaced.
+                // A compaction that began and ended in this commit left no trace of what they replaced.
                 Some(_) if head.start == older.end && head.start != older.start => {}
                 Some(writes) => unreadable = writes,
             }

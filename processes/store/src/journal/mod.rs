@@ -1,10 +1,10 @@
 //! The journal: a stream of entries in a chain of pages, written a group at a time.
 
 mod chain;
+mod compaction;
 mod group;
 mod read_ahead;
 mod reader;
-mod sweep;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -12,13 +12,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use chain::Chain;
+pub use compaction::Compaction;
 pub use group::Group;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::Block;
 pub use read_ahead::ReadAhead;
 pub use reader::{Reader, Visit};
 use rustc_hash::FxHashMap;
-pub use sweep::Sweep;
 
 use crate::device::{Buffer, Slot};
 use crate::format::{Entry, PageRef, Position, RING};

@@ -91,7 +91,7 @@ impl Store {
         };
         let own_slot = place.slot().filter(|_| !place.is_hole());
         let staged = Staged { shard, addr, place, own_slot, commit: self.journal.open_commit() };
-        // A sweep's step may follow the entry at once, and must find the block staged.
+        // A compaction's step may follow the entry at once, and must find the block staged.
         self.catalog.stage(Ticket(self.staged.0 + 1), staged);
         let write = id.map(Into::into);
         self.stage_entry(&Entry::Block { shard: shard.into(), addr: addr.0, place, write })
@@ -108,7 +108,7 @@ impl Store {
         self.publish(ticket);
     }
 
-    /// Without room in the journal it lasts only until a restart, unless a sweep comes first.
+    /// Without room in the journal it lasts only until a restart, unless a compaction comes first.
     pub(crate) fn amend(&mut self, shard: ShardId, addr: BlockAddr, amendment: Amendment) {
         let old = self.place(shard, addr);
         let Some(place) = amendment.to(old).filter(|&place| place != old) else { return };

@@ -24,7 +24,7 @@ use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
 use crate::error::{StoreError, Unusable};
 use crate::fault::{self, Fault};
 use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
-use crate::journal::{Journal, Sweep};
+use crate::journal::{Compaction, Journal};
 use crate::reads::{FinishedRead, Reads};
 use crate::recovery::{self, Found, Opened};
 use crate::scrub::Scrub;
@@ -58,7 +58,7 @@ pub struct Store {
     path: PathBuf,
     catalog: Catalog,
     journal: Journal,
-    sweep: Sweep,
+    compaction: Compaction,
     scrub: Scrub,
     space: Space,
     reads: Reads,
@@ -122,7 +122,7 @@ impl Store {
             path,
             catalog,
             journal,
-            sweep: Sweep::default(),
+            compaction: Compaction::default(),
             scrub: Scrub::new(options.scrub_period, mended),
             space,
             reads: Reads::new(options.read_latency, options.queue_depth),

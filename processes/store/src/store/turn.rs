@@ -93,7 +93,7 @@ impl Store {
 
     pub(super) fn close_group(&mut self) {
         self.unsealed = self.journal.open_bytes() > 0;
-        self.sweep.step(&self.catalog, &mut self.journal, &mut self.space);
+        self.compaction.step(&self.catalog, &mut self.journal, &mut self.space);
         self.journal.close_group(self.staged, &mut self.space);
     }
 
@@ -108,7 +108,7 @@ impl Store {
         let is_useful = self.unsealed
             || self.space.retired_count() > 0
             || self.scrub.has_damaged_head()
-            || self.sweep.is_due(&self.catalog, &self.journal, &self.space);
+            || self.compaction.is_due(&self.catalog, &self.journal, &self.space);
         is_useful.then(|| self.last_commit + SEAL_DELAY)
     }
 
@@ -170,7 +170,7 @@ impl Store {
             }
             Done::Check(check) => {
                 if let Some(Part::Page(number)) = self.scrub.finish(now, &self.journal, check) {
-                    self.sweep.replace_page(number);
+                    self.compaction.replace_page(number);
                 }
             }
             Done::Commit(Ok(())) if self.fault == Some(Fault::FailSync) => {

@@ -151,7 +151,7 @@ fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed
 }
 
 #[test]
-fn a_torn_write_names_the_version_that_it_replaced_even_if_its_commit_ends_a_sweep() {
+fn a_torn_write_names_the_version_that_it_replaced_even_if_its_commit_ends_a_compaction() {
     let medium = Medium::of(Image::default());
     let (mut driver, addr) = (Driver::on(&medium), block(0));
     while medium.image().newest_head().start.offset == 0 {

@@ -76,9 +76,9 @@ fn a_power_cut_leaves_a_prefix_in_a_long_life() {
     crash_again_and_again(1, 50, 6, 2500);
 }
 
-/// Has a catalog that takes a sweep several commits, and a journal that is `short_by` writes from one.
-fn about_to_sweep(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
-    let limit = short_by.map_or(u64::MAX, |short_by| about_to_sweep(None).2 - short_by);
+/// Has a catalog that takes a compaction several commits, and a journal that is `short_by` writes from one.
+fn about_to_compact(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
+    let limit = short_by.map_or(u64::MAX, |short_by| about_to_compact(None).2 - short_by);
     let medium = Medium::of(Image::default());
     let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Model::default());
     (0..6000).for_each(|number| driver.set(BlockAddr::new(VolumeId(4), number), number % 200 == 0));
@@ -95,13 +95,13 @@ fn about_to_sweep(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
 }
 
 #[test]
-fn a_power_cut_leaves_a_prefix_while_the_journal_is_swept() {
+fn a_power_cut_leaves_a_prefix_while_the_journal_is_compacted() {
     for seed in 0..4 {
-        let (medium, mut driver, _) = about_to_sweep(Some(30));
+        let (medium, mut driver, _) = about_to_compact(Some(30));
         let mut rng = SmallRng::seed_from_u64(seed);
         let (mut head, mut steps, mut commits_after) = (medium.image().newest_head(), 0, 0);
         medium.take_steps();
-        // Goes on until the slots of the pages that the sweep dropped are in use again.
+        // Goes on until the slots of the pages that the compaction dropped are in use again.
         while commits_after < 5 {
             let (image, allowed) = live(&mut driver, &medium, &mut rng, 50, 1);
             allowed.check(&image, &mut rng);
@@ -110,17 +110,17 @@ fn a_power_cut_leaves_a_prefix_while_the_journal_is_swept() {
             steps += usize::from(head.end.offset - before.end.offset > 8192);
             commits_after += usize::from(head.start.offset > 0);
         }
-        assert!(steps >= 3, "the sweep took only {steps} steps");
+        assert!(steps >= 3, "the compaction took only {steps} steps");
     }
 }
 
 #[test]
-fn a_block_that_is_never_published_outlives_a_sweep() {
-    let (medium, mut driver, _) = about_to_sweep(Some(30));
+fn a_block_that_is_never_published_outlives_a_compaction() {
+    let (medium, mut driver, _) = about_to_compact(Some(30));
     driver.change(Change::Copy(block(999), (Version(1), Some(0))));
     (0..100).for_each(|_| driver.write([0]));
     let image = medium.image();
-    assert!(image.newest_head().start.offset > 0, "no sweep finished");
+    assert!(image.newest_head().start.offset > 0, "no compaction finished");
     Driver::new(Medium::of(image).open().unwrap(), driver.durable).assert_contents();
 }
 

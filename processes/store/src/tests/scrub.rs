@@ -61,7 +61,7 @@ fn it_finds_a_head_whose_write_was_lost() {
 }
 
 #[test]
-fn it_raises_no_false_alarm_while_commits_and_sweeps_overtake_it() {
+fn it_raises_no_false_alarm_while_commits_and_compactions_overtake_it() {
     let medium = std::sync::Arc::new(Medium { threaded: true, ..Medium::default() });
     let options = StoreOptions { scrub_period: Duration::from_nanos(1), ..options() };
     let mut driver = Driver::new(medium.open_with(options).unwrap(), Default::default());
@@ -73,6 +73,6 @@ fn it_raises_no_false_alarm_while_commits_and_sweeps_overtake_it() {
         }
     }
     driver.assert_contents();
-    assert!(medium.image().newest_head().start.offset > 0, "no sweep finished");
+    assert!(medium.image().newest_head().start.offset > 0, "no compaction finished");
     assert_eq!(driver.store.bookkeeping_repairs(), 0);
 }

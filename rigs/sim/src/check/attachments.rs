@@ -1,7 +1,7 @@
 //! Exclusive attachment: a trusted buffer is its block's only copy and is current, and once an
 //! attachment has started, no call of another node gets through.
 
-use onecopy_protocol::node::Standing;
+use onecopy_protocol::node::AttachmentState;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::session::Failure;
 
@@ -13,8 +13,8 @@ impl Sim {
     pub(crate) fn check_engines(&mut self) -> Verdict {
         let mut trusted = None;
         for node in 0..self.world.config.engines {
-            let (Some(Standing::Started(until)), Some(engine)) =
-                (self.standing(node), self.nodes[node].engine())
+            let (Some(AttachmentState::Started(until)), Some(engine)) =
+                (self.attachment_state(node), self.nodes[node].engine())
             else {
                 continue;
             };

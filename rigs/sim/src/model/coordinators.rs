@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, Seat, Servers, ShardEntry};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, VolumeId};
 
 use crate::config::Config;
@@ -51,9 +51,10 @@ impl Coordinators {
             ..ShardEntry::unformed(ShardId(shard), home)
         };
         let shards = (0..).zip(&config.homes).map(unformed).collect();
-        let seat =
-            |id: usize| (ServerId(id as u32), Seat { address: id.to_string(), ..Seat::default() });
-        let servers = Servers { revision: 0, by_id: (0..config.servers).map(seat).collect() };
+        let info = |id: usize| {
+            (ServerId(id as u32), ServerInfo { address: id.to_string(), ..ServerInfo::default() })
+        };
+        let servers = Servers { revision: 0, by_id: (0..config.servers).map(info).collect() };
         let mut coordinators = Self {
             state: MapState::new(ClusterMap { shards, servers, ..ClusterMap::default() }),
             past: Vec::new(),

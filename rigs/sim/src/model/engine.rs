@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_protocol::map_rules::VolumeEdit;
-use onecopy_protocol::node::{Grant, OpId, Standing};
+use onecopy_protocol::node::{AttachmentState, Grant, OpId};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::{Placement, Reason};
 use onecopy_wire::{BlockAddr, Version, VolumeId};
@@ -62,8 +62,8 @@ impl Engine {
 
 impl Sim {
     /// How far an engine has got with its attachment.
-    pub fn standing(&self, node: usize) -> Option<Standing> {
-        self.nodes[node].standing()
+    pub fn attachment_state(&self, node: usize) -> Option<AttachmentState> {
+        self.nodes[node].attachment_state()
     }
 
     /// Has the coordinators name an engine as the volume's attachment, whoever has it now.
@@ -97,18 +97,20 @@ impl Sim {
         }
         let (has_whim, hears_map) =
             (self.world.dice.chance(WHIM), self.world.reaches_map(Host::Node(node)));
-        match self.standing(node) {
+        match self.attachment_state(node) {
             None if has_whim => {
                 self.nodes[node].drive(&mut self.world, |it, io| it.look_at(io, VOLUME))
             }
-            Some(Standing::Vacant) if hears_map => return self.attach(node),
-            Some(Standing::Looking | Standing::Occupied) if has_whim && hears_map => {
+            Some(AttachmentState::Vacant) if hears_map => return self.attach(node),
+            Some(AttachmentState::Looking | AttachmentState::Occupied) if has_whim && hears_map => {
                 return self.attach(node);
             }
-            Some(Standing::Started(_)) if has_whim && hears_map && self.world.dice.chance(0.3) => {
+            Some(AttachmentState::Started(_))
+                if has_whim && hears_map && self.world.dice.chance(0.3) =>
+            {
                 return self.detach(node);
             }
-            Some(Standing::Superseded) => return self.retire(node),
+            Some(AttachmentState::Superseded) => return self.retire(node),
             _ => {}
         }
         Ok(())
@@ -122,7 +124,7 @@ impl Sim {
         op: Option<Op>,
     ) -> Verdict {
         let addr = BlockAddr::new(VOLUME, addr.block());
-        let has_started = matches!(self.standing(node), Some(Standing::Started(_)));
+        let has_started = matches!(self.attachment_state(node), Some(AttachmentState::Started(_)));
         let claims = self.world.dice.chance(0.2);
         let engine = self.engine(node);
         match op {

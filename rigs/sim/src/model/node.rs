@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use onecopy_pool::{Page, Pool, Register};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{Frames, Grant, Node, NodeIo, NodeNet, OpId, Outcome, Standing};
+use onecopy_protocol::node::{
+    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, OpId, Outcome,
+};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::inspect::{FramePage, Scope};
 use onecopy_wire::session::{Notice, Reason, ToServer};
@@ -74,8 +76,8 @@ impl NodeHost {
         self.outputs.engine.as_mut()
     }
 
-    pub fn standing(&self) -> Option<Standing> {
-        self.node.as_ref()?.standing()
+    pub fn attachment_state(&self) -> Option<AttachmentState> {
+        self.node.as_ref()?.attachment_state()
     }
 
     pub fn start(&mut self, world: &mut World) {

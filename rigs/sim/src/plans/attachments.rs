@@ -1,6 +1,6 @@
 //! The end of a run in which engines took the first volume from each other and from other nodes.
 
-use onecopy_protocol::node::Standing;
+use onecopy_protocol::node::AttachmentState;
 
 use crate::check::{Promise, Verdict, ensure};
 use crate::dice::ms;
@@ -26,7 +26,7 @@ impl Sim {
         let last = last.unwrap_or(0);
         let is_trusted = |sim: &mut Sim| {
             let now = sim.world.clock(Host::Node(last));
-            matches!(sim.standing(last), Some(Standing::Started(until)) if now < until)
+            matches!(sim.attachment_state(last), Some(AttachmentState::Started(until)) if now < until)
         };
         let has_started = self.run_until(ms(10_000), is_trusted)?;
         ensure(has_started, Promise::Progress, || format!("n{last} never trusts its buffers"))?;

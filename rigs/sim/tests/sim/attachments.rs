@@ -1,7 +1,7 @@
 //! Exclusive attachment: for each of its guards, a check that fails when it is switched off.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::node::Standing;
+use onecopy_protocol::node::AttachmentState;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Exclusive, OneCopy};
 use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ms};
@@ -16,7 +16,7 @@ const POOL: usize = 2;
 
 fn start(sim: &mut Sim, engine: usize) -> Verdict {
     sim.attach(engine)?;
-    sim.run_to(|sim| matches!(sim.standing(engine), Some(Standing::Started(_))))
+    sim.run_to(|sim| matches!(sim.attachment_state(engine), Some(AttachmentState::Started(_))))
 }
 
 /// A healthy cluster whose volume node 0 has attached.
@@ -85,7 +85,7 @@ fn a_mirror_that_missed_the_attachment_does_not_serve_when_it_takes_over() {
             sim.inject(&[MapMishaps(50)])?;
             sim.attach(0)?;
             sim.inject(&[MapMishaps(0)])?;
-            sim.run_to(|sim| matches!(sim.standing(0), Some(Standing::Started(_))))?;
+            sim.run_to(|sim| matches!(sim.attachment_state(0), Some(AttachmentState::Started(_))))?;
             sim.inject(&[Crash(S0)])?;
             sim.perform(POOL, BLOCK, Op::Write(Placement::Uncached))?;
             finish(sim)

@@ -26,30 +26,30 @@ pub enum PlacementError {
     OneDomain,
 }
 
-struct Seat {
+struct Candidate {
     server: ServerId,
     domain: usize,
-    /// Indexes of the seats that it is paired with, once for each pairing.
+    /// Indexes of the candidates that it is paired with, once for each pairing.
     partners: Vec<usize>,
 }
 
 /// The map of a new cluster, from each server's id and failure domain. Their order does not matter.
 pub fn initial_map<D: Ord>(servers: &[(ServerId, D)]) -> Result<ClusterMap, PlacementError> {
-    let mut seats = seats(servers)?;
+    let mut candidates = candidates(servers)?;
     // How many pairings each domain still needs.
-    let mut wanted = vec![0; seats.len()];
-    for seat in &seats {
-        wanted[seat.domain] += SHARDS_LED;
+    let mut wanted = vec![0; candidates.len()];
+    for candidate in &candidates {
+        wanted[candidate.domain] += SHARDS_LED;
     }
     let mut shards = Vec::new();
-    while let Some(first) = neediest(&seats, &wanted) {
-        let second = best_partner(&seats, first).expect("there is another domain");
+    while let Some(first) = neediest(&candidates, &wanted) {
+        let second = best_partner(&candidates, first).expect("there is another domain");
         for (leader, mirror) in [(first, second), (second, first)] {
-            if seats[leader].partners.len() < SHARDS_LED {
-                wanted[seats[leader].domain] -= 1;
+            if candidates[leader].partners.len() < SHARDS_LED {
+                wanted[candidates[leader].domain] -= 1;
             }
-            seats[leader].partners.push(mirror);
-            let home = [seats[leader].server, seats[mirror].server];
+            candidates[leader].partners.push(mirror);
+            let home = [candidates[leader].server, candidates[mirror].server];
             shards.push(ShardEntry::unformed(ShardId(shards.len() as u32), home));
         }
     }
@@ -58,42 +58,45 @@ pub fn initial_map<D: Ord>(servers: &[(ServerId, D)]) -> Result<ClusterMap, Plac
 
 /// Checks that [`initial_map`] can place shards on these servers, without the work of doing it.
 pub fn check_servers<D: Ord>(servers: &[(ServerId, D)]) -> Result<(), PlacementError> {
-    seats(servers).map(drop)
+    candidates(servers).map(drop)
 }
 
-fn seats<D: Ord>(servers: &[(ServerId, D)]) -> Result<Vec<Seat>, PlacementError> {
+fn candidates<D: Ord>(servers: &[(ServerId, D)]) -> Result<Vec<Candidate>, PlacementError> {
     if servers.len() < 2 {
         return Err(PlacementError::TooFewServers(servers.len()));
     }
     let domains: BTreeSet<&D> = servers.iter().map(|(_, domain)| domain).collect();
     let numbers: BTreeMap<&D, usize> = domains.into_iter().zip(0..).collect();
-    let mut seats = BTreeMap::new();
+    let mut candidates = BTreeMap::new();
     for (server, domain) in servers {
-        let seat = Seat { server: *server, domain: numbers[domain], partners: Vec::new() };
-        if seats.insert(server, seat).is_some() {
+        let candidate =
+            Candidate { server: *server, domain: numbers[domain], partners: Vec::new() };
+        if candidates.insert(server, candidate).is_some() {
             return Err(PlacementError::DuplicateServer(*server));
         }
     }
     if numbers.len() < 2 {
         return Err(PlacementError::OneDomain);
     }
-    Ok(seats.into_values().collect())
+    Ok(candidates.into_values().collect())
 }
 
 /// The domain that needs the most goes first, or it would be left with only itself to pair with.
-fn neediest(seats: &[Seat], wanted: &[usize]) -> Option<usize> {
-    (0..seats.len())
-        .filter(|&index| seats[index].partners.len() < SHARDS_LED)
-        .min_by_key(|&index| (Reverse(wanted[seats[index].domain]), seats[index].partners.len()))
+fn neediest(candidates: &[Candidate], wanted: &[usize]) -> Option<usize> {
+    (0..candidates.len()).filter(|&index| candidates[index].partners.len() < SHARDS_LED).min_by_key(
+        |&index| (Reverse(wanted[candidates[index].domain]), candidates[index].partners.len()),
+    )
 }
 
-fn best_partner(seats: &[Seat], first: usize) -> Option<usize> {
-    let seat = &seats[first];
-    (0..seats.len()).filter(|&index| seats[index].domain != seat.domain).min_by_key(|&index| {
-        let load = seats[index].partners.len();
-        let overload = (load + 1).saturating_sub(SHARDS_LED);
-        let shared = seat.partners.iter().filter(|&&partner| partner == index).count();
-        // Scattering the ties keeps neighbouring ids from forming closed groups.
-        (overload, shared, load, mix((first as u64) << 32 | index as u64))
-    })
+fn best_partner(candidates: &[Candidate], first: usize) -> Option<usize> {
+    let candidate = &candidates[first];
+    (0..candidates.len()).filter(|&index| candidates[index].domain != candidate.domain).min_by_key(
+        |&index| {
+            let load = candidates[index].partners.len();
+            let overload = (load + 1).saturating_sub(SHARDS_LED);
+            let shared = candidate.partners.iter().filter(|&&partner| partner == index).count();
+            // Scattering the ties keeps neighbouring ids from forming closed groups.
+            (overload, shared, load, mix((first as u64) << 32 | index as u64))
+        },
+    )
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_wire::map::{MapUpdate, Seat, Servers};
+use onecopy_wire::map::{MapUpdate, ServerInfo, Servers};
 use onecopy_wire::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,9 @@ use super::{MapState, Refusal, moves};
 pub struct NewServer {
     /// An unused id, or that of a draining server, which then stays.
     pub id: ServerId,
-    /// See [`Seat::address`].
+    /// See [`ServerInfo::address`].
     pub address: String,
-    /// See [`Seat::domain`].
+    /// See [`ServerInfo::domain`].
     pub domain: Option<String>,
 }
 
@@ -33,7 +33,7 @@ impl MapState {
         if let Some(new) = add {
             self.check_new(new, &servers)?;
             let NewServer { id, address, domain } = new.clone();
-            servers.by_id.insert(id, Seat { address, domain, ..Seat::default() });
+            servers.by_id.insert(id, ServerInfo { address, domain, ..ServerInfo::default() });
         }
         let moving = self.replace_servers(servers, update)?;
         drain.iter().for_each(|&id| self.list_as_former(id, update));
@@ -59,13 +59,13 @@ impl MapState {
     ) -> Result<Vec<ShardId>, Refusal> {
         let mut servers = self.map.servers.clone();
         for NewServer { id, address, domain } in moved.iter().cloned() {
-            let seat = servers.by_id.get_mut(&id).ok_or(Refusal::NoSuchServer(id))?;
-            (seat.address, seat.domain) = (address, domain);
+            let info = servers.by_id.get_mut(&id).ok_or(Refusal::NoSuchServer(id))?;
+            (info.address, info.domain) = (address, domain);
         }
         let (mut addresses, mut has_domain) = (BTreeSet::new(), BTreeSet::new());
-        for (&id, seat) in servers.by_id.iter().filter(|(id, _)| !self.map.has_retired(**id)) {
-            has_domain.insert(seat.domain.is_some());
-            if !addresses.insert(&seat.address) {
+        for (&id, info) in servers.by_id.iter().filter(|(id, _)| !self.map.has_retired(**id)) {
+            has_domain.insert(info.domain.is_some());
+            if !addresses.insert(&info.address) {
                 return Err(Refusal::AddressTaken(id));
             }
         }
@@ -81,9 +81,9 @@ impl MapState {
         servers: Servers,
         update: &mut MapUpdate,
     ) -> Result<Vec<ShardId>, Refusal> {
-        let staying = servers.by_id.iter().filter(|(_, seat)| !seat.is_draining);
+        let staying = servers.by_id.iter().filter(|(_, info)| !info.is_draining);
         let domains: BTreeSet<_> =
-            staying.map(|(id, seat)| seat.domain.as_ref().ok_or(id)).collect();
+            staying.map(|(id, info)| info.domain.as_ref().ok_or(id)).collect();
         if domains.len() < 2 {
             return Err(Refusal::TooFewDomains);
         }
@@ -94,8 +94,8 @@ impl MapState {
     }
 
     pub(super) fn set_absent(&mut self, server: ServerId, is_absent: bool, update: &mut MapUpdate) {
-        let Some(seat) = self.map.servers.by_id.get_mut(&server) else { return };
-        if std::mem::replace(&mut seat.is_absent, is_absent) != is_absent {
+        let Some(info) = self.map.servers.by_id.get_mut(&server) else { return };
+        if std::mem::replace(&mut info.is_absent, is_absent) != is_absent {
             self.publish_servers(update);
             if !is_absent {
                 self.list_as_former(server, update);
@@ -104,15 +104,15 @@ impl MapState {
     }
 
     fn check_new(&self, new: &NewServer, servers: &Servers) -> Result<(), Refusal> {
-        for (&id, seat) in &servers.by_id {
-            if seat.domain.is_some() != new.domain.is_some() && !self.map.has_retired(id) {
+        for (&id, info) in &servers.by_id {
+            if info.domain.is_some() != new.domain.is_some() && !self.map.has_retired(id) {
                 return Err(Refusal::DomainMismatch);
             }
-            if id != new.id && seat.address == new.address && !self.map.has_retired(id) {
+            if id != new.id && info.address == new.address && !self.map.has_retired(id) {
                 return Err(Refusal::AddressTaken(id));
             }
             // The shards that it still has were placed by its domain.
-            if id == new.id && !(seat.is_draining && seat.domain == new.domain) {
+            if id == new.id && !(info.is_draining && info.domain == new.domain) {
                 return Err(Refusal::ServerExists(id));
             }
         }

@@ -20,7 +20,7 @@ const ASK_ALL_BELOW: Duration = Duration::from_millis(700);
 
 /// How far a node has got with its attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum AttachmentState {
     /// It asks every primary whether the volume's holder is alive.
     Looking,
     /// One of them has lately heard from the holder.
@@ -39,7 +39,7 @@ pub enum Standing {
 
 pub(super) struct Attaching {
     volume: VolumeId,
-    standing: Standing,
+    state: AttachmentState,
     /// The revision of the volumes that it acts on. Answers from an older one say nothing.
     revision: u64,
     /// The shards whose answer it waits for, while it looks or clears.
@@ -51,7 +51,10 @@ pub(super) struct Attaching {
 
 impl Attaching {
     fn is_in_map(&self) -> bool {
-        matches!(self.standing, Standing::Clearing | Standing::Waiting(_) | Standing::Started(_))
+        matches!(
+            self.state,
+            AttachmentState::Clearing | AttachmentState::Waiting(_) | AttachmentState::Started(_)
+        )
     }
 }
 
@@ -59,7 +62,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Starts finding out whether `volume` has a living holder. That also makes the servers hear
     /// this node before the map names it, so that it is not itself taken for gone.
     pub fn look_at(&mut self, io: &mut Io<'_, F>, volume: VolumeId) {
-        self.await_every_shard(io, volume, Standing::Looking, self.volumes.revision);
+        self.await_every_shard(io, volume, AttachmentState::Looking, self.volumes.revision);
     }
 
     /// The coordinators have named this node at `generation`. `map` was read after that, so each
@@ -71,36 +74,36 @@ impl<F: Frames + ?Sized> Node<F> {
         generation: u64,
         map: ClusterMap,
     ) {
-        self.await_every_shard(io, volume, Standing::Clearing, generation);
+        self.await_every_shard(io, volume, AttachmentState::Clearing, generation);
         self.on_map(io, map.into());
     }
 
     /// `None` unless it has looked at a volume.
-    pub fn standing(&self) -> Option<Standing> {
-        self.attaching.as_ref().map(|it| it.standing)
+    pub fn attachment_state(&self) -> Option<AttachmentState> {
+        self.attaching.as_ref().map(|it| it.state)
     }
 
     /// Whether its owner keeps buffers whatever becomes of their grants.
     pub(super) fn is_attached(&self) -> bool {
-        matches!(self.standing(), Some(Standing::Started(_)))
+        matches!(self.attachment_state(), Some(AttachmentState::Started(_)))
     }
 
     /// What its requests carry. An attachment that was superseded keeps it, and is refused for it.
     pub(super) fn generation(&self) -> Option<u64> {
         let it = self.attaching.as_ref()?;
-        (it.is_in_map() || it.standing == Standing::Superseded).then_some(it.revision)
+        (it.is_in_map() || it.state == AttachmentState::Superseded).then_some(it.revision)
     }
 
     pub(super) fn note_superseded(&mut self) {
         if let Some(it) = &mut self.attaching {
-            it.standing = Standing::Superseded;
+            it.state = AttachmentState::Superseded;
         }
     }
 
     pub(super) fn lapse_attachment(&mut self, now: Time) {
         let Some(it) = &mut self.attaching else { return };
         (it.leased_until, it.asked) = (it.leased_until.min(now), Time::ZERO);
-        if let Standing::Started(until) = &mut it.standing {
+        if let AttachmentState::Started(until) = &mut it.state {
             *until = it.leased_until;
         }
     }
@@ -110,12 +113,12 @@ impl<F: Frames + ?Sized> Node<F> {
         let generation = self.volumes.attachment(it.volume).map(|it| it.generation);
         if it.is_in_map() && self.volumes.revision >= it.revision && generation != Some(it.revision)
         {
-            it.standing = Standing::Superseded;
+            it.state = AttachmentState::Superseded;
         }
-        if matches!(it.standing, Standing::Waiting(until) if io.now >= until) {
-            it.standing = Standing::Started(it.leased_until);
+        if matches!(it.state, AttachmentState::Waiting(until) if io.now >= until) {
+            it.state = AttachmentState::Started(it.leased_until);
         }
-        if it.standing == Standing::Superseded || io.now - it.asked < ASK_GAP {
+        if it.state == AttachmentState::Superseded || io.now - it.asked < ASK_GAP {
             return;
         }
         (it.asked, it.turn) = (io.now, it.turn + 1);
@@ -135,19 +138,19 @@ impl<F: Frames + ?Sized> Node<F> {
         let Some(it) = self.attaching.as_mut().filter(|it| answer.revision >= it.revision) else {
             return;
         };
-        if it.standing == Standing::Looking {
+        if it.state == AttachmentState::Looking {
             it.awaited.retain(|shard| shards[shard.0 as usize].primary() != Some(server));
             if answer.is_alive {
-                it.standing = Standing::Occupied;
+                it.state = AttachmentState::Occupied;
             } else if it.awaited.is_empty() {
-                it.standing = Standing::Vacant;
+                it.state = AttachmentState::Vacant;
             }
         }
         if !it.is_in_map() {
             return;
         }
         if answer.attachment.is_none_or(|attachment| attachment.generation != it.revision) {
-            it.standing = Standing::Superseded;
+            it.state = AttachmentState::Superseded;
             return;
         }
         if answer.is_renewed && answer.asked > self.clock_jumped {
@@ -159,13 +162,13 @@ impl<F: Frames + ?Sized> Node<F> {
         it.awaited.retain(|&shard| {
             !answer.cleared.contains(&(shard, shards[shard.0 as usize].entry.term))
         });
-        it.standing = match it.standing {
-            Standing::Clearing if !it.awaited.is_empty() => Standing::Clearing,
-            Standing::Clearing if Guard::AttachmentWaitsALease.holds() => {
-                Standing::Waiting(io.now + LEASE)
+        it.state = match it.state {
+            AttachmentState::Clearing if !it.awaited.is_empty() => AttachmentState::Clearing,
+            AttachmentState::Clearing if Guard::AttachmentWaitsALease.holds() => {
+                AttachmentState::Waiting(io.now + LEASE)
             }
-            Standing::Waiting(until) => Standing::Waiting(until),
-            _ => Standing::Started(it.leased_until),
+            AttachmentState::Waiting(until) => AttachmentState::Waiting(until),
+            _ => AttachmentState::Started(it.leased_until),
         };
     }
 
@@ -173,13 +176,13 @@ impl<F: Frames + ?Sized> Node<F> {
         &mut self,
         io: &mut Io<'_, F>,
         volume: VolumeId,
-        standing: Standing,
+        state: AttachmentState,
         revision: u64,
     ) {
         let awaited = self.shards.iter().map(|shard| shard.entry.shard).collect();
         let (leased_until, asked) = (Time::ZERO, Time::ZERO);
         self.attaching =
-            Some(Attaching { volume, standing, revision, awaited, leased_until, asked, turn: 0 });
+            Some(Attaching { volume, state, revision, awaited, leased_until, asked, turn: 0 });
         self.tend_attachment(io);
     }
 

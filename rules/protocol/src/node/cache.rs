@@ -136,7 +136,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let was_hidden = self.is_hidden(frame);
         let shard = &mut self.shards[frame.lease.shard.0 as usize];
         match was_hidden {
-            true => self.sweep.unhide(&mut shard.hidden),
+            true => self.reclaimer.unhide(&mut shard.hidden),
             false => shard.held -= 1,
         }
     }

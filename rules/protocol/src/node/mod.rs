@@ -22,7 +22,7 @@ mod traffic;
 
 use std::time::Duration;
 
-pub use attachment::Standing;
+pub use attachment::AttachmentState;
 pub use frames::{Frame, Frames, Grant};
 pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
@@ -33,7 +33,7 @@ use rustc_hash::FxHashMap;
 use self::attachment::Attaching;
 use self::links::Link;
 use self::queue::Queue;
-use self::reclaim::Sweep;
+use self::reclaim::Reclaimer;
 use self::shard::Shard;
 use self::traffic::Traffic;
 use crate::copies::CopyEvent;
@@ -67,7 +67,7 @@ pub struct Node<F: Frames + ?Sized> {
     links: FxHashMap<ServerId, Link>,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
-    sweep: Sweep,
+    reclaimer: Reclaimer,
     attaching: Option<Attaching>,
     stalls: Stalls,
     traffic: Traffic,
@@ -93,7 +93,7 @@ impl<F: Frames + ?Sized> Node<F> {
             shards: map.shards.into_iter().map(Shard::new).collect(),
             links,
             queues: FxHashMap::default(),
-            sweep: Sweep::default(),
+            reclaimer: Reclaimer::default(),
             attaching: None,
             stalls: Stalls::default(),
             traffic: Traffic::default(),
@@ -162,7 +162,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
         if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
-            self.sweep.visit_all(self.frames.capacity());
+            self.reclaimer.visit_all(self.frames.capacity());
         }
         let mut moved = false;
         for entry in update.shards {
@@ -181,7 +181,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.tend_attachment(io);
         self.fail_waiters(io, io.now);
         self.send_waiting(io, |_| true);
-        self.sweep.refill(self.frames.capacity());
+        self.reclaimer.refill(self.frames.capacity());
         self.sweep_frames(io);
     }
 

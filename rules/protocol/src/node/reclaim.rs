@@ -42,7 +42,7 @@ impl Hidden {
 }
 
 #[derive(Default)]
-pub(super) struct Sweep {
+pub(super) struct Reclaimer {
     /// Reclaims in flight.
     pub reclaims: usize,
     /// Hidden frames of all shards.
@@ -54,7 +54,7 @@ pub(super) struct Sweep {
     budget: usize,
 }
 
-impl Sweep {
+impl Reclaimer {
     pub fn hide(&mut self, shard: &mut Hidden, frames: usize, now: Time) {
         if shard.count == 0 {
             shard.since = now;
@@ -90,8 +90,8 @@ impl Sweep {
 
 impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn sweep_frames(&mut self, io: &mut Io<'_, F>) {
-        while self.sweep.reclaims < WINDOW
-            && let Some(index) = self.sweep.next(self.frames.capacity())
+        while self.reclaimer.reclaims < WINDOW
+            && let Some(index) = self.reclaimer.next(self.frames.capacity())
         {
             match self.frames.frame_at(index) {
                 Some(frame) if is_deleted(&self.volumes, frame.addr) => self.evict(io, frame.addr),

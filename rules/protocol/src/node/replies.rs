@@ -1,6 +1,6 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
-use onecopy_wire::session::{Failure, Grant, Reason, Reply, Source};
+use onecopy_wire::session::{Failure, LeasedGrant, Reason, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, UNREAD, Version, ZERO_BLOCK};
 
 use super::cache::release;
@@ -14,7 +14,7 @@ struct Answered<P> {
     request: InFlight,
     queue: Queue<P>,
     /// A grant that the node may use, until it does.
-    grant: Option<Grant>,
+    grant: Option<LeasedGrant>,
     /// Whether it made a frame.
     is_installed: bool,
 }
@@ -25,7 +25,7 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         server: ServerId,
         (id, addr): (u64, BlockAddr),
-        grant: Option<Grant>,
+        grant: Option<LeasedGrant>,
         reply: Reply<'_>,
     ) {
         let request = self.queues.get(&addr).and_then(|queue| queue.in_flight);
@@ -47,7 +47,7 @@ impl<F: Frames + ?Sized> Node<F> {
 
         let settled = self.apply(io, &mut answered, reply);
         let Answered { queue, grant, .. } = answered;
-        if let Some(Grant { token, .. }) = grant {
+        if let Some(LeasedGrant { token, .. }) = grant {
             release(io, server, addr, token, Reason::Unwanted);
         }
         if settled && !queue.awaits_checks() || request.is_reclaim {
@@ -92,7 +92,7 @@ impl<F: Frames + ?Sized> Node<F> {
             }
             Reply::Settled(version) => self.finish(io, it, &Outcome::Settled(version)),
             Reply::Reclaimed => match (self.frames.get(it.addr), it.grant) {
-                (Some((frame, _)), Some(Grant { token, is_proven, .. })) => {
+                (Some((frame, _)), Some(LeasedGrant { token, is_proven, .. })) => {
                     it.grant = None;
                     self.revive(io, Frame { is_proven, ..frame }, token);
                 }
@@ -163,7 +163,7 @@ impl<F: Frames + ?Sized> Node<F> {
         (version, checksum): (Version, Checksum),
         page: F::Page,
     ) {
-        if let Some(Grant { token, is_proven, .. }) = it.grant.take() {
+        if let Some(LeasedGrant { token, is_proven, .. }) = it.grant.take() {
             let lease = self.shard(self.shard_of(it.addr)).lease_key();
             let frame = Frame { addr: it.addr, version, checksum, token, lease, is_proven };
             self.install(io, frame, page);

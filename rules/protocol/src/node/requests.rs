@@ -122,7 +122,7 @@ impl<F: Frames + ?Sized> Node<F> {
         link.asked(io.now);
         link.requests += 1;
         let is_reclaim = matches!(action, Action::Reclaim { .. });
-        self.sweep.reclaims += usize::from(is_reclaim);
+        self.reclaimer.reclaims += usize::from(is_reclaim);
         InFlight { id, server, sent: io.now, covers, is_reclaim }
     }
 
@@ -146,7 +146,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Accounts for a request that is no longer in flight.
     pub(super) fn retire(&mut self, request: InFlight) {
         self.link(request.server).requests -= 1;
-        self.sweep.reclaims -= usize::from(request.is_reclaim);
+        self.reclaimer.reclaims -= usize::from(request.is_reclaim);
     }
 
     pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {

@@ -131,7 +131,7 @@ impl<F: Frames + ?Sized> Node<F> {
         shard.epoch = shard.epoch.wrapping_add(1);
         self.frames.set_lease(shard.lease_key(), Time::ZERO);
         io.net.observe(CopyEvent::Lease(key, Time::ZERO));
-        self.sweep.hide(&mut shard.hidden, std::mem::take(&mut shard.held), io.now);
+        self.reclaimer.hide(&mut shard.hidden, std::mem::take(&mut shard.held), io.now);
         Some(session)
     }
 

@@ -5,29 +5,29 @@
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::{PeerMessage, Record, Stance, ToMirror, ToPrimary};
+use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ServerId, Time, Version};
 
 use super::resync::Resync;
 use super::{Phase, Primary};
 use crate::host::Cx;
-use crate::shard::Stances;
+use crate::shard::ReportedRoles;
 use onecopy_protocol::guard::Guard;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
 
-pub(super) enum Standing {
+pub(super) enum SyncState {
     Copying(Resync),
     /// It may be in the map, or never get there. Only a new revision tells.
     Proposed,
     InSync,
 }
 
-/// Every write waits for it, whatever its standing, unless it is only being relieved.
+/// Every write waits for it, in sync or not, unless it is only being relieved.
 pub(super) struct Follower {
     pub member: Member,
-    pub standing: Standing,
+    pub sync_state: SyncState,
     /// It holds every write up to here.
     pub durable: Version,
     /// The end of its last lease, and the roster revision that it had then.
@@ -39,21 +39,21 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(member: Member, durable: Version, standing: Standing) -> Self {
+    pub fn new(member: Member, durable: Version, sync_state: SyncState) -> Self {
         let lease = (Time::ZERO, 0);
-        Self { member, standing, durable, lease, has_diverged: false, needs_resend: false }
+        Self { member, sync_state, durable, lease, has_diverged: false, needs_resend: false }
     }
 
     pub fn may_be_in_map(&self) -> bool {
-        !matches!(self.standing, Standing::Copying(_))
+        !matches!(self.sync_state, SyncState::Copying(_))
     }
 
     pub fn is_in_sync(&self) -> bool {
-        matches!(self.standing, Standing::InSync)
+        matches!(self.sync_state, SyncState::InSync)
     }
 
     pub fn takes_writes(&self) -> bool {
-        !matches!(&self.standing, Standing::Copying(resync) if resync.is_relief)
+        !matches!(&self.sync_state, SyncState::Copying(resync) if resync.is_relief)
     }
 
     /// Whether it has no space for the writes that it takes.
@@ -91,7 +91,7 @@ impl Primary {
         self.call_off_hand_over(cx);
         self.check.on_entry(entry);
         self.followers.retain_mut(|follower| {
-            follower.standing = Standing::InSync;
+            follower.sync_state = SyncState::InSync;
             entry.mirror == Some(follower.member)
         });
         self.lease_itself(cx);
@@ -128,11 +128,14 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        stances: &Stances,
+        reported_roles: &ReportedRoles,
     ) {
         for peer in entry.peers_of(cx.host.me.server) {
             if self.follower(peer).is_none()
-                && matches!(stances.get(&peer), Some(Stance::Outside { .. } | Stance::Following))
+                && matches!(
+                    reported_roles.get(&peer),
+                    Some(ReportedRole::Outside { .. } | ReportedRole::Following)
+                )
                 && self.may_cache(cx.now)
                 && cx.now >= self.next_resync
                 && cx.host.partners[&peer].can_take_resync()

@@ -4,7 +4,7 @@ use onecopy_wire::inspect::DirectoryRow;
 use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 
 use super::Primary;
-use super::sharing::Rivalry;
+use super::sharing::Contention;
 use crate::index::Index;
 use crate::sweep::Sweep;
 
@@ -17,7 +17,7 @@ pub(crate) struct Holding {
     /// The committed version, since no write commits while a grant is out.
     pub version: Version,
     pub checksum: Checksum,
-    pub(super) rivalry: Rivalry,
+    pub(super) contention: Contention,
 }
 
 const _: () = assert!(size_of::<Option<Holding>>() == 48);

@@ -28,7 +28,7 @@ mod writes;
 
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::{Record, Stance, ToMirror};
+use onecopy_wire::peer::{Record, ReportedRole, ToMirror};
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
@@ -37,7 +37,7 @@ use self::absence::Absences;
 use self::arrivals::Arrivals;
 use self::challenges::HeldWrites;
 use self::check::Check;
-use self::follower::{Follower, Standing};
+use self::follower::{Follower, SyncState};
 use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
 use self::holdings::Holding;
@@ -46,13 +46,13 @@ use self::log::Log;
 use self::scrub::Scrub;
 use self::sessions::Session;
 use self::settles::Settles;
-pub use self::sharing::{Readership, Rivalry};
+pub use self::sharing::{Contention, Readership};
 use self::transits::Transits;
 use self::witness::Witnessing;
-use super::fence::{Legacy, Witnesses};
+use super::fence::{PreviousTerm, Witnesses};
 use super::host::Cx;
 use super::nodes::Caller;
-use super::shard::Stances;
+use super::shard::ReportedRoles;
 use crate::disk::Ticket;
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::guard::Guard;
@@ -74,7 +74,7 @@ pub(super) struct Primary {
     /// The shard's other home server.
     partner: ServerId,
     phase: Phase,
-    legacy: Legacy,
+    previous_term: PreviousTerm,
     /// The disk's position when the term began.
     inherited: Version,
     /// The version of the term's mark, which its writes follow.
@@ -112,10 +112,10 @@ impl Primary {
     pub fn new(
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        legacy: Legacy,
+        previous_term: PreviousTerm,
         warm: Vec<(BlockAddr, u8)>,
     ) -> Self {
-        let mirror = |member| Follower::new(member, Version::ZERO, Standing::InSync);
+        let mirror = |member| Follower::new(member, Version::ZERO, SyncState::InSync);
         let inherited = cx.disk.state(entry.shard).position;
         let start = versions::first_of(entry, inherited);
         let mut primary = Self {
@@ -123,7 +123,7 @@ impl Primary {
             term: entry.term,
             partner: entry.partner_of(cx.host.me.server),
             phase: Phase::Fenced,
-            legacy,
+            previous_term,
             inherited,
             start,
             leased_until: Time::ZERO,
@@ -155,10 +155,10 @@ impl Primary {
         self.shard
     }
 
-    pub fn stance(&self) -> Stance {
+    pub fn reported_role(&self) -> ReportedRole {
         match self.hand_over.has_yielded() {
-            true => Stance::Yielded,
-            false => Stance::Leading { committed: self.committed().unwrap_or(Version::ZERO) },
+            true => ReportedRole::Yielded,
+            false => ReportedRole::Leading { committed: self.committed().unwrap_or(Version::ZERO) },
         }
     }
 
@@ -257,7 +257,7 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        stances: &Stances,
+        reported_roles: &ReportedRoles,
         witnesses: &mut Witnesses,
     ) -> Option<Change> {
         let earlier_terms = entry.loss_accepted_below..self.start;
@@ -268,13 +268,14 @@ impl Primary {
         self.resend(cx);
         if self.phase != Phase::Fenced {
             witnesses.dismiss(self.term);
-        } else if self.legacy.is_fenced(cx.now, cx.host.settings.fence, self.term, witnesses) {
+        } else if self.previous_term.is_fenced(cx.now, cx.host.settings.fence, self.term, witnesses)
+        {
             let mark = self.mark();
             self.phase = Phase::Marking(cx.stage(self.shard, &mark));
             self.append(cx, self.inherited, mark);
         }
         self.review_hand_over(cx, entry);
-        self.invite_followers(cx, entry, stances);
+        self.invite_followers(cx, entry, reported_roles);
         self.review_followers(cx)
             .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
@@ -282,10 +283,10 @@ impl Primary {
     }
 
     /// Ends the term. Returns what this server would have to wait out if it led again.
-    pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> Legacy {
-        let mut legacy = Legacy::unknown(cx.now, self.committed());
+    pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> PreviousTerm {
+        let mut previous_term = PreviousTerm::unknown(cx.now, self.committed());
         if self.hand_over.has_yielded() {
-            legacy.note_yield(self.log.committed());
+            previous_term.note_yield(self.log.committed());
         }
         self.set_lease(cx, Time::ZERO);
         if Guard::DeposedEmptiesRam.holds() {
@@ -303,7 +304,7 @@ impl Primary {
         for caller in callers {
             cx.reply(caller, None, Reply::NotPrimary(*entry));
         }
-        legacy
+        previous_term
     }
 
     /// The record that starts the term.
@@ -315,14 +316,15 @@ impl Primary {
     fn committed(&self) -> Option<Version> {
         match self.phase {
             Phase::Open => Some(self.log.committed()),
-            Phase::Fenced | Phase::Marking(_) => self.legacy.committed,
+            Phase::Fenced | Phase::Marking(_) => self.previous_term.committed,
             Phase::Behind(_) => None,
         }
     }
 
     /// Whether it may make a cached copy.
     fn may_cache(&self, now: Time) -> bool {
-        let has_expired = self.legacy.has_expired(now) || !Guard::CachesAfterTimedFence.holds();
+        let has_expired =
+            self.previous_term.has_expired(now) || !Guard::CachesAfterTimedFence.holds();
         self.phase == Phase::Open && has_expired && self.is_leased(now)
     }
 

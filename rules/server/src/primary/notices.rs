@@ -45,7 +45,7 @@ impl Primary {
         self.release(cx, addr);
         match bytes.map(|bytes| holding.verify(addr, bytes)) {
             Some(Some(found)) => {
-                let landing = match holding.rivalry.is_shared(cx.host.settings.sharing) {
+                let landing = match holding.contention.is_shared(cx.host.settings.sharing) {
                     true => Landing::Shared,
                     false => Landing::ReaderOrRam,
                 };
@@ -76,7 +76,7 @@ impl Primary {
         let Some(holding) = self.holdings.get_mut(addr).filter(|it| it.token == token) else {
             return;
         };
-        holding.rivalry.note_holder_hits(hits);
+        holding.contention.note_holder_hits(hits);
         let found = bytes.and_then(|bytes| holding.verify(addr, bytes));
         self.transits
             .update(addr, |transit| transit.recall.take_if(|it| it.demand == Demand::Lend));

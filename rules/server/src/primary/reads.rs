@@ -70,7 +70,7 @@ impl Primary {
         readers.push(Reader { caller, since, wants_grant });
         let sharing = cx.host.settings.sharing;
         let demand = self.holdings.get_mut(addr).and_then(|holding| match wants_grant {
-            true => holding.rivalry.contest(sharing, caller.sender.node),
+            true => holding.contention.contest(sharing, caller.sender.node),
             false => sharing.demand_for_scan(),
         });
         if let Some(demand) = demand {

@@ -13,7 +13,7 @@ use onecopy_wire::peer::{Record, SyncReply, ToMirror};
 use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
 use super::Primary;
-use super::follower::{Follower, Standing};
+use super::follower::{Follower, SyncState};
 use super::log::Pending;
 use crate::device::{Load, Purpose};
 use crate::disk::Stored;
@@ -57,15 +57,15 @@ impl Primary {
     }
 
     fn resyncs(&self) -> impl Iterator<Item = &Resync> {
-        self.followers.iter().filter_map(|follower| match &follower.standing {
-            Standing::Copying(resync) => Some(resync),
-            Standing::Proposed | Standing::InSync => None,
+        self.followers.iter().filter_map(|follower| match &follower.sync_state {
+            SyncState::Copying(resync) => Some(resync),
+            SyncState::Proposed | SyncState::InSync => None,
         })
     }
 
     fn resync(&mut self, attempt: u64) -> Option<&mut Resync> {
-        self.followers.iter_mut().find_map(|follower| match &mut follower.standing {
-            Standing::Copying(resync) if resync.attempt == attempt => Some(resync),
+        self.followers.iter_mut().find_map(|follower| match &mut follower.sync_state {
+            SyncState::Copying(resync) if resync.attempt == attempt => Some(resync),
             _ => None,
         })
     }
@@ -93,7 +93,7 @@ impl Primary {
             progress: ResyncProgress { server: to, ..ResyncProgress::default() },
             ..Resync::default()
         };
-        self.followers.push(Follower::new(newcomer, position, Standing::Copying(resync)));
+        self.followers.push(Follower::new(newcomer, position, SyncState::Copying(resync)));
         self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
         for write in pending() {
             self.send_copy(cx, to, write.caller.addr, write.version, write.content());
@@ -113,7 +113,7 @@ impl Primary {
                     self.vouched = cx.host.nodes.revision;
                 }
                 // From now its lease is extended only with the newcomer's consent.
-                self.follower(to).expect("it is copying").standing = Standing::Proposed;
+                self.follower(to).expect("it is copying").sync_state = SyncState::Proposed;
                 cx.host.beat_now(to);
             }
         }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use onecopy_wire::session::{Demand, Grant, Lease, ToNode};
+use onecopy_wire::session::{Demand, Lease, LeasedGrant, ToNode};
 use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, SessionId, Time, Version};
 
 use super::Primary;
 use super::holdings::Holding;
-use super::sharing::Rivalry;
+use super::sharing::Contention;
 use super::transits::Recall;
 use crate::ConnId;
 use crate::host::Cx;
@@ -122,7 +122,7 @@ impl Primary {
         cx: &mut Cx<'_>,
         Caller { sender, addr, .. }: Caller,
         (version, checksum): (Version, Checksum),
-    ) -> Option<Grant> {
+    ) -> Option<LeasedGrant> {
         if !self.hand_over.allows_grants() || !cx.host.nodes.is_open(sender.conn) {
             return None;
         }
@@ -134,16 +134,16 @@ impl Primary {
             is_ending: false,
         });
         let lease = self.renew(cx, sender)?;
-        let (token, rivalry) = (cx.host.next_token(), Rivalry::default());
+        let (token, contention) = (cx.host.next_token(), Contention::default());
         self.holdings.insert(Holding {
             addr,
             node: sender.node,
             token,
             version,
             checksum,
-            rivalry,
+            contention,
         });
-        Some(Grant { token, lease, is_proven: cx.host.ram.policy.note_grant(addr) })
+        Some(LeasedGrant { token, lease, is_proven: cx.host.ram.policy.note_grant(addr) })
     }
 
     /// Asks the block's holder, if it has one and has not been asked for as much already.

@@ -22,18 +22,19 @@ fn mark(node: NodeId) -> u16 {
 
 /// How a held block's holder compares with the other nodes that read it.
 #[derive(Clone, Copy, Default)]
-pub struct Rivalry {
+pub struct Contention {
     /// The holder's hits less the others' reads.
     credit: i8,
-    last_rival: u16,
-    has_several_rivals: bool,
+    last_contender: u16,
+    has_several_contenders: bool,
 }
 
-impl Rivalry {
-    /// Notes that `rival` would like the block. Says what to ask of the holder.
-    pub fn contest(&mut self, sharing: Sharing, rival: NodeId) -> Option<Demand> {
-        self.has_several_rivals |= self.last_rival != 0 && self.last_rival != mark(rival);
-        self.last_rival = mark(rival);
+impl Contention {
+    /// Notes that `contender` would like the block. Says what to ask of the holder.
+    pub fn contest(&mut self, sharing: Sharing, contender: NodeId) -> Option<Demand> {
+        self.has_several_contenders |=
+            self.last_contender != 0 && self.last_contender != mark(contender);
+        self.last_contender = mark(contender);
         self.credit = self.credit.saturating_sub(1);
         match sharing {
             Sharing::Adaptive if self.credit < -1 => Some(Demand::Surrender),
@@ -50,8 +51,8 @@ impl Rivalry {
     /// Whether the block should stay in RAM once its holder lets go.
     pub fn is_shared(self, sharing: Sharing) -> bool {
         match sharing {
-            Sharing::Adaptive => self.credit < 0 && self.has_several_rivals,
-            Sharing::Ram => self.last_rival != 0,
+            Sharing::Adaptive => self.credit < 0 && self.has_several_contenders,
+            Sharing::Ram => self.last_contender != 0,
             Sharing::Move | Sharing::Borrow | Sharing::Flash => false,
         }
     }

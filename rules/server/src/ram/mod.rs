@@ -12,7 +12,7 @@ use super::primary::Readership;
 use super::sweep::Sweep;
 use super::{Arena, ServerNet};
 use onecopy_policy::prefetch::prefetch;
-use onecopy_policy::{Lookup, RamPolicy, Standing};
+use onecopy_policy::{Lookup, RamPolicy, Rank};
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 
 /// The most slots that one step of the sweep frees, at a few cache misses each.
@@ -133,15 +133,15 @@ impl Ram {
     pub fn touch(&mut self, slot: u32, readership: Option<Readership>) {
         if let Some(resident) = &mut self.slots[slot as usize] {
             resident.readership = readership;
-            let standing = self.policy.offer(resident.addr);
-            self.policy.place(slot, standing);
+            let rank = self.policy.offer(resident.addr);
+            self.policy.place(slot, rank);
         }
     }
 
     /// Whether the block would get a slot just now.
     pub fn wants(&mut self, addr: BlockAddr) -> bool {
-        let standing = self.policy.offer(addr);
-        self.room_for(addr, standing).is_some()
+        let rank = self.policy.offer(addr);
+        self.room_for(addr, rank).is_some()
     }
 
     /// Adds a copy, unless there is no room and the policy prefers what is here. Says which.
@@ -152,8 +152,8 @@ impl Ram {
         it: Resident,
         bytes: &Block,
     ) -> bool {
-        let standing = self.policy.offer(it.addr);
-        match self.room_for(it.addr, standing) {
+        let rank = self.policy.offer(it.addr);
+        match self.room_for(it.addr, rank) {
             Some(Room::InPlaceOf(victim)) => self.remove(net, victim),
             Some(Room::Vacant) => {}
             None => return false,
@@ -167,7 +167,7 @@ impl Ram {
         self.slots[slot as usize] = Some(it);
         self.index.insert(addr, slot);
         self.quotas.count(addr, 1);
-        self.policy.place(slot, standing);
+        self.policy.place(slot, rank);
         self.arena.as_chunks_mut().0[slot as usize] = *bytes;
         true
     }
@@ -210,14 +210,14 @@ impl Ram {
     }
 
     /// A volume at its limit can only replace its own blocks.
-    fn room_for(&mut self, addr: BlockAddr, standing: Standing) -> Option<Room> {
+    fn room_for(&mut self, addr: BlockAddr, rank: Rank) -> Option<Room> {
         let victim = if self.quotas.is_spent(addr) {
             let is_own = |it: Resident| it.addr.volume() == addr.volume();
             let may_go =
                 |slot| self.slots.get(slot as usize).is_some_and(|it| it.is_some_and(is_own));
-            self.policy.victim(standing, may_go)
+            self.policy.victim(rank, may_go)
         } else if self.occupied() == self.capacity() {
-            self.policy.victim(standing, |_| true)
+            self.policy.victim(rank, |_| true)
         } else {
             return Some(Room::Vacant);
         };

@@ -2,7 +2,7 @@
 
 use onecopy_policy::Lookup;
 use onecopy_protocol::settings::Sharing;
-use onecopy_server_rules::{Readership, Rivalry};
+use onecopy_server_rules::{Contention, Readership};
 use onecopy_wire::NodeId;
 use onecopy_wire::session::{Demand, Source};
 
@@ -14,7 +14,7 @@ const SHARING: Sharing = Sharing::Adaptive;
 #[derive(Clone, Copy)]
 enum Place {
     Nowhere,
-    Node { holder: usize, frame: u32, rivalry: Rivalry },
+    Node { holder: usize, frame: u32, contention: Contention },
     Ram { slot: u32, readership: Option<Readership> },
 }
 
@@ -59,11 +59,12 @@ impl<'a> Onecopy<'a> {
         let addr = self.layout.addr(page);
         let is_proven = self.ram(page).policy.note_grant(addr);
         let (frame, evicted) = self.nodes[holder].install(page, is_proven);
-        self.places[page as usize] = Place::Node { holder, frame, rivalry: Rivalry::default() };
+        self.places[page as usize] =
+            Place::Node { holder, frame, contention: Contention::default() };
         if let Some(it) = evicted {
             let place = std::mem::replace(&mut self.places[it.page as usize], Place::Nowhere);
             let is_shared =
-                matches!(place, Place::Node { rivalry, .. } if rivalry.is_shared(SHARING));
+                matches!(place, Place::Node { contention, .. } if contention.is_shared(SHARING));
             self.demote(it.page, it.hits, is_shared.then(Readership::default));
         }
     }
@@ -74,7 +75,7 @@ impl<'a> Onecopy<'a> {
         self.populate(page, readership);
     }
 
-    /// Moves the page's copy to RAM, or renews its standing there.
+    /// Moves the page's copy to RAM, or renews its rank there.
     fn populate(&mut self, page: u32, readership: Option<Readership>) {
         self.drop_copy(page);
         let addr = self.layout.addr(page);
@@ -86,13 +87,14 @@ impl<'a> Onecopy<'a> {
     }
 
     fn ask_holder(&mut self, node: usize, page: u32, keep: bool) {
-        let Place::Node { holder, frame, rivalry } = &mut self.places[page as usize] else {
+        let Place::Node { holder, frame, contention } = &mut self.places[page as usize] else {
             return;
         };
-        if !keep || rivalry.contest(SHARING, NodeId(node as u64 + 1)) != Some(Demand::Surrender) {
+        if !keep || contention.contest(SHARING, NodeId(node as u64 + 1)) != Some(Demand::Surrender)
+        {
             let frame = &mut self.nodes[*holder].frames[*frame as usize];
-            rivalry.note_holder_hits(std::mem::take(&mut frame.recent_hits));
-        } else if rivalry.is_shared(SHARING) && self.layout.ram_blocks > 0 {
+            contention.note_holder_hits(std::mem::take(&mut frame.recent_hits));
+        } else if contention.is_shared(SHARING) && self.layout.ram_blocks > 0 {
             self.populate(page, Some(Readership::default()));
         } else {
             self.grant(node, page);

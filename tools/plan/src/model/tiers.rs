@@ -72,11 +72,11 @@ impl Ram {
 
     /// Returns the page's slot and the page that lost it, unless the policy declines.
     pub fn insert(&mut self, page: u32, addr: BlockAddr) -> Option<(u32, Option<u32>)> {
-        let standing = self.policy.offer(addr);
+        let rank = self.policy.offer(addr);
         let vacant = self.vacant.pop();
-        let slot = vacant.or_else(|| self.policy.victim(standing, |_| true))?;
+        let slot = vacant.or_else(|| self.policy.victim(rank, |_| true))?;
         let former = std::mem::replace(&mut self.pages[slot as usize], page);
-        self.policy.place(slot, standing);
+        self.policy.place(slot, rank);
         Some((slot, vacant.is_none().then_some(former)))
     }
 }

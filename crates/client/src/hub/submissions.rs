@@ -1,6 +1,6 @@
-//! Work that a caller leaves to whichever thread has the engine.
+//! Work that a caller leaves to whichever thread has the runtime.
 //!
-//! Callers that each waited for the lock would pass the engine from core to core, and make a system
+//! Callers that each waited for the lock would pass the runtime from core to core, and make a system
 //! call for each request. This way one thread sends for all of them, and nobody waits to ask.
 
 use std::mem;
@@ -12,20 +12,20 @@ use onecopy_protocol::node::Operation;
 use onecopy_wire::{Block, BlockAddr};
 use smallvec::SmallVec;
 
-use crate::engine::{Engine, Recipient};
+use crate::runtime::{Recipient, Runtime};
 
 type Call = (BlockAddr, Operation<&'static Block>, Recipient);
 
 #[derive(Default)]
-pub(super) struct Errands {
+pub(super) struct Submissions {
     /// No caller leaves more than `max_in_flight`, and the next unlock takes them all.
     calls: Mutex<SmallVec<[Call; 8]>>,
     has_calls: AtomicBool,
     send_wanted: AtomicBool,
 }
 
-impl Errands {
-    /// The engine gets the call with the next send, and before any later one.
+impl Submissions {
+    /// The runtime gets the call with the next send, and before any later one.
     pub fn leave(&self, call: Call) {
         let mut calls = self.calls.lock();
         calls.push(call);
@@ -44,22 +44,22 @@ impl Errands {
         self.send_wanted.load(Relaxed)
     }
 
-    pub fn submit(&self, engine: &mut Engine) {
+    pub fn submit(&self, runtime: &mut Runtime) {
         if self.has_calls.load(Relaxed) {
             let mut left = self.calls.lock();
             self.has_calls.store(false, Relaxed);
             let calls = mem::take(&mut *left);
             drop(left);
             for (addr, operation, recipient) in calls {
-                engine.submit(addr, operation, recipient);
+                runtime.submit(addr, operation, recipient);
             }
         }
     }
 
-    pub fn run(&self, engine: &mut Engine) {
+    pub fn run(&self, runtime: &mut Runtime) {
         if self.send_wanted.load(Relaxed) && self.send_wanted.swap(false, Acquire) {
-            self.submit(engine);
-            engine.flush();
+            self.submit(runtime);
+            runtime.flush();
         }
     }
 }

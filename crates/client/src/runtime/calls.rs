@@ -13,7 +13,7 @@ use super::Recipient;
 use crate::queue::has_hung_up;
 use crate::{Counters, Error, Page, Response, Result};
 
-/// The callers of ended operations, to be woken once the engine is unlocked.
+/// The callers of ended operations, to be woken once the runtime is unlocked.
 pub(crate) type Wakers = SmallVec<[Waker; 16]>;
 
 struct Call {

@@ -1,6 +1,6 @@
 //! Keeps the journal in proportion to the data, with no pause for a checkpoint.
 //!
-//! A sweep repeats the whole catalog in the journal, a little with each commit. Once it is through,
+//! A compaction repeats the whole catalog in the journal, a little with each commit. Once it is through,
 //! nothing before its beginning is needed. That is also how a damaged page is mended.
 
 use super::{GROUP_ENTRY_BYTES, Journal};
@@ -9,12 +9,12 @@ use crate::format::Position;
 use crate::index::Cursor;
 use crate::space::Space;
 
-/// A shorter journal is not worth a sweep.
+/// A shorter journal is not worth a compaction.
 const SHORT_BYTES: u64 = 256 << 10;
 /// The most that repeating a stripe takes, and each of its blocks.
 const STRIPE_BYTES: u64 = 36;
 const BLOCK_BYTES: u64 = 28;
-/// A step writes this many times what its group holds, so that a sweep is mostly itself,
+/// A step writes this many times what its group holds, so that a compaction is mostly itself,
 const PACE: usize = 8;
 /// and this much more,
 const STEP_BYTES: usize = 8 << 10;
@@ -33,15 +33,15 @@ enum Stage {
 }
 
 #[derive(Default)]
-pub struct Sweep {
+pub struct Compaction {
     stage: Stage,
-    /// What the last sweep took to repeat the shards' states and the staged blocks.
+    /// What the last compaction took to repeat the shards' states and the staged blocks.
     preamble_bytes: u64,
     /// The journal must come to start past this page, which is damaged.
     damaged: Option<u64>,
 }
 
-impl Sweep {
+impl Compaction {
     pub fn replace_page(&mut self, number: u64) {
         self.damaged = self.damaged.max(Some(number));
     }

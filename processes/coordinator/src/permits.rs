@@ -14,7 +14,7 @@ use crate::framed::Ended;
 const BUDGET_BYTES: usize = 64 << 20;
 
 /// The callers that have been let in.
-pub struct Seats {
+pub struct Permits {
     limit: usize,
     state: Mutex<State>,
 }
@@ -28,13 +28,13 @@ struct State {
     bytes: HashMap<Arc<str>, usize>,
 }
 
-impl Seats {
+impl Permits {
     pub fn new(limit: usize) -> Arc<Self> {
         Arc::new(Self { limit, state: Mutex::default() })
     }
 
     /// If none is free, the latest caller of the holder that has the most gives way.
-    pub fn take(self: &Arc<Self>, holder: &Holder) -> Result<Seat, Ended> {
+    pub fn take(self: &Arc<Self>, holder: &Holder) -> Result<Permit, Ended> {
         let (name, mut state) = (Arc::<str>::from(holder.to_string()), self.state.lock());
         if state.taken.len() >= self.limit {
             let taken = state.taken.iter().map(|(&number, (name, _))| (name, number));
@@ -49,27 +49,27 @@ impl Seats {
         state.next_number += 1;
         let (number, displaced) = (state.next_number, Arc::<Notify>::default());
         state.taken.insert(number, (Arc::clone(&name), Arc::clone(&displaced)));
-        Ok(Seat { seats: Arc::clone(self), number, name, displaced, bytes: 0 })
+        Ok(Permit { permits: Arc::clone(self), number, name, displaced, bytes: 0 })
     }
 }
 
 /// One caller's place, until it is dropped.
-pub struct Seat {
-    seats: Arc<Seats>,
+pub struct Permit {
+    permits: Arc<Permits>,
     number: u64,
     name: Arc<str>,
     displaced: Arc<Notify>,
     bytes: usize,
 }
 
-impl Seat {
+impl Permit {
     /// Notes how much memory the caller keeps waiting. One alone may pass the budget, so that a map
     /// of any size can be sent.
     pub fn hold(&mut self, bytes: usize) -> Result<(), Ended> {
         if bytes == self.bytes {
             return Ok(());
         }
-        let mut state = self.seats.state.lock();
+        let mut state = self.permits.state.lock();
         let total = state.bytes.entry(Arc::clone(&self.name)).or_default();
         let others = *total - self.bytes;
         if bytes > self.bytes && others > 0 && others + bytes > BUDGET_BYTES {
@@ -85,10 +85,10 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.hold(0).expect("less is always allowed");
-        self.seats.state.lock().taken.remove(&self.number);
+        self.permits.state.lock().taken.remove(&self.number);
     }
 }
 
@@ -98,8 +98,8 @@ mod tests {
 
     #[test]
     fn a_budget_is_shared_by_one_name_and_freed_with_its_callers() {
-        let seats = Seats::new(8);
-        let take = |name: &str| seats.take(&Holder::Admin(name.into())).unwrap();
+        let permits = Permits::new(8);
+        let take = |name: &str| permits.take(&Holder::Admin(name.into())).unwrap();
         let (mut first, mut second, mut other) = (take("a"), take("a"), take("b"));
         first.hold(BUDGET_BYTES - 1).unwrap();
         second.hold(1).unwrap();

@@ -11,12 +11,12 @@ use onecopy_wire::{Block, BlockAddr, Time};
 
 use super::remainder::{Remainder, convert};
 use super::waiting::{Pending, is_past_end, is_write};
-use super::{Engine, Recipient};
+use super::{Recipient, Runtime};
 
 /// A write with less than this share of its time left is not sent, as its outcome would be unknown.
 const LAST_SHARE: u32 = 8;
 
-impl Engine {
+impl Runtime {
     /// Starts an operation, or queues it. Its request leaves with a later flush or turn.
     pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
         self.heed_clock();

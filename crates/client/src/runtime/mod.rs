@@ -21,7 +21,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker};
 use onecopy_os::{Jump, LeaseClock, clock};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{Frames, Node, NodeIo, NodeNet, Standing};
+use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, NodeNet};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::session::ToNode;
@@ -40,7 +40,7 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 /// The library's pool, or the register of a database engine's own buffers.
 pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
 
-pub(crate) struct Engine {
+pub(crate) struct Runtime {
     node: Node<AnyFrames>,
     world: World,
     waiting: Waiting,
@@ -57,7 +57,7 @@ pub(crate) struct Engine {
     jump: Option<Jump>,
 }
 
-impl Engine {
+impl Runtime {
     /// `size_bell` is rung when the volumes should be fetched for [`Self::confirm_sizes`].
     pub fn new(
         file: &ClusterFile,
@@ -180,7 +180,7 @@ impl Engine {
                 self.fail_waiting(Time::NEVER);
             }
         }
-        if self.standing() == Some(Standing::Superseded) {
+        if self.attachment_state() == Some(AttachmentState::Superseded) {
             self.close();
         }
     }
@@ -205,16 +205,16 @@ impl Engine {
         self.world.closed
     }
 
-    pub fn standing(&self) -> Option<Standing> {
-        self.node.standing()
+    pub fn attachment_state(&self) -> Option<AttachmentState> {
+        self.node.attachment_state()
     }
 
     /// Until when an attached engine may trust its buffers, or `None` if it never may again.
     pub fn trusted_until(&self) -> Option<Time> {
-        match self.standing() {
+        match self.attachment_state() {
             _ if self.world.closed => None,
-            Some(Standing::Superseded) => None,
-            Some(Standing::Started(until)) => Some(until),
+            Some(AttachmentState::Superseded) => None,
+            Some(AttachmentState::Started(until)) => Some(until),
             _ => Some(Time::ZERO),
         }
     }

@@ -20,7 +20,7 @@ const _: () = assert!(TRUST.as_millis() * 11 < SILENCE.as_millis() * 9);
 /// Longer gaps between looks count as this much, since a holder cannot write while storage stalls.
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
 
-pub struct Seat {
+pub struct LockEntry {
     volume: Volume,
     id: u64,
     beat: u64,
@@ -35,10 +35,10 @@ pub struct Seat {
     silences: FxHashMap<(u64, u64), Duration>,
 }
 
-impl Seat {
+impl LockEntry {
     pub fn new(volume: Volume) -> Result<Self> {
         let (beat, control, version, seen, written, lease_clock, silences) = Default::default();
-        let mut seat = Self {
+        let mut lock_entry = Self {
             volume,
             id: random::number(),
             beat,
@@ -49,8 +49,8 @@ impl Seat {
             lease_clock,
             silences,
         };
-        seat.refresh()?;
-        Ok(seat)
+        lock_entry.refresh()?;
+        Ok(lock_entry)
     }
 
     pub fn length(&self, file: File) -> u64 {
