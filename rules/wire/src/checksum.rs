@@ -32,7 +32,7 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::BTreeSet;
 
     use super::*;
     use crate::{BLOCK_SIZE, ZERO_BLOCK};
@@ -44,9 +44,9 @@ mod tests {
             page[100..104].copy_from_slice(&number.to_le_bytes());
             let (body, trailer) = page.split_at_mut(BLOCK_SIZE - 4);
             trailer.copy_from_slice(&crc32c(body).to_le_bytes());
-            (crc32c(&page), checksum(&page))
+            (crc32c(&page), checksum(&page).0)
         });
-        let (crcs, checksums): (HashSet<_>, HashSet<_>) = pages.unzip();
+        let (crcs, checksums): (BTreeSet<_>, BTreeSet<_>) = pages.unzip();
         assert_eq!((crcs.len(), checksums.len()), (1, 10_000));
     }
 
