@@ -8,11 +8,11 @@
 pub enum Guard {
     /// 1: a RAM copy is dropped before the block is granted.
     BreakBeforeMake,
-    /// 2 (F2): a notice counts only if the directory shows its grant.
+    /// 2: a notice counts only if the directory shows its grant.
     NoticeNamesGrant,
-    /// 2 (F1): a load that a write overtook installs and grants nothing.
+    /// 2: a load that a write overtook installs and grants nothing.
     LoadStillCurrent,
-    /// 2 (F2): a load installs or grants nothing if another copy appeared meanwhile.
+    /// 2: a load installs or grants nothing if another copy appeared meanwhile.
     LoadStillAbsent,
     /// 3: shedding a population keeps its release.
     ReleaseNeverShed,
@@ -50,7 +50,7 @@ pub enum Guard {
     LeaseAllowsForDrift,
     /// 10: a holder whose wall clock jumps ahead gives its leases up.
     JumpEndsLeases,
-    /// 11 (F3): a primary answers only under a lease from its mirror.
+    /// 11: a primary answers only under a lease from its mirror.
     PrimaryNeedsLease,
     /// 12: a new primary waits out the old term's leases.
     Fence,
@@ -68,7 +68,7 @@ pub enum Guard {
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.
     DropMirrorInMap,
-    /// 15 (F3): a deposed primary voids what it has in RAM.
+    /// 15: a deposed primary voids what it has in RAM.
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
     CopyYieldsToWrite,
@@ -90,23 +90,23 @@ pub enum Guard {
     LastEntryEndsSet,
     /// 19: a coordinator answers only its own set's requests.
     RequestsNameSet,
-    /// 50: a coordinator takes no image, and no peer, that rules out what it has committed.
+    /// 33: a coordinator takes no image, and no peer, that rules out what it has committed.
     HistoriesStayApart,
-    /// 51: coordinators found no cluster while any of them can tell that there was one.
+    /// 34: coordinators found no cluster while any of them can tell that there was one.
     FoundsOnce,
-    /// 51: a majority of empty directories takes no map that is older than their hosts remember.
+    /// 34: a majority of empty directories takes no map that is older than their hosts remember.
     EmptyMajorityWaits,
-    /// 52: a coordinator answers only the process that it finds at the sender's address.
+    /// 35: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
-    /// 53: a caller believes a leader only in an epoch that a majority of the addresses has shown.
+    /// 36: a caller believes a leader only in an epoch that a majority of the addresses has shown.
     LeaderOfShownEpoch,
-    /// 53: a server admits only callers of its own epoch.
+    /// 36: a server admits only callers of its own epoch.
     CallerOfOwnEpoch,
-    /// 53: a server with no mark takes its volumes for older than any that the epoch has made.
+    /// 36: a server with no mark takes its volumes for older than any that the epoch has made.
     UnmarkedServerPredatesEpoch,
-    /// 54: a mirror takes no map that lacks what its primary had seen.
+    /// 37: a mirror takes no map that lacks what its primary had seen.
     MirrorTakesMark,
-    /// 55: a server whose files have gone acknowledges no write, and stays for its last copies.
+    /// 38: a server whose files have gone acknowledges no write, and stays for its last copies.
     FilelessServerEvacuates,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
@@ -130,21 +130,21 @@ pub enum Guard {
     CommitAfterNewcomer,
     /// 26: a server stops freeing a shard that is given back to it.
     ReturningShardSpared,
-    /// 63: a server that has left a shard frees nothing while its entry lists former holders.
+    /// 47: a server that has left a shard frees nothing while its entry lists former holders.
     FormerHolderKeepsBlocks,
-    /// 63: the holders read all their blocks before they let the former ones go.
+    /// 47: the holders read all their blocks before they let the former ones go.
     HoldersReadFirst,
-    /// 65: a block from the store's format 1 is confirmed only if both copies are equal.
+    /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
-    /// 67: a disk on which several blocks have turned out damaged is read in full.
+    /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
-    /// 61: a repair never overwrites a later write.
+    /// 45: a repair never overwrites a later write.
     MendYieldsToWrite,
-    /// 60: a block that a disk owes is asked for until it is repaired.
+    /// 44: a block that a disk owes is asked for until it is repaired.
     OwedIsAskedAgain,
-    /// 64: an unacknowledged write that a crash tore is undone before its disk leads.
+    /// 48: an unacknowledged write that a crash tore is undone before its disk leads.
     TornWriteUndone,
-    /// 64: a torn write stays if the mirror that lacks it has been set back.
+    /// 48: a torn write stays if the mirror that lacks it has been set back.
     UndoSparesAcknowledged,
     /// 21: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
@@ -162,7 +162,7 @@ pub enum Guard {
     AttachedNeverBorrows,
     /// 24: flash never fills RAM for an attached volume.
     AttachedNeverReloaded,
-    /// 70: a server tells a node of a deleted volume before it extends a lease.
+    /// 52: a server tells a node of a deleted volume before it extends a lease.
     DeletionPrecedesLease,
     /// 40: a write is challenged if another connection has written its block since.
     ChallengeAfterWrite,
