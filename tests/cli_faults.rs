@@ -246,6 +246,8 @@ fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
     eventually("it knows", || status(&cluster)["servers"][0]["state"] == "behind");
     assert!(cluster.onecopy("status").ok().contains("accept-loss"));
     cluster.onecopy("read db 0").fails("missing acknowledged writes");
+    cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
     cluster.onecopy("accept-loss 0 --force").fails("AT RISK");
     cluster.onecopy("accept-loss 0 --force --yes").ok();
     eventually("it serves", || status(&cluster)["verdict"] == "degraded");

@@ -25,6 +25,8 @@ fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
         }
         driver.change(Change::Drop(volume));
         driver.idle();
+        let head = medium.image().newest_head();
+        assert!(head.end.offset - head.start.offset < 264 << 10, "the journal follows the data");
     }
     let image = medium.image();
     // Two copies each of 36 pages, of 32 that are planned, and of 8 heads.
@@ -33,9 +35,7 @@ fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
         "{} slots for 200 blocks",
         image.durable.len()
     );
-    let head = image.newest_head();
-    assert!(head.start.offset > 768 << 10, "too little was written to tell");
-    assert!(head.end.offset - head.start.offset < 264 << 10, "the journal follows the data");
+    assert!(image.newest_head().start.offset > 768 << 10, "too little was written to tell");
 }
 
 /// Writes until the store is full. Returns how many blocks that took.

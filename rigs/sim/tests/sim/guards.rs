@@ -71,6 +71,7 @@ fn a_restored_nodes_write_is_no_retry_even_if_it_is_the_same() {
         }
         sim.finish()
     };
+    scenario().unwrap();
     // As for a restored clock that shows the very same time again.
     Guard::ReceiptNamesMoment.without(|| needs(Guard::OnlyRetryHasReceipt, Fresh, scenario));
 }
