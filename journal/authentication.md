@@ -78,7 +78,7 @@ hits over two links had no error.
 ### On a processor without AVX-512
 
 All of that was on a Xeon. On an EPYC with Zen 3 cores, AWS-LC falls back to 128-bit AES, while ring has a 256-bit version. So
-we built the records on ring again (the tag `try-ring-records`), and the two took turns. Each figure is a median of three runs.
+we built the records on ring again (that code is gone), and the two took turns. Each figure is a median of three runs.
 
 | | clear | AWS-LC | ring |
 |---|--:|--:|--:|

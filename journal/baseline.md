@@ -1,7 +1,6 @@
 # The baseline
 
-All later speed is measured against the tag `baseline`, commit
-`b3e3d2f0cef3d41368c071775815aaf51850438d`. The `larkspur` workload has not changed since.
+All later speed is measured against commit b3e3d2f, the baseline. The `larkspur` workload has not changed since.
 
 ## On a quiet machine
 
@@ -42,11 +41,11 @@ the runs' range. No answer was wrong in any.
 
 | Series | Commit | Reads/s | Mean wait for a miss | RAM hit, p99 | CPU time lost to the host in a run |
 |---|---|--:|--:|--:|--:|
-| Quiet host | `baseline` | 415k to 437k | 7.6 to 48 ms | 26 to 276 ms | 0.1% or less, and once 7% |
+| Quiet host | b3e3d2f | 415k to 437k | 7.6 to 48 ms | 26 to 276 ms | 0.1% or less, and once 7% |
 | | before a node judged congestion by delay, and before the policy's duel | 489k to 490k | 0.44 to 0.52 ms | 2.0 to 2.9 ms | 0.1% or less |
-| Somewhat busy host | `baseline` | 409k to 421k | 12 to 18 ms | 39 to 64 ms | 10 to 30 s |
+| Somewhat busy host | b3e3d2f | 409k to 421k | 12 to 18 ms | 39 to 64 ms | 10 to 30 s |
 | | 12fd183 | 477k to 479k | 1.06 to 1.09 ms | 4.5 to 5.0 ms | 2 to 5 s |
-| Busy host | `baseline` | 281k to 375k | 230 to 1,213 ms | 641 to 2,777 ms | 89 to 137 s |
+| Busy host | b3e3d2f | 281k to 375k | 230 to 1,213 ms | 641 to 2,777 ms | 89 to 137 s |
 | | 12fd183 | 367k to 455k | 2.6 to 22 ms | 17 to 171 ms | 8 to 132 s |
 | Quietest host | 433103d | 493k to 494k | 0.34 to 0.43 ms | 1.6 to 1.8 ms | under 0.2 s |
 | | 0429bb5, the same code as 12fd183 | 488k to 495k | 0.29 to 0.45 ms | 1.3 to 1.7 ms | under 0.2 s |
@@ -59,7 +58,7 @@ For 0.2.0, on two more hosts. The manual's table is the first of these series.
 
 | Series | Commit | Reads/s | Mean wait for a miss | RAM hit, p99 | CPU time lost to the host in a run |
 |---|---|--:|--:|--:|--:|
-| Somewhat busy host | `baseline` | 404k to 432k | 8.6 to 24 ms | 30 to 92 ms | 2 to 45 s |
+| Somewhat busy host | b3e3d2f | 404k to 432k | 8.6 to 24 ms | 30 to 92 ms | 2 to 45 s |
 | | 0.2.0 | 488k to 492k | 0.57 to 1.09 ms | 2.4 to 5.6 ms | under 5 s |
 | Quiet host | 0.1.0 | 484k to 488k | 0.57 to 0.67 ms | 2.0 to 2.7 ms | under 1 s |
 | | 0.2.0 | 493k to 494k | 0.50 to 0.58 ms | 1.6 to 2.8 ms | under 3 s |

@@ -9,7 +9,7 @@ up to two times. So the first job was to be able to see 3%.
 Each candidate went behind a switch that every process set from the clock: for each slice of 67 ms, a hash of the slice's
 number chose which switches were on. A run of 20 s then tries 300 combinations on one cluster and one host, and a fit of
 the slices' mean waits gives each switch's effect to about 2 points. The first 15 ms of a slice are left out.
-The tags `try-switches-1` and `try-switches-2` have the switches, and the fit in `lab/`.
+The code of the switches and of the fit is gone.
 
 The machine had 32 cores of an EPYC (Zen 3, Linux 6.18). Each cell is the change in the mean wait for a miss, in percent,
 with one figure for each run.

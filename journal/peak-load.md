@@ -1,6 +1,6 @@
 # Holding the Larkspur peak on one machine
 
-The `baseline` tag did not hold 500,000 reads a second: waits were 6 to 10 ms, while six of 32 cores stood idle.
+The [baseline](baseline.md), b3e3d2f, did not hold 500,000 reads a second: waits were 6 to 10 ms, while six of 32 cores stood idle.
 [Performance](../docs/performance.md) has today's figures. Those here are RAM hits as p50 / p99 in µs, from single runs
 of 2 or 3 s on 32 EPYC cores with nothing else on the virtual machine. Its host had other tenants, and like runs differ
 by up to a factor of two, so only large differences count.

@@ -51,7 +51,7 @@ that computes was put on each core: a yield hands it a whole time slice, whereas
 
 A is `taskset` to two cores with `--servers 3 --clients 2 --rate 20000`, polling for 50 µs. In C,
 yielding gave 251 reads/s and resting 10,294. Resting takes the better side in each column. It is in
-`processes/net/src/spin.rs`; the commit before "Stop polling while a thread that computes shares the
+`processes/os/src/spin.rs`; the commit before "Stop polling while a thread that computes shares the
 core" has plain yielding, and plain spinning is that with the yield taken out.
 
 ## Tried and left out

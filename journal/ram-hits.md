@@ -44,7 +44,7 @@ could not be reused until the node had read it, which no acknowledgement tells.
 ## Overlapping the misses
 
 The server now looks over all that a node has sent before it handles any, and prefetches in three passes: buckets and
-history, slots, and the start of the bytes (`rules/protocol/src/server/lookahead.rs`).
+history, slots, and the start of the bytes (`rules/server/src/lookahead.rs`).
 
 | attempt | ratio, hits | with evictions |
 |---|--:|--:|

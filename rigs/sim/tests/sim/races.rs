@@ -10,7 +10,7 @@ use crate::guards::needs;
 use crate::script::*;
 
 #[test]
-fn f1_a_notice_that_waited_behind_a_newer_write_brings_nothing_back() {
+fn a_notice_that_waited_behind_a_newer_write_brings_nothing_back() {
     needs(Guard::LoadStillCurrent, Promise::Fresh, || {
         let mut sim = Sim::healthy(config_with(Sharing::Move, Population::Reload))?;
         sim.write(0, BLOCK, Placement::Keep)?;
@@ -27,7 +27,7 @@ fn f1_a_notice_that_waited_behind_a_newer_write_brings_nothing_back() {
 }
 
 #[test]
-fn f1_a_notice_with_old_bytes_that_arrives_after_a_newer_write_is_ignored() {
+fn a_notice_with_old_bytes_that_arrives_after_a_newer_write_is_ignored() {
     needs(Guard::NoticeNamesGrant, Promise::OneCopy, || {
         let mut sim = Sim::healthy(config_with(Sharing::Move, Population::Ship))?;
         sim.write(0, BLOCK, Placement::Keep)?;
@@ -41,7 +41,7 @@ fn f1_a_notice_with_old_bytes_that_arrives_after_a_newer_write_is_ignored() {
 }
 
 #[test]
-fn f2_a_read_back_that_overtakes_the_population_leaves_one_copy() {
+fn a_read_back_that_overtakes_the_population_leaves_one_copy() {
     needs(Guard::LoadStillAbsent, Promise::OneCopy, || {
         let mut sim = Sim::healthy(config_with(Sharing::Move, Population::Reload))?;
         sim.write(0, BLOCK, Placement::Keep)?;
@@ -60,7 +60,7 @@ fn f2_a_read_back_that_overtakes_the_population_leaves_one_copy() {
 }
 
 #[test]
-fn f2_an_eviction_that_crosses_a_recall_is_counted_once() {
+fn an_eviction_that_crosses_a_recall_is_counted_once() {
     needs(Guard::NoticeNamesGrant, Promise::Counted, || {
         let mut sim = Sim::healthy(config_with(Sharing::Move, Population::Ship))?;
         sim.write(0, BLOCK, Placement::Keep)?;
@@ -98,13 +98,13 @@ fn stale_primary(away: Fault, fence: Fence) -> Verdict {
 }
 
 #[test]
-fn f3_a_primary_that_is_cut_off_stops_answering_from_its_ram() {
+fn a_primary_that_is_cut_off_stops_answering_from_its_ram() {
     needs(Guard::PrimaryNeedsLease, Promise::Fresh, || stale_primary(Isolate(S0), Fence::Timed));
     needs(Guard::PrimaryNeedsLease, Promise::OneCopy, || stale_primary(Isolate(S0), Fence::Fast));
 }
 
 #[test]
-fn f3_a_primary_that_was_paused_for_a_minute_returns_with_empty_ram() {
+fn a_primary_that_was_paused_for_a_minute_returns_with_empty_ram() {
     for fence in [Fence::Timed, Fence::Fast] {
         needs(Guard::DeposedEmptiesRam, Promise::Fresh, || stale_primary(Freeze(S0), fence));
     }
