@@ -113,13 +113,15 @@ impl Frames for Pool {
             frame: index,
         });
         self.index().insert(page.header());
-        self.frames[index as usize] = Some((frame, page));
+        let old = self.frames[index as usize].replace((frame, page));
+        assert!(old.is_none(), "frame {index} is in use");
         self.policy.insert(index, frame.is_proven);
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
         let index = self.index().remove(addr)?.label().frame;
         let (frame, page) = self.frames[index as usize].take().expect("it was in the index");
+        assert_eq!(frame.addr, addr, "a label names its own frame");
         let hits = page.close();
         self.policy.remove(index);
         self.vacant.push(index);

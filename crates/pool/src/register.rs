@@ -170,7 +170,9 @@ impl Frames for Register {
         self.serial += 1;
         let round = self.serial / self.round_length;
         let grant = round << self.checker.0.index_bits | u64::from(place.badge);
-        self.badge(place.badge).grant.store(grant, SeqCst);
+        let shown = &self.badge(place.badge).grant;
+        assert_eq!(shown.load(SeqCst), 0, "a spare badge has no grant");
+        shown.store(grant, SeqCst);
     }
 
     fn regrant(&mut self, frame: Frame) {
@@ -182,7 +184,8 @@ impl Frames for Register {
         self.badge(badge).grant.store(0, SeqCst);
         self.spare_badges.push_back(badge);
         self.vacant.push(frame);
-        Some((self.frames[frame as usize].take()?, None, 0))
+        assert_eq!(self.occupied() + self.vacant.len(), self.capacity(), "no frame is lost");
+        Some((self.frames[frame as usize].take().expect("it was in the index"), None, 0))
     }
 
     fn revoke(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {

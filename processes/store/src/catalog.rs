@@ -84,7 +84,8 @@ impl Catalog {
     }
 
     pub fn stage(&mut self, ticket: Ticket, block: Staged) {
-        self.staged.insert(ticket, block);
+        let old = self.staged.insert(ticket, block);
+        assert!(old.is_none(), "a ticket is given once");
         self.last_staged.insert((block.shard, block.addr), ticket);
     }
 

@@ -75,10 +75,12 @@ impl Space {
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.
     pub fn take(&mut self) -> Slot {
-        self.free.pop_first().unwrap_or_else(|| {
+        let slot = self.free.pop_first().unwrap_or_else(|| {
             self.frontier += 1;
             self.frontier - 1
-        })
+        });
+        assert!(!self.pins.contains_key(&slot), "slot {slot} is taken while it is read");
+        slot
     }
 
     /// The slots for one or more pages. Fewer are held back when space is about to run out.
@@ -128,7 +130,8 @@ impl Space {
     }
 
     pub fn unpin(&mut self, slot: Slot) {
-        if let Some(pins @ 2..) = self.pins.remove(&slot) {
+        let pins = self.pins.remove(&slot).expect("a read unpins its slot once");
+        if pins > 1 {
             self.pins.insert(slot, pins - 1);
         }
     }
@@ -203,7 +206,10 @@ impl Space {
 
     pub fn resized(&mut self, resize: Resize) {
         match resize {
-            Resize::Extend(slots) => self.capacity = slots.end,
+            Resize::Extend(slots) => {
+                assert_eq!(slots.start, self.capacity, "the file grows from its end");
+                self.capacity = slots.end;
+            }
             Resize::Refill(slots) => {
                 runs(&slots).for_each(|run| self.holes.move_to(&mut self.free, run))
             }

@@ -208,6 +208,17 @@ impl Guard {
         true
     }
 
+    /// Whether none is off. An assertion that rests on guards asks this first, so that a test
+    /// without one goes on to see its promise break.
+    #[inline]
+    pub fn all_hold() -> bool {
+        #[cfg(all(feature = "sabotage", debug_assertions))]
+        if DISABLED.get() != [None; 2] {
+            return false;
+        }
+        true
+    }
+
     /// Runs `test` with this guard off on the current thread. Two calls may nest, for a guard that
     /// another backs up.
     #[cfg(all(feature = "sabotage", debug_assertions))]

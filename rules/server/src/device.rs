@@ -192,6 +192,7 @@ impl Cx<'_> {
 
     fn note_staged(&mut self, ticket: Ticket) -> Ticket {
         let device = &mut self.host.device;
+        assert!(ticket > device.staged, "tickets rise");
         if device.staged <= device.durable {
             device.writes_moved = self.now;
         }

@@ -59,10 +59,12 @@ impl Index {
 
     pub fn remove(&mut self, addr: BlockAddr, slot: u32) {
         let (bucket, next) = (self.bucket(addr), self.next[slot as usize]);
-        match self.candidates(addr).take_while(|&other| other != slot).last() {
-            Some(previous) => self.next[previous as usize] = next,
-            None => self.heads[bucket] = next,
-        }
+        let link = match self.candidates(addr).take_while(|&other| other != slot).last() {
+            Some(previous) => &mut self.next[previous as usize],
+            None => &mut self.heads[bucket],
+        };
+        assert_eq!(*link, slot, "a slot is listed under its block");
+        *link = next;
     }
 
     fn bucket(&self, addr: BlockAddr) -> usize {

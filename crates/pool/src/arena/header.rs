@@ -101,6 +101,7 @@ impl Header {
 
     /// Labels it and lets hits pin it. The frame holds a pin until after [`Self::close`].
     pub(crate) fn open(&self, label: Label) {
+        assert!(self.state.load(Relaxed) & OPEN == 0, "a buffer is one frame at a time");
         self.addr.store(label.addr.0, Relaxed);
         self.version.store(label.version.0, Relaxed);
         self.shard.store(label.shard, Relaxed);
@@ -147,6 +148,8 @@ impl Header {
     /// Tells whether that was the last pin.
     #[inline]
     pub(super) fn unpin(&self) -> bool {
-        self.state.fetch_sub(1, AcqRel) & PINS == 1
+        let pins = self.state.fetch_sub(1, AcqRel) & PINS;
+        assert!(pins > 0, "a free buffer was unpinned");
+        pins == 1
     }
 }

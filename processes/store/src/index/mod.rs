@@ -108,6 +108,7 @@ impl Index {
 
     /// Takes in an index of other shards, which has no dropped volume left to reap.
     pub fn absorb(&mut self, mut other: Self) {
+        assert!(!other.has_dropped(), "its dropped volumes would keep their slots");
         let first_leaf = self.leaves.append(other.leaves);
         let stripes = other.runs.values_mut().flat_map(|run| &mut run.stripes);
         stripes.for_each(|entry| entry.leaf += first_leaf);

@@ -112,7 +112,8 @@ impl Journal {
     }
 
     pub fn add_block(&mut self, slot: Slot, block: &Block) {
-        self.unwritten.insert(slot, (self.open.commit, self.open.slots.len()));
+        let old = self.unwritten.insert(slot, (self.open.commit, self.open.slots.len()));
+        assert!(old.is_none(), "slot {slot} is taken again before it is written");
         self.open.add(slot).0 = *block;
     }
 
@@ -157,6 +158,7 @@ impl Journal {
     pub fn committed(&mut self) -> Ticket {
         let group = self.closed.pop_front().expect("a group was at the device");
         let mut group = Arc::into_inner(group).expect("the device has let go of it");
+        assert_eq!(group.commit, self.durable_commit(), "groups become durable in order");
         // A later group may hold a block for a slot that this one only filled with zeros.
         for slot in group.slots.drain(..) {
             if self.unwritten.get(&slot).is_some_and(|&(commit, _)| commit == group.commit) {

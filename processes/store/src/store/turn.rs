@@ -177,7 +177,9 @@ impl Store {
                 self.failure = Some("fsync failed, as the fault file asked".to_owned());
             }
             Done::Commit(Ok(())) => {
-                self.durable = self.journal.committed();
+                let durable = self.journal.committed();
+                assert!((self.durable..=self.staged).contains(&durable), "durable tickets rise");
+                self.durable = durable;
                 self.scrub.note_commit(&self.journal);
                 (self.committing, self.last_commit) = (false, now);
             }

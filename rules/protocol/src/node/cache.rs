@@ -137,7 +137,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let shard = &mut self.shards[frame.lease.shard.0 as usize];
         match was_hidden {
             true => self.reclaimer.unhide(&mut shard.hidden),
-            false => shard.held -= 1,
+            false => shard.held = shard.held.checked_sub(1).expect("the frame was counted"),
         }
     }
 

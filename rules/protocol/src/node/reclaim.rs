@@ -65,6 +65,7 @@ impl Reclaimer {
     }
 
     pub fn unhide(&mut self, shard: &mut Hidden) {
+        assert!((1..=self.hidden).contains(&shard.count), "the hidden frame was counted");
         shard.count -= 1;
         self.hidden -= 1;
     }

@@ -52,6 +52,7 @@ impl<F: Frames + ?Sized> Node<F> {
         addr: BlockAddr,
         mut queue: Queue<F::Page>,
     ) {
+        assert!(queue.in_flight.is_none(), "a block has one request in flight");
         let readers = queue.readers();
         if readers > 0
             && let Some((version, page)) = self.frames.hit(addr, io.now)
@@ -145,8 +146,9 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Accounts for a request that is no longer in flight.
     pub(super) fn retire(&mut self, request: InFlight) {
-        self.link(request.server).requests -= 1;
-        self.reclaimer.reclaims -= usize::from(request.is_reclaim);
+        let link = self.link(request.server);
+        link.requests = link.requests.checked_sub(1).expect("a request ends once");
+        self.reclaimer.reclaims = self.reclaimer.reclaims.strict_sub(request.is_reclaim.into());
     }
 
     pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {
@@ -217,6 +219,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let sent = waiter.write.get_or_insert_with(|| {
             let number = self.next_number();
             let shard = self.shard(shard);
+            assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
             shard.unconfirmed.push_back(number);
             let checksum = page.as_deref().map(|bytes| checksum(bytes)).unwrap_or_default();
             SentWrite {

@@ -44,6 +44,7 @@ impl Primary {
         {
             self.transits.update(addr, |transit| transit.writes.remove(0));
             let write = self.log.take(version).expect("it was just found");
+            assert_eq!(write.caller.addr, addr, "a commit is of the block's first pending write");
             self.commit(cx, write);
         }
     }
@@ -78,6 +79,7 @@ impl Primary {
     }
 
     fn commit(&mut self, cx: &mut Cx<'_>, write: Pending) {
+        assert!(self.phase == Phase::Open, "only an open term commits");
         let Pending { version, caller, .. } = write;
         let addr = caller.addr;
         let old_copy = cx.host.ram.find(addr);

@@ -82,6 +82,8 @@ impl Log {
     }
 
     pub fn push(&mut self, write: Pending) {
+        assert_eq!(write.version, self.next_version(), "versions rise by one");
+        assert!(!self.is_full(), "a full log takes no write");
         self.entries.push_back(Some(write));
         self.pending += 1;
     }
@@ -101,6 +103,7 @@ impl Log {
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.committed = self.committed.next();
         }
+        assert_eq!(self.is_empty(), self.entries.is_empty(), "the count matches the log");
         Some(write)
     }
 

@@ -231,6 +231,10 @@ impl Primary {
         readership: Option<Readership>,
     ) {
         let Found { addr, version, content: Content { checksum, bytes } } = found;
+        if Guard::all_hold() {
+            assert!(self.is_absent(cx, addr), "{addr:?} gets a second copy");
+            assert!(self.transits.writes(addr).is_empty(), "{addr:?} is cached under a write");
+        }
         let resident =
             Resident { addr, version, token: cx.host.next_token(), checksum, readership };
         match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {

@@ -105,7 +105,9 @@ impl Primary {
         };
         self.append(cx, pending.after(), pending.record());
         pending.ticket = cx.stage(self.shard, &pending.record());
-        self.transits.begin(addr).writes.push(pending.version);
+        let writes = &mut self.transits.begin(addr).writes;
+        assert!(writes.last() < Some(&pending.version), "a block's pending versions rise");
+        writes.push(pending.version);
         self.log.push(pending);
         self.recall(cx, addr, Demand::Drop);
         None

@@ -164,7 +164,8 @@ impl Ram {
         });
         let Resident { addr, token, version, .. } = it;
         net.observe(CopyEvent::Installed { addr, token, version, lease });
-        self.slots[slot as usize] = Some(it);
+        let old = self.slots[slot as usize].replace(it);
+        assert!(old.is_none(), "slot {slot} is in use");
         self.index.insert(addr, slot);
         self.quotas.count(addr, 1);
         self.policy.place(slot, rank);
