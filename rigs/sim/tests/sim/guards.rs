@@ -1,4 +1,4 @@
-//! For each guard, a check that fails when it is switched off. `races` has those of F1 to F3.
+//! For each guard, a check that fails when it is switched off. `races` has more.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::Fence;
@@ -40,7 +40,7 @@ found_by_seeds! {
     a_shed_population_keeps_its_release: ReleaseNeverShed breaks Counted;
     a_writer_hides_its_own_frame: WriterHidesFrame breaks Fresh;
     a_recall_hides_the_frame: RecallHidesFrame breaks OneCopy;
-    a_check_leaves_a_grant_attachment_state: CheckFreesNoGrant breaks OneCopy;
+    a_check_leaves_a_grant_standing: CheckFreesNoGrant breaks OneCopy;
     a_loan_answers_only_earlier_callers: LoanForEarlierCallers breaks Fresh;
     a_later_caller_checks_the_loans_version: CheckNamesVersion breaks Fresh;
     a_read_joins_only_a_current_load: JoinOnlyCurrentLoad breaks Fresh;
