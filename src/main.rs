@@ -19,6 +19,7 @@ mod manual;
 mod nbd;
 mod output;
 mod plan;
+mod recover;
 mod servers;
 mod status;
 
@@ -83,6 +84,8 @@ enum Command {
     Audit,
     /// List the blocks that are damaged on every disk in service, by volume
     LostBlocks,
+    /// Show, save or restore the older or disputed bytes that the disks keep of lost blocks
+    Recover(recover::Options),
     /// Put load on the cluster, check every answer and time every wait
     Bench(onecopy_bench::Options),
     #[command(name = onecopy_bench::NODE_COMMAND, hide = true)]
@@ -156,6 +159,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Where(target) => copies::locate(target, global),
         Command::Audit => copies::audit(global),
         Command::LostBlocks => lost_blocks::run(global),
+        Command::Recover(options) => recover::run(&options, global),
         Command::Bench(options) => bench::run(&options, global),
         Command::BenchNode => onecopy_bench::serve_node(),
         Command::Plan(options) => plan::run(&options, global),

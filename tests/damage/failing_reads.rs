@@ -14,7 +14,7 @@ use serde_json::Value;
 use crate::common::{StopOnDrop, TestCluster, eventually, logs, pattern, server};
 use crate::{BLOCKS, assert_whole, filled, rot};
 
-fn inject(cluster: &TestCluster, id: u32, fault: &str) {
+pub fn inject(cluster: &TestCluster, id: u32, fault: &str) {
     fs::write(cluster.data_dir(server(id)).join("fault"), fault).unwrap();
 }
 

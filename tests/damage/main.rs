@@ -5,6 +5,7 @@ mod common;
 #[cfg(debug_assertions)]
 mod failing_reads;
 mod moves;
+mod recover;
 mod rereading;
 mod upgrade;
 

@@ -8,6 +8,7 @@ use std::process::Command;
 use onecopy_client::{Client, Options};
 use onecopy_launch::{LocalCluster, Spec};
 use onecopy_wire::{BLOCK_SIZE, crc32c};
+use tempfile::TempDir;
 
 use crate::common::{BINARY, Onecopy, eventually, files, pattern, scratch};
 
@@ -16,7 +17,7 @@ const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.t
 const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 /// Replaces a block in every tier by other bytes with the same CRC.
-fn forge(data: &Path, block: u64) {
+pub fn forge(data: &Path, block: u64) {
     let (page, mut other) = (pattern(block, 0), pattern(block, 0));
     other.iter_mut().zip(POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
     assert_eq!(crc32c(&other), crc32c(&page));
@@ -29,12 +30,18 @@ fn forge(data: &Path, block: u64) {
     }
 }
 
-#[test]
-fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
+/// The directory of a stopped 0.2.0 cluster, whose volume `db` has blocks 100 to 399 in round 0.
+pub fn old_directory() -> TempDir {
     let dir = scratch();
     let mut tar = Command::new("tar");
     tar.current_dir(dir.path()).args(["--extract", "--no-same-owner", "--file", ARCHIVE]);
     assert!(tar.status().unwrap().success());
+    dir
+}
+
+#[test]
+fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
+    let dir = old_directory();
     forge(&dir.path().join("server-0"), 100);
     forge(&dir.path().join("server-1"), 101);
     let mut cluster =

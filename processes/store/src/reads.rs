@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use onecopy_server_rules::disk::Loaded;
+use onecopy_wire::inspect::KeptBytes;
 use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time};
 
 use crate::device::{Buffer, Device, Slot};
@@ -16,6 +17,8 @@ pub enum Owner {
     Caller,
     /// A round that moves blocks from flash to the disk.
     Demotion,
+    /// An operator, who gets even the bytes that a flaw bars.
+    Operator,
 }
 
 /// What a read is of.
@@ -62,6 +65,22 @@ impl FinishedRead {
             (None, Some(Failure::Error)) => Loaded::Unreadable,
             (Some(Filling::Hole { .. }) | None, _) => Loaded::Damaged,
         }
+    }
+
+    /// Whether [`crate::Tiers::read_kept`] began it.
+    pub fn is_for_operator(&self) -> bool {
+        self.request.owner == Owner::Operator
+    }
+
+    /// What was read, as an operator is shown it.
+    pub fn kept(&self) -> Option<KeptBytes> {
+        let (place, Content { checksum, bytes }) = (self.request.place, self.loaded().content()??);
+        Some(KeptBytes {
+            version: (!place.is_hole()).then_some(place.version),
+            is_disputed: place.condition().is_disputed(),
+            checksum,
+            bytes: bytes.0.to_vec(),
+        })
     }
 
     /// What would make the same block in another tier. `None` if it has bytes that were not to be had.

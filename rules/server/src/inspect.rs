@@ -20,7 +20,7 @@ const HOLDINGS: u64 = 1 << 32;
 
 impl Server {
     /// Answers a tool. The caller fills in what the status says of the process, and passes
-    /// [`Query::Frames`] on to the node's [`Self::connection_of`] itself.
+    /// [`Query::Frames`] on to the node's [`Self::connection_of`] and [`Query::Kept`] to its store.
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
         let not_ready =
             |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
@@ -28,6 +28,7 @@ impl Server {
             Query::Status => Answer::Status(Box::new(self.status(io))),
             Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
             Query::Frames(node, _) => Answer::Unavailable(format!("node {node} is not connected")),
+            Query::Kept(..) => Answer::Unavailable("only the store has a block's bytes".into()),
             Query::Directory(ref scope) => {
                 let (rows, next) = self.directory_page(scope);
                 Answer::Directory { rows, next }

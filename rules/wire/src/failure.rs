@@ -18,7 +18,10 @@ pub enum Failure {
     #[error("a storage server's disk is full; free space on it, see `onecopy status`")]
     DiskFull,
     /// No mirror has the block intact.
-    #[error("the block fails its checksum on every in-sync mirror; write it again from a backup")]
+    #[error(
+        "the block fails its checksum on every in-sync mirror; see what the disks still keep of it \
+         with `onecopy recover`, or write it again from a backup"
+    )]
     Corrupt,
     /// The bytes changed on the way.
     #[error(

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
 use crate::map::ShardEntry;
-use crate::{BlockAddr, Member, NodeId, ServerId, ShardId, Token, Version, VolumeId};
+use crate::{BlockAddr, Checksum, Member, NodeId, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,9 @@ pub enum Query {
         /// The last block of the page before.
         after: Option<BlockAddr>,
     },
+    /// Whatever bytes the disk has of a block in a shard, even those that no read may return. Only
+    /// an administrator may ask. Answered by [`Answer::Kept`].
+    Kept(ShardId, BlockAddr),
 }
 
 /// The most rows in a page.
@@ -99,6 +102,8 @@ pub enum Answer {
     },
     /// See [`Query::Owed`]. A page that is not full is the last.
     Owed(Vec<OwedBlock>),
+    /// See [`Query::Kept`]. `None` if the disk has no bytes that it can read.
+    Kept(Option<KeptBytes>),
     /// Why there is no answer just now.
     Unavailable(String),
 }
@@ -112,6 +117,19 @@ pub struct OwedBlock {
     pub version: Version,
     /// No other holder could supply it when they were last asked. They will be asked again.
     pub is_lost: bool,
+}
+
+/// A block's bytes on one disk. They passed the check that is stored with them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptBytes {
+    /// `None` under a hole, whose own version has taken the place of theirs.
+    pub version: Option<Version>,
+    /// They differ from another holder's of the same version.
+    pub is_disputed: bool,
+    /// Of the bytes, as they left the disk.
+    pub checksum: Checksum,
+    /// The block.
+    pub bytes: Vec<u8>,
 }
 
 /// What one disk knows to be wrong with its copy of a shard, in blocks.

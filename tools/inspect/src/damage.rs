@@ -87,7 +87,7 @@ pub(crate) fn lost_warning(Status { damage, .. }: &Status) -> Option<Warning> {
             count(damage.lost_blocks as usize, "block")
         ),
         remedy: "start any server that is down, put back a disk that was just replaced, and erase \
-                 no disk; `onecopy lost-blocks` lists what to restore from a backup",
+                 no disk; `onecopy lost-blocks` lists them, and `onecopy recover` what is left of them",
     })
 }
 

@@ -19,6 +19,7 @@ use onecopy_server_rules::disk::Ticket;
 use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::frame::Caller;
+use onecopy_wire::inspect::Answer;
 use onecopy_wire::{BlockAddr, Member, Time};
 
 use self::marks::Marks;
@@ -194,7 +195,11 @@ impl EventLoop {
         let machine = &mut self.machine;
         machine.store.poll(clock::now())?;
         while let Some(read) = machine.store.next_read(clock::now()) {
-            machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
+            if read.is_for_operator() {
+                machine.net.links.send(LinkId(read.tag), &Answer::Kept(read.kept()));
+            } else {
+                machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
+            }
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
         }

@@ -130,7 +130,7 @@ impl Store {
     pub(crate) fn read_for(&mut self, owner: Owner, shard: ShardId, addr: BlockAddr, tag: u64) {
         let place = self.place(shard, addr);
         let request = Request { owner, shard, addr, place };
-        let slot = place.slot().filter(|_| !place.is_barred());
+        let slot = place.slot().filter(|_| owner == Owner::Operator || !place.is_barred());
         match (slot, slot.and_then(|slot| self.journal.unwritten(slot))) {
             (Some(slot), None) => {
                 self.space.pin(slot);

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use onecopy_server_rules::disk::{Cause, Disk};
-use onecopy_wire::Version;
+use onecopy_wire::{Time, Version};
 
 use super::directories;
 use super::driver::block;
-use super::model::{Change, SHARDS, shards};
+use super::model::{Change, SHARDS, bytes, shards};
 use super::tier_rig::{Rig, options};
 use crate::format::PAGE_BYTES;
 use crate::{DISK_DIR, Store, Target, Tiers, damage, damage_block, find_damage, offsets_of};
@@ -37,6 +37,41 @@ fn a_block_that_flash_cannot_give_stays_there_and_is_owed() {
     (0..3).for_each(|_| rig.write(1..100));
     assert!(offsets_of(dir.path(), Target::Block(addr)).unwrap().is_empty(), "it has moved on");
     rig.assert_contents();
+}
+
+#[test]
+fn an_operator_gets_the_bytes_under_a_hole_from_either_tier_and_none_that_were_discarded() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 200);
+    let (on_disk, on_flash, rotten, discarded) = (0, 1, 2, 3);
+    let older = rig.model.blocks.clone();
+    rig.write([on_flash, rotten]);
+    rig.stage(Change::Write(block(discarded), (Version(1000), None)));
+    rig.publish_oldest();
+    for addr in [on_disk, on_flash].map(block) {
+        let ticket = rig.tiers.stage_hole(addr.shard(SHARDS), addr, Version(1001));
+        rig.tiers.publish(ticket);
+    }
+    rig.settle();
+    assert!(damage_block(dir.path(), block(rotten)).unwrap());
+
+    let [under_disk, under_flash, behind_rot] =
+        [older[&block(on_disk)], rig.model.blocks[&block(on_flash)], older[&block(rotten)]]
+            .map(|(version, seed)| (version, bytes(seed.unwrap()).to_vec()));
+    let mut kept = |number| {
+        rig.tiers.read_kept(block(number).shard(SHARDS), block(number), 0);
+        loop {
+            let now = rig.tiers.deadline().expect("a read is under way").max(Time(1 << 50));
+            rig.tiers.poll(now).unwrap();
+            if let Some(read) = rig.tiers.next_read(now) {
+                return read.kept().map(|it| (it.version, it.bytes));
+            }
+        }
+    };
+    assert!(kept(on_disk).is_some_and(|(_, bytes)| bytes == under_disk.1));
+    assert!(kept(on_flash) == Some((None, under_flash.1)));
+    assert!(kept(rotten) == Some((Some(behind_rot.0), behind_rot.1)));
+    assert!(kept(discarded).is_none());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::demotion::Round;
 use super::promotion::Promotions;
 use super::purge::Purge;
 use super::view::{Shadow, Shadows, View};
-use crate::reads::Owner;
+use crate::reads::{Owner, Request};
 use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store, StoreError};
 
@@ -201,11 +201,19 @@ impl Backing {
             match read.request.owner {
                 Owner::Caller if !self.falls_through(&read) => return Some(read),
                 Owner::Caller => {}
+                Owner::Operator if !may_be_kept_below(&read) => return Some(read),
+                Owner::Operator => {
+                    let Request { owner, shard, addr, .. } = read.request;
+                    self.disk.read_for(owner, shard, addr, read.tag);
+                }
                 Owner::Demotion => self.copy_down(flash, &read),
             }
             flash.recycle(read);
         }
         while let Some(mut read) = self.disk.next_read(now) {
+            if read.is_for_operator() {
+                return Some(read);
+            }
             if let Some(tag) = self.promote(flash, &read) {
                 read.tag = tag;
                 return Some(read);
@@ -220,4 +228,9 @@ impl Backing {
         self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
             && (self.credit > 0 || !self.is_over_limit() || self.disk.is_full())
     }
+}
+
+/// Whether flash gave no bytes, and not because the block was discarded or erased.
+fn may_be_kept_below(read: &FinishedRead) -> bool {
+    read.request.place.is_unwritten() || read.loaded().content().is_none()
 }

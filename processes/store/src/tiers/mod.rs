@@ -23,6 +23,7 @@ use onecopy_wire::{BlockAddr, Checksum, ShardId, Time, Version, VolumeId};
 use self::backing::Backing;
 use crate::device::FILE_NAME;
 use crate::format::Place;
+use crate::reads::Owner;
 use crate::store::Amendment;
 use crate::{FinishedRead, Store, StoreError, StoreOptions};
 
@@ -84,6 +85,12 @@ impl Tiers {
     /// See [`Store::durable`]. It is held back while flash is over its limit, which slows writers.
     pub fn durable(&self) -> Ticket {
         self.backing.as_ref().map_or(self.flash.durable(), |backing| backing.acknowledged)
+    }
+
+    /// Starts to read whatever bytes a block has, even under a hole or in dispute: those on flash,
+    /// or else the disk's. It changes nothing. See [`FinishedRead::kept`].
+    pub fn read_kept(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        self.flash.read_for(Owner::Operator, shard, addr, tag);
     }
 
     /// See [`Store::next_read`].

@@ -172,6 +172,7 @@ impl World {
                 Answer::Owed(rest.take(PAGE).collect())
             }
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
+            Query::Kept(..) => unreachable!("a scan reads no block"),
         }
     }
 

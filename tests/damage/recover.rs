@@ -1,0 +1,143 @@
+//! Lost blocks whose good bytes are still on a disk, where only an operator may choose them.
+
+use std::fs;
+use std::path::Path;
+
+use onecopy_client::{Client, Options};
+use onecopy_launch::{LocalCluster, Spec};
+use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::{BlockAddr, ShardId};
+use serde_json::{Value, json};
+
+use crate::common::{self, BINARY, Onecopy, PATIENCE, eventually, pattern, server};
+use crate::upgrade::{forge, old_directory};
+use crate::{filled, rot};
+
+/// Each copy in the command's JSON, as its block, its server and its kind.
+fn copies(shown: &Value) -> Value {
+    let blocks = shown["blocks"].as_array().unwrap().iter();
+    Value::from_iter(blocks.flat_map(|lost| {
+        let copies = lost["copies"].as_array().unwrap().iter();
+        copies.map(|copy| json!([lost["block"], copy["server"], copy["kind"]]))
+    }))
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_acknowledged_version_comes_back_after_a_sealed_write_that_only_the_primary_had_rots() {
+    use std::time::Duration;
+
+    use onecopy_cluster::Control;
+    use onecopy_launch::Role;
+
+    use crate::failing_reads::inject;
+
+    let mut cluster = filled(2);
+    let map = Control::new(cluster.file()).map().unwrap();
+    let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 7);
+    let [primary, mirror] = map.locate(addr).home.map(|id| id.0);
+    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+    let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    writer.read(7).unwrap();
+    let coordinators = cluster.processes().into_iter().filter(|it| !matches!(it, Role::Server(_)));
+    Vec::from_iter(coordinators).into_iter().for_each(|role| cluster.kill(role));
+    inject(&cluster, mirror, "hang");
+    writer.write(7, &pattern(7, 1)).unwrap_err();
+    drop(writer);
+    [primary, mirror].into_iter().for_each(|id| cluster.kill(server(id)));
+    assert!(onecopy_store::damage_block(cluster.data_dir(server(primary)), addr).unwrap());
+    inject(&cluster, mirror, "");
+    cluster.start_all().unwrap();
+    eventually("it is lost", || {
+        let status = onecopy_inspect::status(cluster.file());
+        status.shards.unprotected.is_empty() && status.damage.lost_blocks == 1
+    });
+    cluster.onecopy("read db 7").fails("onecopy recover");
+
+    let saved = cluster.dir().join("saved");
+    let shown = cluster.onecopy("recover db 7 --save").arg(&saved).json();
+    assert_eq!(copies(&shown), json!([[7, mirror, "older"]]));
+    assert!(fs::read(saved.join(format!("db.7.server-{mirror}"))).unwrap() == pattern(7, 0));
+    let restore = |id, rest| cluster.onecopy(&format!("recover db 7 --restore-from {id} {rest}"));
+    restore(primary, "--yes").fails("keeps nothing");
+    restore(mirror, "").fails("nothing was changed");
+    assert_eq!(restore(mirror, "--yes").json()["restored"], json!([7]));
+    restore(mirror, "--yes").fails("not known to be lost");
+
+    cluster.settle();
+    cluster.onecopy("audit").ok();
+    cluster.kill(server(mirror));
+    crate::assert_whole(&cluster);
+}
+
+#[test]
+fn disputed_blocks_of_an_upgraded_cluster_come_back_from_the_chosen_server() {
+    let dir = old_directory();
+    [100, 150, 399].into_iter().for_each(|block| forge(&dir.path().join("server-0"), block));
+    forge(&dir.path().join("server-1"), 101);
+    let mut cluster =
+        LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
+    cluster.start_all().unwrap();
+    let path = cluster.file_path().to_owned();
+    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    let await_lost = |cluster: &LocalCluster, lost| {
+        eventually("they are lost", || {
+            let status = onecopy_inspect::status(cluster.file());
+            status.shards.unprotected.is_empty()
+                && (status.damage.lost_blocks, status.damage.damaged_copies) == (lost, 2 * lost)
+        })
+    };
+    await_lost(&cluster, 4);
+
+    let saved = dir.path().join("saved");
+    let disputed = |block| [0, 1].map(|id| json!([block, id, "disputed"]));
+    let expected = Value::from_iter([100, 101, 150, 399].into_iter().flat_map(disputed));
+    assert_eq!(copies(&onecopy("recover db --save").arg(&saved).json()), expected);
+    let is_right = |name| fs::read(saved.join(name)).unwrap() == pattern(100, 0);
+    assert_eq!(["db.100.server-0", "db.100.server-1"].map(is_right), [false, true]);
+    fs::write(saved.join("db.150.server-1"), "mine").unwrap();
+    onecopy("recover db --save").arg(&saved).fails("exists with other bytes");
+
+    // The copy that cannot be seen may be the right one.
+    cluster.terminate(server(1)).unwrap();
+    onecopy("recover db 100 --restore-from 0 --yes").fails("no answer from server 1");
+    cluster.restart(server(1)).unwrap();
+    await_lost(&cluster, 4);
+
+    let restored = |line| {
+        eventually("the primaries have settled", || {
+            onecopy("recover db").output().status.success()
+        });
+        onecopy(line).json()["restored"].take()
+    };
+    assert_eq!(restored("recover db 101 --restore-from 0 --yes"), json!([101]));
+    assert_eq!(restored("recover db --restore-from 1 --yes"), json!([100, 150, 399]));
+    cluster.wait_until_settled(PATIENCE).unwrap();
+    cluster.kill(server(1));
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    common::assert_holds(&volume, 100..400, 0);
+}
+
+#[test]
+fn rotten_bytes_are_not_offered_and_only_an_administrator_gets_any() {
+    let cluster = filled(2);
+    assert_eq!([0, 1].map(|id| rot(&cluster, id, [3])), [1, 1]);
+    cluster.onecopy("read db 3").fails("onecopy recover");
+    assert!(cluster.onecopy("recover db").ok().contains("nothing"));
+    cluster.onecopy("recover db --restore-from 0 --yes").fails("keeps nothing");
+    cluster.onecopy("recover db 4 --restore-from 0 --yes").fails("not known to be lost");
+
+    let (file, volume) = (cluster.file(), cluster.client(0).volume("db").unwrap().id());
+    let (entry, addr) = (&file.servers[0], BlockAddr::new(volume, 4));
+    let shard = addr.shard(file.initial_map().unwrap().shards.len());
+    let ask = |credential, shard| {
+        let link =
+            ServerClient::connect(entry.address.as_str(), entry.id, credential, DEFAULT_TIMEOUT);
+        link.unwrap().ask(&Query::Kept(shard, addr)).unwrap()
+    };
+    let (admin, own) = (file.client_credential().unwrap(), file.credential_of(server(0)).unwrap());
+    assert!(matches!(ask(&admin, shard), Answer::Kept(Some(it)) if it.bytes == pattern(4, 0)));
+    assert_eq!(ask(&admin, ShardId(u32::MAX)), Answer::Kept(None));
+    assert!(matches!(ask(&own, shard), Answer::Unavailable(why) if why.contains("administrator")));
+}

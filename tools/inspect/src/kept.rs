@@ -1,0 +1,123 @@
+//! Fetches the bytes that disks still keep of a lost block, and that no read may return.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onecopy_cluster::ClusterFile;
+use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_wire::inspect::{Answer, KeptBytes, Query};
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{Block, BlockAddr, ServerId, Version, checksum};
+use serde::Serialize;
+
+use crate::census::{Census, dial};
+use crate::status::PATIENCE;
+
+/// How a copy stands to the version that is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeptKind {
+    /// The block held it before.
+    Older,
+    /// It claims to be that version, and so do other bytes.
+    Disputed,
+    /// It is that version, which a repair has yet to fetch.
+    Current,
+    /// It is of a later write, which the shard has not kept.
+    Abandoned,
+}
+
+/// What one server keeps of a block.
+pub struct KeptCopy {
+    /// Who keeps it.
+    pub server: ServerId,
+    /// What it is.
+    pub kind: KeptKind,
+    /// Its version, unless a hole has replaced that.
+    pub version: Option<Version>,
+    /// The block.
+    pub bytes: Box<Block>,
+}
+
+/// What all servers keep of a block.
+pub struct Kept {
+    /// The block's version, from before any copy was fetched.
+    pub version: Version,
+    /// One at most from each server.
+    pub copies: Vec<KeptCopy>,
+    /// The servers that may have a copy, and did not say.
+    pub silent: Vec<ServerId>,
+}
+
+/// Links to the servers that answer. One that fails is not asked again.
+pub struct Keepers {
+    map: ClusterMap,
+    servers: Vec<ServerId>,
+    links: BTreeMap<ServerId, ServerClient>,
+}
+
+impl Keepers {
+    /// Connects to every server that is up.
+    pub fn connect(file: &ClusterFile) -> Self {
+        let census = Census::take(file, PATIENCE);
+        let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
+        let links = present.filter_map(|it| Some((it.id, dial(file, it, DEFAULT_TIMEOUT).ok()?)));
+        let (links, servers) = (links.collect(), census.servers.into_keys().collect());
+        Self { map: census.map, servers, links }
+    }
+
+    /// `None` if the block's primary does not tell its version.
+    pub fn fetch(&mut self, addr: BlockAddr) -> Option<Kept> {
+        let entry = *self.map.locate(addr);
+        let versions = self.ask(entry.primary?.server, &Query::Versions(vec![addr]))?;
+        let Answer::Versions(versions) = versions else { return None };
+        let mut kept = Kept { version: (*versions.first()?)?, copies: vec![], silent: vec![] };
+        for server in self.keepers_of(&entry) {
+            match self.ask(server, &Query::Kept(entry.shard, addr)) {
+                Some(Answer::Kept(None)) => {}
+                Some(Answer::Kept(Some(it))) => match KeptCopy::of(server, it, kept.version) {
+                    Some(copy) => kept.copies.push(copy),
+                    None => kept.silent.push(server),
+                },
+                _ => kept.silent.push(server),
+            }
+        }
+        Some(kept)
+    }
+
+    /// The servers that keep some shard and do not answer. While it waits for one of them, a block
+    /// does not count as lost.
+    pub fn absent(&self) -> BTreeSet<ServerId> {
+        let keepers = self.map.shards.iter().flat_map(|entry| self.keepers_of(entry));
+        keepers.filter(|server| !self.links.contains_key(server)).collect()
+    }
+
+    fn keepers_of(&self, entry: &ShardEntry) -> BTreeSet<ServerId> {
+        let may_keep = |&id: &ServerId| {
+            entry.involves(id) || entry.former.contains(id) || entry.former.has_overflowed
+        };
+        self.servers.iter().copied().filter(may_keep).collect()
+    }
+
+    fn ask(&mut self, server: ServerId, query: &Query) -> Option<Answer> {
+        let answer = self.links.get_mut(&server)?.ask(query).ok();
+        if answer.is_none() {
+            self.links.remove(&server);
+        }
+        answer
+    }
+}
+
+impl KeptCopy {
+    /// `None` if the bytes were damaged on their way.
+    fn of(server: ServerId, kept: KeptBytes, lost: Version) -> Option<Self> {
+        let bytes = Box::<Block>::try_from(kept.bytes).ok();
+        let bytes = bytes.filter(|bytes| checksum(&bytes[..]) == kept.checksum)?;
+        let kind = match kept.version {
+            _ if kept.is_disputed => KeptKind::Disputed,
+            Some(version) if version == lost => KeptKind::Current,
+            Some(version) if version > lost => KeptKind::Abandoned,
+            Some(_) | None => KeptKind::Older,
+        };
+        Some(Self { server, kind, version: kept.version, bytes })
+    }
+}
