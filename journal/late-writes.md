@@ -93,6 +93,20 @@ acknowledged without being applied. Counting only receipts past the version that
 attempt on its old connection, with what it knew at the snapshot. A random number for each write would cost a system call. The
 fingerprint now includes 32 bits of the node's clock in nanoseconds, which it has already read, for 5 more bytes on the wire.
 
+## A hang-up that was none
+
+`tests/promises` once read zeros in two blocks that it had rewritten after hanging up in the middle of trims. The test only closed
+its socket, and a child that another thread had just forked still held it. A loop of 128 trims, a hang-up and a rewrite settled this.
+An epoll entry lasts as long as the socket does, so it showed each time whether a child held it.
+
+| how the client ends | hang-ups | held by a child | with a late trim |
+|---|---|---|---|
+| `close`, while other threads fork | 6,214 | 2,381 | 169, all of them held |
+| `close`, with no forks | 6,720 | 0 | 0 |
+| `shutdown`, while other threads fork | 6,270 | 2,300 | 0 |
+
+So the gateway was right, and the test now shuts its socket down.
+
 ## Left as it is
 
 - A frozen node is not dead. If it wakes before its write's timeout, its caller still waits, and the write may land on a later one.
