@@ -3,25 +3,18 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, IsTerminal, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_launch::Stop;
 use onecopy_os::durable::sync_parent;
-use onecopy_wire::{BLOCK_SIZE, Block, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, Block};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
 use tempfile::{NamedTempFile, TempPath};
 
-/// A pipe takes this many bytes whole or not at all, even from a writer that is killed.
-const PIPE_PAGE: u64 = 4096;
-const BUFFER: usize = 1 << 20;
+use super::stream::Stream;
 
-/// Whether an image of this length is an export's stream that was cut short. Until its end is
-/// verified such a stream is always one byte short of a page, which no disk's image is.
-pub fn is_cut_short(bytes: u64) -> bool {
-    bytes % PIPE_PAGE == PIPE_PAGE - 1
-}
+pub const BUFFER: usize = 1 << 20;
 
 pub enum Destination {
     NewFile(Draft),
@@ -38,7 +31,7 @@ impl Destination {
             );
             return Ok(Self::Stream(Stream::new(
                 io::stdout().as_fd().try_clone_to_owned()?.into(),
-            )));
+            )?));
         }
         if path.symlink_metadata().is_err() {
             let draft = Draft::new(path).with_context(|| format!("cannot make {path:?}"))?;
@@ -46,14 +39,14 @@ impl Destination {
         }
         ensure!(!path.is_file(), "{path:?} exists; remove it, or choose another name");
         let out = File::options().write(true).open(path);
-        Ok(Self::Stream(Stream::new(out.with_context(|| format!("cannot open {path:?}"))?)))
+        Ok(Self::Stream(Stream::new(out.with_context(|| format!("cannot open {path:?}"))?)?))
     }
 
     /// Blocks come in order, and those left out are zeros.
     pub fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
         match self {
             Self::NewFile(draft) => draft.put(block, bytes),
-            Self::Stream(stream) => stream.pad_to(block).and_then(|()| stream.push(bytes)),
+            Self::Stream(stream) => stream.put(block, bytes),
         }
     }
 
@@ -116,58 +109,6 @@ impl Draft {
     }
 }
 
-/// A pipe, a device or standard output. See [`is_cut_short`].
-pub struct Stream {
-    out: File,
-    unsent: Vec<u8>,
-    next_block: u64,
-    has_begun: bool,
-}
-
-impl Stream {
-    fn new(out: File) -> Self {
-        Self { out, unsent: Vec::new(), next_block: 0, has_begun: false }
-    }
-
-    fn pad_to(&mut self, block: u64) -> io::Result<()> {
-        (self.next_block..block).try_for_each(|_| self.push(&ZERO_BLOCK))
-    }
-
-    fn push(&mut self, bytes: &Block) -> io::Result<()> {
-        self.unsent.extend_from_slice(bytes);
-        self.next_block += 1;
-        if self.unsent.len() >= BUFFER { self.send_all_but_a_byte() } else { Ok(()) }
-    }
-
-    fn send_all_but_a_byte(&mut self) -> io::Result<()> {
-        let first = if self.has_begun { 0 } else { PIPE_PAGE as usize - 1 };
-        let last = self.unsent.len() - 1;
-        self.out.write_all(&self.unsent[..first])?;
-        self.out.write_all(&self.unsent[first..last])?;
-        self.unsent.drain(..last);
-        self.has_begun = true;
-        Ok(())
-    }
-
-    fn finish(mut self, blocks: u64) -> io::Result<()> {
-        self.pad_to(blocks)?;
-        self.send_all_but_a_byte()?;
-        // The last byte makes it look whole, so it must not reach the medium before the rest.
-        self.sync()?;
-        self.out.write_all(&self.unsent)?;
-        self.sync()?;
-        match fs::canonicalize(link_to(&self.out)) {
-            Ok(path) if path.is_file() => sync_parent(&path),
-            _ => Ok(()),
-        }
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        let kind = self.out.metadata()?.file_type();
-        if kind.is_file() || kind.is_block_device() { self.out.sync_all() } else { Ok(()) }
-    }
-}
-
-fn link_to(file: &File) -> PathBuf {
+pub fn link_to(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }

@@ -47,7 +47,9 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
         .with_context(|| format!("{name} was not imported"))?;
     let volume = control.finish_import(&volume, source.position.div_ceil(BLOCK));
     let volume = volume.with_context(|| format!("the import of {name} has not finished"))?;
-    Ok(Copied::of(volume, data_blocks, Vec::new()))
+    let mut copied = Copied::of(volume, data_blocks, Vec::new());
+    copied.stream_ended_at = (size.is_none() && source.is_stream()).then_some(source.position);
+    Ok(copied)
 }
 
 /// Returns how many blocks held data.

@@ -7,6 +7,7 @@ mod import;
 mod show;
 mod shrink;
 mod source;
+mod stream;
 
 use std::time::Duration;
 

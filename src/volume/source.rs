@@ -11,7 +11,7 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
 use super::BATCH;
-use super::destination::is_cut_short;
+use super::stream::is_cut_short;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -50,6 +50,11 @@ impl Source {
     /// In bytes, if it is known before the end.
     pub fn length(&self) -> Option<u64> {
         self.opened.as_ref().filter(|_| self.skips_holes).map(Metadata::len)
+    }
+
+    /// Whether only the end of the input tells its length, whatever made it end.
+    pub fn is_stream(&self) -> bool {
+        self.opened.is_none()
     }
 
     /// `None` at the end. Zeros fill up the last block.

@@ -138,3 +138,13 @@ fn a_file_that_is_cut_while_it_is_read_makes_no_volume() {
     assert_fails(&import.wait_with_output().unwrap(), "changed while it was read");
     assert_eq!(cluster.onecopy("volume list").json(), json!([]));
 }
+
+#[test]
+fn a_size_that_only_the_streams_end_gave_is_stated() {
+    let (cluster, image) = (TestCluster::start(2), image(0..100, 0));
+    let import = |line| cluster.onecopy(&format!("volume import {line}")).stdin(&image);
+    let said = import("a -").ok();
+    assert!(said.contains("the stream ended after 819200 bytes"), "{said}");
+    assert_eq!(import("b -").json()["stream_ended_at"], 819_200);
+    assert_eq!(import("c - --size 819200").json().get("stream_ended_at"), None);
+}

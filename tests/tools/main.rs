@@ -8,6 +8,7 @@ mod export;
 mod import;
 mod members;
 mod names;
+mod streams;
 
 use std::ops::Range;
 use std::process::Output;

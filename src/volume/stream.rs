@@ -1,0 +1,123 @@
+//! An export to a pipe, a socket, a device or standard output, which cannot be taken back.
+//!
+//! Until its end is verified the stream is one byte short of a page, wherever its writer dies.
+
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileTypeExt;
+
+use onecopy_os::durable::sync_parent;
+use onecopy_wire::{Block, ZERO_BLOCK};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::io::retry_on_intr;
+use rustix::net::{SendFlags, send};
+
+use super::destination::{BUFFER, link_to};
+
+/// A pipe takes this many bytes whole or not at all, even from a writer that is killed.
+const PAGE: usize = 4096;
+
+/// Whether an image of this length is a stream that was cut short. No disk's image has it.
+pub fn is_cut_short(bytes: u64) -> bool {
+    bytes % PAGE as u64 == PAGE as u64 - 1
+}
+
+pub struct Stream {
+    out: File,
+    kind: fs::FileType,
+    /// The flags to put back, if the file was opened for appending.
+    appending: Option<OFlags>,
+    unsent: Vec<u8>,
+    next_block: u64,
+    has_begun: bool,
+}
+
+impl Stream {
+    pub fn new(mut out: File) -> io::Result<Self> {
+        let kind = out.metadata()?.file_type();
+        let appending =
+            Some(fcntl_getfl(&out)?).filter(|it| kind.is_file() && it.contains(OFlags::APPEND));
+        if let Some(flags) = appending {
+            // An append would land past the length that `send` has set.
+            fcntl_setfl(&out, flags - OFlags::APPEND)?;
+            out.seek(SeekFrom::End(0))?;
+        }
+        Ok(Self { out, kind, appending, unsent: Vec::new(), next_block: 0, has_begun: false })
+    }
+
+    /// Blocks come in order, and those left out are zeros.
+    pub fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
+        self.pad_to(block).and_then(|()| self.push(bytes))
+    }
+
+    /// Makes the image whole, at this many blocks, and durable.
+    pub fn finish(mut self, blocks: u64) -> io::Result<()> {
+        self.pad_to(blocks)?;
+        self.send_all_but_a_byte()?;
+        // The last byte makes it look whole, so it must not reach the medium before the rest.
+        self.sync()?;
+        self.out.write_all(&self.unsent)?;
+        self.sync()?;
+        match fs::canonicalize(link_to(&self.out)) {
+            Ok(path) if path.is_file() => sync_parent(&path),
+            _ => Ok(()),
+        }
+    }
+
+    fn pad_to(&mut self, block: u64) -> io::Result<()> {
+        (self.next_block..block).try_for_each(|_| self.push(&ZERO_BLOCK))
+    }
+
+    fn push(&mut self, bytes: &Block) -> io::Result<()> {
+        self.unsent.extend_from_slice(bytes);
+        self.next_block += 1;
+        if self.unsent.len() >= BUFFER { self.send_all_but_a_byte() } else { Ok(()) }
+    }
+
+    fn send_all_but_a_byte(&mut self) -> io::Result<()> {
+        let first = if self.has_begun { 0 } else { PAGE - 1 };
+        let last = self.unsent.len() - 1;
+        self.send(&self.unsent[..first])?;
+        self.send(&self.unsent[first..last])?;
+        self.unsent.drain(..last);
+        self.has_begun = true;
+        Ok(())
+    }
+
+    /// If this is interrupted, what has arrived differs from `bytes` in length by whole pages.
+    fn send(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut out = &self.out;
+        if self.kind.is_socket() {
+            return bytes.chunks(PAGE).try_for_each(|page| send_record(out, page));
+        }
+        if self.kind.is_file() {
+            // A signal, a quota or a full disk ends a write on one of the file's own page boundaries.
+            let end = out.stream_position()? + bytes.len() as u64;
+            if end > out.metadata()?.len() {
+                out.set_len(end)?;
+            }
+        }
+        out.write_all(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let is_stored = self.kind.is_file() || self.kind.is_block_device();
+        if is_stored { self.out.sync_all() } else { Ok(()) }
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        if let Some(flags) = self.appending {
+            let _ = fcntl_setfl(&self.out, flags);
+        }
+    }
+}
+
+/// TCP would otherwise fill up its last buffer with a part of the page, and then wait.
+fn send_record(socket: &File, mut page: &[u8]) -> io::Result<()> {
+    while !page.is_empty() {
+        page = &page[retry_on_intr(|| send(socket, page, SendFlags::EOR))?..];
+    }
+    Ok(())
+}
