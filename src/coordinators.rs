@@ -15,6 +15,7 @@ use onecopy_os::durable;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Table, value};
 
+use crate::file_lock;
 use crate::global::Global;
 use crate::host::{COORDINATOR_PORT, Host};
 use crate::output::remark;
@@ -78,6 +79,7 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
         control.change_coordinators(next.clone())?;
     }
     // The file may have been edited during the wait.
+    let _turn = file_lock::lock(path)?;
     let text = with_coordinators(path, &next.members)?;
     replace_file(&draft, text.as_bytes()).with_context(|| format!("cannot write {draft:?}"))?;
     durable::rename(&draft, path)

@@ -10,6 +10,7 @@ mod coordinators;
 mod copies;
 mod credential;
 mod demo;
+mod file_lock;
 mod global;
 mod host;
 mod init;
@@ -99,7 +100,7 @@ enum Command {
     /// Move every shard off some servers, so that they can be stopped for good
     Drain(servers::DrainOptions),
     /// Put the cluster file's addresses and domains into the map, and move copies apart
-    UpdateServers,
+    UpdateServers(servers::UpdateOptions),
     /// Go from three coordinators to five, or put a new one in another's place
     AddCoordinator(coordinators::AddOptions),
     /// Go from five coordinators to three
@@ -166,7 +167,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Chaos(options) => chaos::run(options, global),
         Command::AddServer(options) => servers::add(options, global),
         Command::Drain(options) => servers::drain(options, global),
-        Command::UpdateServers => servers::update(global),
+        Command::UpdateServers(options) => servers::update(options, global),
         Command::AddCoordinator(options) => coordinators::add(options, global),
         Command::DrainCoordinator(options) => coordinators::drain(options, global),
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),

@@ -4,14 +4,16 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_cluster::{Control, Role, ServerEntry, replace_file};
+use onecopy_cluster::{Control, ControlError, Refusal, Role, ServerEntry, replace_file};
 use onecopy_inspect::{count, name_some};
 use onecopy_wire::ServerId;
+use onecopy_wire::map::ServerInfo;
 use serde_json::json;
 
+use crate::file_lock;
 use crate::global::Global;
 use crate::host::{Host, SERVER_PORT};
-use crate::output::remark;
+use crate::output::{confirm, or_dash, remark};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -44,9 +46,24 @@ pub struct DrainOptions {
     wait: bool,
 }
 
-pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -> Result<()> {
+#[derive(clap::Args)]
+pub struct UpdateOptions {
+    /// Go ahead without asking
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub fn add(options: AddOptions, global: &Global) -> Result<()> {
+    global.cluster_file()?;
+    let _turn = file_lock::lock(global.cluster_path()?)?;
+    while !try_add(&options, global)? {}
+    Ok(())
+}
+
+/// Returns false if a command with another copy of the cluster file took the id first.
+fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) -> Result<bool> {
     ensure!(host.domain.is_none() || domain.is_none(), "give the domain once: =DOMAIN or --domain");
-    let (address, domain) = (host.address(SERVER_PORT)?, domain.or(host.domain));
+    let (address, domain) = (host.address(SERVER_PORT)?, domain.clone().or(host.domain.clone()));
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
     let members = control.map()?.servers;
@@ -73,7 +90,10 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
     let is_in_map =
         !is_listed && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
     let added = (!is_in_map).then_some(&entry);
-    let moving = control.change_servers(added, replaces.map(ServerId).as_slice())?;
+    let moving = match control.change_servers(added, replaces.map(ServerId).as_slice()) {
+        Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(false),
+        moving => moving?,
+    };
     if let Some(authority) = authority
         && (info.is_none()
             || !authority.issued()?.iter().any(|it| it.holder == Role::Server(id).into()))
@@ -93,7 +113,7 @@ pub fn add(AddOptions { host, domain, replaces }: AddOptions, global: &Global) -
          `onecopy server --id {id} --data DIR`",
         count(moving.len(), "shard")
     );
-    global.print(&json!({ "id": id, "moving": moving }), text)
+    global.print(&json!({ "id": id, "moving": moving }), text).map(|()| true)
 }
 
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
@@ -125,9 +145,16 @@ pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> R
     global.print(&json!({ "moving": moving, "drained": true }), text)
 }
 
-pub fn update(global: &Global) -> Result<()> {
+pub fn update(UpdateOptions { yes }: UpdateOptions, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
-    let (updated, moving) = Control::new(&file).update_servers(&file)?;
+    let control = Control::new(&file);
+    let map = control.map()?;
+    let changed = Vec::from_iter(file.relocated(&map));
+    changed.iter().for_each(|entry| remark(difference(&map.servers.by_id[&entry.id], entry)));
+    if !changed.is_empty() && !yes {
+        confirm("Is this cluster file newer than the map?")?;
+    }
+    let (updated, moving) = control.relocate(changed)?;
     let text = match name_some("server", &updated) {
         Some(names) => format!(
             "updated {names}, with {} to move\nnext: give every host this cluster file, \
@@ -137,6 +164,16 @@ pub fn update(global: &Global) -> Result<()> {
         None => "the map already has the cluster file's addresses and domains".into(),
     };
     global.print(&json!({ "updated": updated, "moving": moving }), text)
+}
+
+fn difference(old: &ServerInfo, new: &ServerEntry) -> String {
+    let fields = [
+        ("address", old.address.clone(), new.address.to_string()),
+        ("domain", or_dash(old.domain.as_ref()), or_dash(new.plain_domain())),
+    ];
+    let changed = fields.into_iter().filter(|(_, old, new)| old != new);
+    let changes = changed.map(|(field, old, new)| format!("{field} from {old} to {new}"));
+    format!("server {} changes its {}", new.id, Vec::from_iter(changes).join(", and its "))
 }
 
 pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {

@@ -21,7 +21,10 @@ fn a_server_in_its_partners_rack_is_refused_until_the_shards_are_moved_apart() {
     let mut cluster = filled(TestCluster::start(4));
     set_racks(&mut cluster, ["a", "b", "c", "d"]);
     expect_warning(&cluster, "file-differs", "servers 0");
-    assert_eq!(cluster.onecopy("update-servers").json()["updated"].as_array().unwrap().len(), 4);
+    assert_eq!(
+        cluster.onecopy("update-servers --yes").json()["updated"].as_array().unwrap().len(),
+        4
+    );
     cluster.settle();
 
     kill_all(&mut cluster);
@@ -31,7 +34,7 @@ fn a_server_in_its_partners_rack_is_refused_until_the_shards_are_moved_apart() {
     expect_warning(&cluster, "same-domain", "both copies");
     expect_warning(&cluster, "file-differs", "server 1");
 
-    cluster.onecopy("update-servers").ok();
+    cluster.onecopy("update-servers --yes").ok();
     supervise(&mut cluster);
     assert!(status(cluster.file()).warnings.is_empty());
     write(&cluster, "v", 2);
@@ -49,7 +52,7 @@ fn a_new_address_is_reported_until_the_map_has_it() {
     cluster.set_file(file.clone()).unwrap();
     supervise(&mut cluster);
     expect_warning(&cluster, "file-differs", "server 1");
-    cluster.onecopy("update-servers").ok();
+    cluster.onecopy("update-servers --yes").ok();
     assert!(status(&file).warnings.is_empty());
     let infos = Control::new(&file).map().unwrap().servers.by_id;
     assert_eq!(infos[&ServerId(1)].address, file.servers[1].address.as_str());
@@ -63,4 +66,16 @@ fn a_local_cluster_moves_its_shards_apart_when_it_is_reopened() {
     set_racks(&mut start(), ["a", "a", "b", "b"]);
     let map = Control::new(start().file()).map().unwrap();
     assert!(map.shards.iter().all(|entry| entry.home[0].0 / 2 != entry.home[1].0 / 2));
+}
+
+#[test]
+fn an_old_cluster_file_reverts_no_domain_unasked() {
+    let mut cluster = TestCluster::start(4);
+    set_racks(&mut cluster, ["a", "b", "c", "d"]);
+    cluster.onecopy("update-servers --yes").ok();
+    let servers = Control::new(cluster.file()).map().unwrap().servers;
+    set_racks(&mut cluster, ["a", "old", "c", "d"]);
+    cluster.onecopy("update-servers").fails("server 1 changes its domain from b to old\n");
+    cluster.onecopy("update-servers").fails("repeat the command with --yes");
+    assert_eq!(Control::new(cluster.file()).map().unwrap().servers, servers);
 }

@@ -1,5 +1,6 @@
 //! Changes to the servers and coordinators that are interrupted, or run beside each other.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use onecopy_cluster::{ClusterFile, Control, ServerEntry};
@@ -44,4 +45,28 @@ fn a_server_that_is_added_while_add_coordinator_waits_stays_in_the_file() {
     assert!(waiting.0.wait().unwrap().success());
     let file = ClusterFile::load(cluster.file_path()).unwrap();
     assert!(file.server(ServerId(2)).is_ok() && file.coordinator(3).is_ok());
+}
+
+#[test]
+fn servers_that_are_added_at_once_each_get_an_id_and_an_entry() {
+    let cluster = TestCluster::start(2);
+    let files = [cluster.file_path().into(), cluster.file_path().with_extension("copy")];
+    fs::copy(&files[0], &files[1]).unwrap();
+    let ports = Port::claim_any(8).unwrap();
+    let orders = Vec::from_iter(ports.iter().map(Port::address).zip(files.iter().cycle()));
+    let running = Vec::from_iter(orders.iter().map(|(address, file)| {
+        cluster.onecopy(&format!("add-server {address} --json")).cluster(file).spawn()
+    }));
+    let outputs = Vec::from_iter(running.into_iter().map(|it| it.wait_with_output().unwrap()));
+    let (map, mut ids) = (Control::new(cluster.file()).map().unwrap(), BTreeSet::new());
+    for (output, (address, file)) in outputs.iter().zip(orders) {
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let said: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let id = ServerId(said["id"].as_u64().unwrap() as u32);
+        assert!(ids.insert(id));
+        assert_eq!(map.servers.by_id[&id].address, address.to_string());
+        let file = ClusterFile::load(file).unwrap();
+        assert_eq!(file.server(id).unwrap().address, address.into());
+        file.credential_of(onecopy_cluster::Role::Server(id)).unwrap();
+    }
 }

@@ -39,7 +39,15 @@ impl Control {
         &self,
         file: &ClusterFile,
     ) -> Result<(Vec<ServerId>, Vec<ShardId>), ControlError> {
-        let moved = Vec::from_iter(file.relocated(&self.map()?).map(NewServer::from));
+        self.relocate(file.relocated(&self.map()?))
+    }
+
+    /// The same, for these entries alone.
+    pub fn relocate<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a ServerEntry>,
+    ) -> Result<(Vec<ServerId>, Vec<ShardId>), ControlError> {
+        let moved = Vec::from_iter(entries.into_iter().map(NewServer::from));
         let ids = Vec::from_iter(moved.iter().map(|server| server.id));
         match (!ids.is_empty()).then(|| self.order(Action::Relocate(moved))).transpose()? {
             Some(Outcome::Moving(shards)) => Ok((ids, shards)),
