@@ -46,7 +46,16 @@ A stream cannot be taken back, and a raw image has no end mark.
 | Refuse a pipe that ends inside a block | Breaks the documented rounding, and a killed writer mostly stops at a page boundary anyway. |
 | Hold one byte back | Chosen. The first write is 4,095 bytes and the rest are whole pages, so a pipe holds 4,095 modulo 4,096 whenever the writer dies, also after a compressor. The import refuses that one length unless `--size` states it. |
 
-A write to a socket or a redirected file can be cut elsewhere by SIGKILL. That stream is still short, but an import cannot tell.
+At first that held only for pipes. Under `ulimit -f`, a redirected file stopped at 2,457,600 bytes and imported with exit 0, and a
+killed exporter left 515,711 bytes in a Unix socket.
+
+- **A file** is cut on its own page boundaries, by a signal, a quota or a full disk, so no size of write helps. Its length is now set before
+  each write. With `>>` that needs `O_APPEND` off for the while.
+- **A socket** gets one page a call, marked `MSG_EOR` so that TCP does not split it to fill up a buffer.
+
+`export | head -c 819200 | import` stays open: the importer gets just the bytes of a whole image of that size. Refusing a stream that equals
+the start of another volume would refuse honest images, and looking for an exporter in the process group fails across `ssh` or a
+file. So the import says that it took the size from the stream's end.
 
 ## Import
 
