@@ -71,7 +71,7 @@ pub enum Reply<T> {
 }
 
 /// An operator's question or order. Only a leader that a majority confirms answers, except to
-/// [`Call::Status`].
+/// [`Call::Status`] and [`Call::LastHeard`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its answer")]
 pub enum Call {
@@ -81,6 +81,7 @@ pub enum Call {
     Basis(Action),
     Execute(Order),
     Reseat(VoterSet),
+    LastHeard(ServerId),
 }
 
 /// The answer to a [`Call`].
@@ -109,6 +110,8 @@ pub enum Answer {
     Executed(Result<Outcome, Refusal>),
     /// The new set of coordinators is at work, or why nothing was changed.
     Reseated(Result<(), String>),
+    /// How long ago this coordinator last heard from the server, if ever.
+    LastHeard(Option<Duration>),
 }
 
 /// Names a coordinator's time as leader. A later one is greater.
@@ -138,6 +141,8 @@ pub enum FromLink {
     Alive(Run),
     /// Opens the link of a process that has seen a map, so that no second history is founded.
     Resume,
+    /// Shows that a server runs, about once in each [`KEEPALIVE`].
+    Heartbeat,
 }
 
 /// To a [`crate::MapLink`].

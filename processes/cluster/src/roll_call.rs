@@ -67,6 +67,23 @@ impl Control {
         }
     }
 
+    /// How long ago each coordinator last heard from `server`, for those that answer and ever have.
+    pub fn last_heard(&self, server: ServerId) -> Vec<(u32, Duration)> {
+        let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
+        let ask = |entry: &CoordinatorEntry| {
+            let (credential, call) = (self.racers.credential().ok()?, Call::LastHeard(server));
+            match Connection::call(&credential, roster, entry, &call, deadline) {
+                Ok(Answer::LastHeard(ago)) => Some((entry.id, ago?)),
+                _ => None,
+            }
+        };
+        let members = roster.voter_set().members;
+        thread::scope(|scope| {
+            let asked = Vec::from_iter(members.iter().map(|it| scope.spawn(move || ask(it))));
+            asked.into_iter().filter_map(|it| it.join().expect("asking does not panic")).collect()
+        })
+    }
+
     /// Asks one coordinator how it is, whether or not it is a member.
     pub fn status_of(&self, entry: &CoordinatorEntry) -> CoordinatorStatus {
         let deadline = Instant::now() + STATUS_TIMEOUT;

@@ -30,6 +30,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 refusers: node.refusers.list(),
             })
         }
+        Call::LastHeard(server) => Ok(Answer::LastHeard(node.heartbeats.age(server))),
         Call::Map => read(node, |ledger| Answer::Map(ledger.state.map().clone())).await,
         Call::Volumes => {
             read(node, |ledger| Answer::Volumes(ledger.state.map().volumes.clone())).await

@@ -47,6 +47,22 @@ impl Refusers {
     }
 }
 
+/// When each server last showed this coordinator that it runs.
+#[derive(Default)]
+pub struct Heartbeats(Mutex<BTreeMap<ServerId, Instant>>);
+
+impl Heartbeats {
+    pub fn age(&self, server: ServerId) -> Option<Duration> {
+        self.0.lock().get(&server).map(Instant::elapsed)
+    }
+
+    fn note(&self, holder: &Holder) {
+        if let Holder::Server(id) = *holder {
+            self.0.lock().insert(id, Instant::now());
+        }
+    }
+}
+
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut link = Link {
         node,
@@ -83,6 +99,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     }
                     FromLink::Introduce(run) => link.introduced = Some(run),
                     FromLink::Alive(run) => link.tenure.defend(node, link.framed, run).await?,
+                    FromLink::Heartbeat => node.heartbeats.note(&link.framed.peer().holder),
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");

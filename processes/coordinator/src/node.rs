@@ -18,7 +18,7 @@ use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
 use crate::image::Image;
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
-use crate::links::Refusers;
+use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer, Sender};
 use crate::runs::Runs;
@@ -46,6 +46,7 @@ pub struct Node {
     pub runs: Runs,
     pub vetted: Vetted,
     pub refusers: Refusers,
+    pub heartbeats: Heartbeats,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
@@ -82,6 +83,7 @@ impl Node {
             runs: Runs::default(),
             vetted: Vetted::default(),
             refusers: Refusers::default(),
+            heartbeats: Heartbeats::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_net::{LinkId, Links};
 use onecopy_wire::Time;
-use onecopy_wire::inspect::{Answer, FramePage, Scope};
+use onecopy_wire::inspect::Answer;
 use onecopy_wire::session::ToNode;
 
 use crate::network::Remote;
@@ -29,30 +29,25 @@ pub struct Relays {
 }
 
 impl Relays {
+    /// `question` is given the number that the answer will carry.
     pub fn ask(
         &mut self,
         tool: LinkId,
         node: LinkId,
-        scope: Scope,
+        question: impl FnOnce(u64) -> ToNode<'static>,
         now: Time,
         links: &mut Links<Remote>,
     ) {
         self.asked += 1;
         self.waiting.push(Relay { number: self.asked, tool, node, deadline: now + PATIENCE });
-        links.send(node, &ToNode::Inspect(self.asked, scope));
+        links.send(node, &question(self.asked));
     }
 
     /// Passes a node's answer back, unless it is late or was never asked for.
-    pub fn answer(
-        &mut self,
-        node: LinkId,
-        number: u64,
-        page: FramePage,
-        links: &mut Links<Remote>,
-    ) {
+    pub fn answer(&mut self, node: LinkId, number: u64, answer: Answer, links: &mut Links<Remote>) {
         let asked = self.waiting.iter().position(|it| it.number == number && it.node == node);
         if let Some(index) = asked {
-            links.send(self.waiting.swap_remove(index).tool, &Answer::Frames(page));
+            links.send(self.waiting.swap_remove(index).tool, &answer);
         }
     }
 

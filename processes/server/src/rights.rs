@@ -73,6 +73,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }
         | ToServer::Left(..)
+        | ToServer::LastHeard(..)
         | ToServer::Inspected(..) => {}
     }
     Ruling::Pass

@@ -106,7 +106,7 @@ impl Shards {
                 }
             }
             // The process around this machine passes these on to the tool that asked.
-            ToServer::Inspected(..) => {}
+            ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
         }
     }
 

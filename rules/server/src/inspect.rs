@@ -7,7 +7,7 @@ use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, OwedBlock, PAGE, Query, Scope, ServerStatus,
     ShardStatus,
 };
-use onecopy_wire::{BlockAddr, ShardId, Version};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use crate::primary::{Holdings, Primary};
 use crate::shard::{Role, Shard};
@@ -20,14 +20,20 @@ const HOLDINGS: u64 = 1 << 32;
 
 impl Server {
     /// Answers a tool. The caller fills in what the status says of the process, and passes
-    /// [`Query::Frames`] on to the node's [`Self::connection_of`] and [`Query::Kept`] to its store.
+    /// a question for a node on to its [`Self::connection_of`] and [`Query::Kept`] to its store.
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
         let not_ready =
             |shard| Answer::Unavailable(format!("shard {shard} is not ready; try again"));
         match *query {
             Query::Status => Answer::Status(Box::new(self.status(io))),
             Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
-            Query::Frames(node, _) => Answer::Unavailable(format!("node {node} is not connected")),
+            Query::Frames(node, _) | Query::LastHeard { by: Some(node), .. } => {
+                Answer::Unavailable(format!("node {node} is not connected to this server"))
+            }
+            Query::LastHeard { server, by: None } => {
+                let heard = self.host.partners.get(&server).map(|partner| partner.heard);
+                Answer::LastHeard(heard.filter(|&at| at > Time::ZERO).map(|at| io.now - at))
+            }
             Query::Kept(..) => Answer::Unavailable("only the store has a block's bytes".into()),
             Query::Directory(ref scope) => {
                 let (rows, next) = self.directory_page(scope);

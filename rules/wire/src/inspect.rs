@@ -3,6 +3,7 @@
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,13 @@ pub enum Query {
     /// Whatever bytes the disk has of a block in a shard, even those that no read may return. Only
     /// an administrator may ask. Answered by [`Answer::Kept`].
     Kept(ShardId, BlockAddr),
+    /// When another server was last heard from. Answered by [`Answer::LastHeard`].
+    LastHeard {
+        /// That server.
+        server: ServerId,
+        /// A connected node, or `None` for the server that is asked.
+        by: Option<NodeId>,
+    },
 }
 
 /// The most rows in a page.
@@ -106,6 +114,8 @@ pub enum Answer {
     Kept(Option<KeptBytes>),
     /// Why there is no answer just now.
     Unavailable(String),
+    /// How long ago, if ever. See [`Query::LastHeard`].
+    LastHeard(Option<Duration>),
 }
 
 /// A block of which a server has no copy that it can read.

@@ -1,5 +1,7 @@
 //! What a database node and a storage server say to each other, on one ordered stream.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::{Attend, Attended};
@@ -65,6 +67,8 @@ pub enum ToServer<'a> {
         /// Its caller still waits for it. If not, it is dropped.
         is_wanted: bool,
     },
+    /// Answers [`ToNode::LastHeard`].
+    LastHeard(u64, Option<Duration>),
 }
 
 impl ToServer<'_> {
@@ -262,6 +266,8 @@ pub enum ToNode<'a> {
     Time(LogicalTime),
     /// The server knows of a deletion that the node may not. It comes before any more of a lease.
     Volumes(Volumes),
+    /// A tool asks, through this server, how long ago the node last heard from that other one.
+    LastHeard(u64, ServerId),
 }
 
 /// The time for which a session's frames are readable.

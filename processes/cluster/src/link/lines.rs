@@ -79,7 +79,13 @@ impl Shared {
         }
         let (stream, own_run) = (connection.stream(), self.own_run.as_ref());
         self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
+        let mut next_heartbeat = Instant::now();
         while !self.state.lock().dropped {
+            if own_run.is_some() && Instant::now() >= next_heartbeat {
+                let _sending = self.state.lock();
+                send_or_hang_up(&stream, &FromLink::Heartbeat);
+                next_heartbeat = after(KEEPALIVE / 2);
+            }
             match connection.receive(after(SILENCE))? {
                 ToLink::Epoch(epoch) => self.roster.note_epoch(to.id, epoch),
                 ToLink::Leading(reign) => self.watch(to.id, &stream, reign)?,

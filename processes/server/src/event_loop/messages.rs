@@ -7,7 +7,7 @@ use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope};
 use onecopy_wire::peer::{PeerMessage, ToMirror};
-use onecopy_wire::session::ToServer;
+use onecopy_wire::session::{ToNode, ToServer};
 
 use super::{EventLoop, Machine};
 use crate::network::Remote;
@@ -52,8 +52,14 @@ impl EventLoop {
                 Ruling::Answer(refusal) => return links.send(link, &refusal),
             }
         }
-        if let ToServer::Inspected(number, page) = message {
-            return self.relays.answer(link, number, page, &mut self.machine.net.links);
+        match message {
+            ToServer::Inspected(number, page) => {
+                return self.relays.answer(link, number, Answer::Frames(page), links);
+            }
+            ToServer::LastHeard(number, ago) => {
+                return self.relays.answer(link, number, Answer::LastHeard(ago), links);
+            }
+            _ => {}
         }
         let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
         let now = self.machine.apply(|server, io| {
@@ -93,6 +99,7 @@ impl EventLoop {
         self.relays.withdraw(tool, links);
         let too_many =
             |most| Answer::Unavailable(format!("a query may name {most} blocks at most"));
+        let link_of = |node| self.machine.server.connection_of(node).map(|conn| LinkId(conn.0));
         let mut answer = match *query {
             Query::Ram(Scope::Blocks(ref blocks))
             | Query::Frames(_, Scope::Blocks(ref blocks))
@@ -101,24 +108,13 @@ impl EventLoop {
             {
                 too_many(FRAME_PAGE)
             }
-            Query::Frames(node, ref scope) => match self.machine.server.connection_of(node) {
-                Some(conn) => {
-                    return self.relays.ask(
-                        tool,
-                        LinkId(conn.0),
-                        scope.clone(),
-                        clock::now(),
-                        links,
-                    );
-                }
-                None => Answer::Unavailable(format!("node {node} is not connected to this server")),
-            },
-            // A server's credential may ask for a status, but opens no other server's blocks.
-            Query::Kept(shard, addr) => {
-                match links.peer(tool).map(|it| it.holder.check_inspector()) {
-                    Some(Ok(())) => return self.machine.store.read_kept(shard, addr, tool.0),
-                    _ => Answer::Unavailable("only an administrator may read kept bytes".into()),
-                }
+            Query::Frames(node, ref scope) if let Some(node) = link_of(node) => {
+                let question = |number| ToNode::Inspect(number, scope.clone());
+                return self.relays.ask(tool, node, question, clock::now(), links);
+            }
+            Query::LastHeard { server, by } if let Some(node) = by.and_then(link_of) => {
+                let question = |number| ToNode::LastHeard(number, server);
+                return self.relays.ask(tool, node, question, clock::now(), links);
             }
             Query::Versions(ref blocks) if blocks.len() > PAGE => too_many(PAGE),
             _ => self.machine.apply(|server, io| server.inspect(io, query)),

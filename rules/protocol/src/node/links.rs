@@ -179,6 +179,14 @@ impl<F: Frames + ?Sized> Node<F> {
         lower.map(|(_, link)| link.is_in_doubt = true).count() == 0
     }
 
+    /// How long ago it sent the last renewal that `server` answered. An idle connection carries
+    /// none, so this also has it tried, for the next question.
+    pub(super) fn last_heard(&mut self, now: Time, server: ServerId) -> Option<Duration> {
+        let link = self.links.get_mut(&server)?;
+        link.is_in_doubt = true;
+        (link.answered > Time::ZERO).then(|| now - link.answered)
+    }
+
     /// Whether the server is connected. If it was never needed before, it is dialled.
     pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
         let link = self.link(server);

@@ -153,6 +153,9 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Volumes(volumes) => {
                 self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
             }
+            ToNode::LastHeard(id, other) => {
+                io.net.send(server, &ToServer::LastHeard(id, self.last_heard(io.now, other)));
+            }
             ToNode::Inspect(id, scope) => {
                 io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
             }

@@ -171,6 +171,7 @@ impl World {
                 let rest = self.owed_by(server, shard).filter(|it| Some(it.addr) > after);
                 Answer::Owed(rest.take(PAGE).collect())
             }
+            Query::LastHeard { .. } => Answer::LastHeard(None),
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
             Query::Kept(..) => unreachable!("a scan reads no block"),
         }

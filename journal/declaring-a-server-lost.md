@@ -1,0 +1,23 @@
+# Telling a stopped server from one that is cut off
+
+`declare-lost` asked only the server itself. A lone primary needs no lease from anyone, so one that was cut off from the tool alone went on
+answering nodes after `--accept-data-loss` had given its shards to the outdated mirror. The runbook had a sentence about it.
+
+| option | verdict |
+|---|---|
+| A lone primary needs a lease from the coordinators | Closes it fully, but a shard without its mirror would then stop with the coordinators. |
+| Refuse while its link to a coordinator is open | A host that lost power leaves that link open for minutes, which is just the case that the command is for. |
+| The leader challenges it, as it does for a copy | Only the leader has that tie, and the server may reach only a follower. |
+| Ask everyone in reach when they last heard from it | Chosen. |
+
+Three kinds can hear a server, and each has a test in which it is the only one:
+
+- **Coordinators.** An idle link carried nothing towards them. A server now sends each a heartbeat, about once a second.
+- **Partners** have heartbeats already.
+- **Nodes**, asked through any other server. One with nothing cached renews no lease, yet can write at any moment. So the question itself
+  makes it try the connection, and the tool asks twice.
+
+"Lately" is 4 s. The tool asks again until that span has passed, so a server that has just died costs a wait and no refusal. No flag overrides
+the refusal: whoever hears the server shows that it can be stopped.
+
+What is left is a server that is frozen, or is cut off together with all its nodes. Nobody in reach hears from either.

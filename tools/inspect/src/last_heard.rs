@@ -1,0 +1,87 @@
+//! Whether a server that the tool cannot reach is stopped, or only cut off from the tool.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::{ClusterFile, Control, ServerEntry};
+use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::{NodeId, ServerId};
+
+use crate::census::dial;
+use crate::status::PATIENCE;
+use crate::{name_some, parallel};
+
+/// A server that runs speaks to all who can hear it several times in this span.
+const LATELY: Duration = Duration::from_secs(4);
+/// Time for a node to try an idle connection, after it was first asked.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Those who have heard from a server lately.
+#[derive(Debug, Default)]
+struct Hearers {
+    coordinators: Vec<u32>,
+    partners: Vec<ServerId>,
+    nodes: BTreeSet<NodeId>,
+}
+
+/// Names the coordinators, partners and nodes that go on hearing from `server`, if any do. It waits
+/// a few seconds, so that the last words of one that has just stopped do not count.
+pub fn who_hears(file: &ClusterFile, server: ServerId) -> Option<String> {
+    let (control, began) = (Control::new(file), Instant::now());
+    Hearers::ask(file, &control, server);
+    loop {
+        thread::sleep(PAUSE);
+        let is_last = began.elapsed() > LATELY + PAUSE;
+        let names = Hearers::ask(file, &control, server).names();
+        if is_last || names.is_none() {
+            return names;
+        }
+    }
+}
+
+impl Hearers {
+    fn ask(file: &ClusterFile, control: &Control, server: ServerId) -> Self {
+        let heard = control.last_heard(server).into_iter().filter(|&(_, ago)| ago < LATELY);
+        let mut all = Self { coordinators: heard.map(|(id, _)| id).collect(), ..Self::default() };
+        let others = Vec::from_iter(file.servers.iter().filter(|it| it.id != server));
+        let answers = parallel::map(&others, |other| {
+            let nodes = match ask(file, other, &Query::Status) {
+                Some(Answer::Status(status)) => status.nodes,
+                _ => return (false, Vec::new()),
+            };
+            (is_lately(ask(file, other, &Query::LastHeard { server, by: None })), nodes)
+        });
+        let mut routes = BTreeMap::<_, Vec<_>>::new();
+        for (other, (hears, nodes)) in others.into_iter().zip(answers) {
+            all.partners.extend(hears.then_some(other.id));
+            for node in nodes.iter().filter(|it| it.connected) {
+                routes.entry(node.node).or_default().push(other);
+            }
+        }
+        let nodes = parallel::map(&Vec::from_iter(routes), |(node, routes)| {
+            let query = Query::LastHeard { server, by: Some(*node) };
+            is_lately(routes.iter().find_map(|route| ask(file, route, &query))).then_some(*node)
+        });
+        all.nodes.extend(nodes.into_iter().flatten());
+        all
+    }
+
+    fn names(&self) -> Option<String> {
+        let kinds = [
+            name_some("coordinator", &self.coordinators),
+            name_some("server", &self.partners),
+            name_some("node", &self.nodes),
+        ];
+        kinds.into_iter().flatten().reduce(|names, more| format!("{names} and {more}"))
+    }
+}
+
+fn ask(file: &ClusterFile, server: &ServerEntry, query: &Query) -> Option<Answer> {
+    let answer = dial(file, server, PATIENCE).ok()?.ask(query).ok();
+    answer.filter(|answer| !matches!(answer, Answer::Unavailable(_)))
+}
+
+fn is_lately(answer: Option<Answer>) -> bool {
+    matches!(answer, Some(Answer::LastHeard(Some(ago))) if ago < LATELY)
+}
