@@ -111,7 +111,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
     let disks = partner_disks(&file, &control.map()?, server);
-    let fate = "go on from the better of their two disks, LOSING the writes that it lacks";
+    let fate = "go on with the newer of their two copies of each block, LOSING what both lack";
     let stakes = at_risk(&report, fate);
     if options.dry_run {
         return print(global, &report, false, &stakes);
@@ -136,7 +136,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     }
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
     let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
-    let mut report = control.accept_disk_loss(server)?;
+    let mut report = control.accept_disk_loss(server, &disks.alone)?;
     let text = format!(
         "{} shards go on from the disk of server {server}, and {} from its partners'",
         report.at_risk.len(),

@@ -139,6 +139,42 @@ fn when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted() {
     });
 }
 
+#[test]
+fn mirrors_that_lost_different_pages_lose_no_block() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    cluster.allow_error(SALVAGED);
+    fill(&volume, BLOCKS, 1, Placement::Uncached);
+    let first = cluster.data_dir(server(0)).to_owned();
+    restart_both(&mut cluster, |dir| {
+        // Of the second round, and so far apart that they name other blocks.
+        let pages = (0..).take_while(|&at| !offsets_of(dir, Target::Page(at)).unwrap().is_empty());
+        let page = Target::Page(pages.count() - if dir == first { 2 } else { 8 });
+        assert_eq!(damage(dir, page, 2).unwrap(), 2);
+    });
+    let status = |cluster: &TestCluster| cluster.onecopy("status").json();
+    eventually("it knows", || status(&cluster)["servers"][0]["state"] == "behind");
+    cluster.terminate(server(1)).unwrap();
+    cluster.onecopy("declare-lost 1 --yes").ok();
+    cluster.restart(server(1)).unwrap();
+    eventually("both answer", || {
+        let servers = status(&cluster)["servers"].take();
+        servers[0]["state"] == "behind" && servers[1]["state"] == "waiting"
+    });
+    cluster.onecopy("accept-loss 0 --yes").ok();
+    eventually("it serves", || status(&cluster)["verdict"] != "unavailable");
+
+    // Reads and writes meet the blocks that are still on their way from the partner.
+    let (rewritten, left) = (0..BLOCKS.end / 4, BLOCKS.end / 4..BLOCKS.end);
+    std::thread::scope(|scope| {
+        scope.spawn(|| fill(&volume, rewritten.clone(), 2, Placement::Uncached));
+        assert_holds(&volume, left.clone(), 1);
+    });
+    assert_each_serves_alone(&mut cluster, || {
+        assert_holds(&volume, rewritten.clone(), 2);
+        assert_holds(&volume, left.clone(), 1);
+    });
+}
+
 /// As some engines write them. All have the same CRC-32C.
 fn page_with_own_crc(block: u64, round: u32) -> Vec<u8> {
     let mut page = pattern(block, round);

@@ -205,9 +205,14 @@ impl Control {
         as_loss(self.order(Action::DeclareLost { server, accept_loss })?)
     }
 
-    /// Lets `server` lead the shards that only it held, though its disk is old or empty.
-    pub fn accept_disk_loss(&self, server: ServerId) -> Result<LossReport, ControlError> {
-        as_loss(self.order(Action::AcceptDiskLoss(server))?)
+    /// Lets `server` lead the shards that only it held, though its disk is old or empty. It first
+    /// takes what only its partners have, except in the shards that go on `alone`.
+    pub fn accept_disk_loss(
+        &self,
+        server: ServerId,
+        alone: &[ShardId],
+    ) -> Result<LossReport, ControlError> {
+        as_loss(self.order(Action::AcceptDiskLoss(server, alone.to_vec()))?)
     }
 
     /// Lets its partners lead those of `shards` that only `server` held.

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use onecopy_protocol::map_rules::{Action, LossReport, NewServer, VolumeEdit};
+use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
-use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
 use crate::Sim;
@@ -97,7 +96,7 @@ pub enum Fault {
     DeclareLost(usize),
     /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
     WriteOff(usize),
-    /// An operator lets a server lead with whatever its disk holds.
+    /// An operator lets a server lead with whatever its disk and any running partner's hold.
     AcceptDiskLoss(usize),
     /// An operator deletes the volume with this id.
     DeleteVolume(u32),
@@ -318,34 +317,6 @@ impl Sim {
         let id = |at: usize| ServerId(at as u32);
         let add = add.map(|at| NewServer { id: id(at), address: at.to_string(), domain: None });
         self.order(Action::Servers { add, drain: Vec::from_iter(drain.map(id)) })
-    }
-
-    fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
-        let server = ServerId(at as u32);
-        self.stop(server.into(), false);
-        if accept_loss {
-            self.give_up_writes(server, |entry| entry.partner_of(server));
-        }
-        self.order(Action::DeclareLost { server, accept_loss })
-    }
-
-    fn accept_disk_loss(&mut self, at: usize) -> Verdict {
-        let server = ServerId(at as u32);
-        self.give_up_writes(server, |_| server);
-        self.order(Action::AcceptDiskLoss(server))
-    }
-
-    /// For the shards that only `server` holds, excuses the writes that their heir's disk lacks.
-    fn give_up_writes(&mut self, server: ServerId, heir: impl Fn(&ShardEntry) -> ServerId) {
-        let map = self.world.coordinators.map();
-        let at_risk = LossReport::of(map, server).unwrap_or_default().at_risk;
-        self.world.history.roll_back(|addr| {
-            let entry = Some(map.locate(addr)).filter(|entry| at_risk.contains(&entry.shard))?;
-            let disk = &self.servers[heir(entry).0 as usize].disk.durable;
-            Some(disk.shard(entry.shard).cell(addr).version)
-        });
-        self.callers.late.excuse(|addr| at_risk.contains(&map.locate(addr).shard));
-        self.ruined.retain(|shard| !at_risk.contains(shard));
     }
 
     pub(crate) fn order(&mut self, action: Action) -> Verdict {

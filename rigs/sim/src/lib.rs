@@ -11,6 +11,7 @@ mod config;
 mod damage;
 mod dice;
 mod faults;
+mod losses;
 mod model;
 mod plans;
 mod sim;

@@ -190,6 +190,10 @@ pub enum Guard {
     SettleAwaitsWrites,
     /// 43: a read waits for the block's writes that arrived before its connection did.
     NewConnectionAwaitsWrites,
+    /// 53: after an accepted loss, the heir takes the blocks that its partner has newer.
+    HeirMergesPartner,
+    /// 53: it takes no write that an earlier loss gave up.
+    GivenUpStaysLost,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

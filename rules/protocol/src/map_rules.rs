@@ -11,7 +11,7 @@ mod volumes;
 use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry, Volume};
+use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal, ShardEntry, Volume};
 use onecopy_wire::{Member, Serial, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,9 @@ pub enum Action {
         /// Whether shards that only it held go on from the partner's outdated disk.
         accept_loss: bool,
     },
-    /// Lets a server lead the shards that only it held, though its disk is old or empty.
-    AcceptDiskLoss(ServerId),
+    /// Lets a server lead the shards that only it held, though its disk is old or empty. It first
+    /// takes what only its partners have, except in the shards listed.
+    AcceptDiskLoss(ServerId, Vec<ShardId>),
     /// Changes the set of servers in one step, so that no shard moves twice.
     Servers {
         /// A server to give a share of the shards.
@@ -203,6 +204,7 @@ impl MapState {
                 let is_lost =
                     [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
                 if !is_lost && admits(entry, primary, mirror, position) {
+                    loss::note_heir(entry, position);
                     set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);
                 }
@@ -215,7 +217,7 @@ impl MapState {
         match action {
             Action::CreateVolume { .. } | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. }
-            | Action::AcceptDiskLoss(server)
+            | Action::AcceptDiskLoss(server, _)
             | Action::PreferPartners(server, _) => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
@@ -257,8 +259,8 @@ impl MapState {
             Action::DeclareLost { server, accept_loss } => {
                 Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
             }
-            Action::AcceptDiskLoss(server) => {
-                Outcome::Loss(self.accept_disk_loss(server, unix_seconds, &mut update)?)
+            Action::AcceptDiskLoss(server, ref alone) => {
+                Outcome::Loss(self.accept_disk_loss(server, alone, unix_seconds, &mut update)?)
             }
             Action::PreferPartners(server, ref shards) => {
                 Outcome::Loss(self.prefer_partners(server, shards, unix_seconds, &mut update)?)
@@ -309,6 +311,9 @@ fn set_members(
     entry.revision += 1;
     entry.primary = Some(primary);
     entry.mirror = mirror;
+    if mirror.is_some() {
+        entry.given_up = GivenUp::default();
+    }
     entry.unprotected_since = match mirror {
         Some(_) => None,
         None => entry.unprotected_since.or(Some(unix_seconds)),

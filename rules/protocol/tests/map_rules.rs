@@ -294,7 +294,9 @@ fn the_only_copy_is_given_up_only_when_an_operator_accepts_that() {
     assert_eq!((report.at_risk, entry(&cautious)), (vec![SHARD], before));
 
     let declare = Action::DeclareLost { server: a.server, accept_loss: true };
-    for (action, heir) in [(declare, b), (Action::AcceptDiskLoss(a.server), restarted(a))] {
+    for (action, heir) in
+        [(declare, b), (Action::AcceptDiskLoss(a.server, Vec::new()), restarted(a))]
+    {
         let mut state = state.clone();
         lose(&mut state, action);
         let after = entry(&state);

@@ -10,6 +10,7 @@ use onecopy_wire::peer::ReportedRole;
 use crate::disk::Ticket;
 use crate::fence::Witnesses;
 use crate::host::Cx;
+use crate::merge::Merge;
 use crate::{Server, torn};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{LEASE, REDIAL};
@@ -24,11 +25,12 @@ pub(crate) struct Candidate {
     pub is_behind: bool,
     /// The last change that it made to the disk in order to lead.
     mark: Ticket,
+    pub merge: Merge,
 }
 
 impl Candidate {
     pub fn is_marking(&self) -> bool {
-        self.mark != Ticket::default()
+        self.mark != Ticket::default() || self.merge.has_staged()
     }
 
     pub fn review(
@@ -45,6 +47,14 @@ impl Candidate {
         let state = cx.disk.state(entry.shard);
         let position = state.position;
         if state.is_ahead_of(entry) {
+            return None;
+        }
+        if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
+            // An operator may yet give the partner's disk up too.
+            self.is_behind = cx.host.live_partner(entry.partner_of(cx.host.me.server)).is_none();
+            if partner_reported_role.is_some() {
+                self.merge.ask(cx, entry);
+            }
             return None;
         }
         if !state.complete && entry.loss_accepted_below == entry.start {
@@ -70,7 +80,7 @@ impl Candidate {
             self.mark = torn::undo(cx, entry, &torn);
         }
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
-        cx.is_durable(self.mark).then_some(change)
+        (cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
     }
 }
 

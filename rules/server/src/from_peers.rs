@@ -163,6 +163,11 @@ impl Shards {
                     shard.on_primary_message(cx, sender, term, message);
                 }
             }
+            PeerMessage::Merge(shard, revision, step) => {
+                if let Some(shard) = self.by_id.get_mut(&shard) {
+                    shard.on_merge(cx, sender.server, revision, step);
+                }
+            }
             PeerMessage::Want(addr, version) => {
                 cx.on_want(&self.elsewhere(addr), sender.server, addr, version);
             }

@@ -25,6 +25,7 @@ mod leftovers;
 mod listing;
 mod loads;
 mod lookahead;
+mod merge;
 mod mirror;
 mod nodes;
 mod pace;

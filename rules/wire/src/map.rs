@@ -37,11 +37,38 @@ pub struct ShardEntry {
     /// An operator accepted the loss of writes below this. While it equals `start`, the primary's
     /// server may lead with whatever its disk holds.
     pub loss_accepted_below: Version,
+    /// A loss has just been accepted, and the primary's server must take what only its partner's
+    /// disk has before it leads.
+    pub awaits_merge: bool,
+    /// The writes that the shard has gone on without, and that a disk out of sync may still hold.
+    pub given_up: GivenUp,
     /// The cluster's newest attachment when the entry was made. A new primary answers nothing until
     /// it knows that revision of the volumes.
     pub generation: u64,
     /// Since when it has had no in-sync mirror, in Unix seconds. For display only.
     pub unprotected_since: Option<u64>,
+}
+
+/// The versions between two others. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// The position of the disk that went on.
+    pub above: Version,
+    /// The start of the term in which it did.
+    pub below: Version,
+}
+
+impl GivenUp {
+    /// Whether `version` is one of them.
+    pub fn contains(self, version: Version) -> bool {
+        self.above < version && version < self.below
+    }
+
+    /// These, a later loss's, and all between.
+    pub fn and(self, later: Self) -> Self {
+        let above = if self == Self::default() { later.above } else { self.above.min(later.above) };
+        Self { above, ..later }
+    }
 }
 
 impl ShardEntry {
@@ -60,6 +87,8 @@ impl ShardEntry {
             mirror: None,
             floor: Version::ZERO,
             loss_accepted_below: Version::ZERO,
+            awaits_merge: false,
+            given_up: GivenUp::default(),
             unprotected_since: None,
         }
     }

@@ -36,6 +36,37 @@ pub enum PeerMessage<'a> {
     Supply(BlockAddr, Version, #[serde(borrow)] Supply<'a>),
     /// How far the sender has seen the map. It comes before any record that rests on that.
     Seen(Mark),
+    /// A step of the merge that this revision of a shard's entry awaits.
+    Merge(ShardId, u64, MergeStep),
+}
+
+/// Between a shard's heir and its partner, after an accepted loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MergeStep {
+    /// Asks for a page of the blocks in a region.
+    List {
+        /// The region.
+        region: u16,
+        /// The lowest address wanted.
+        from: BlockAddr,
+        /// The heir's digest of the region. If the partner's is the same, it lists nothing.
+        digest: u64,
+    },
+    /// Answers that.
+    Listed(MergeListing),
+}
+
+/// A page of the partner's blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergeListing {
+    /// As asked.
+    pub region: u16,
+    /// As asked.
+    pub from: BlockAddr,
+    /// Each with its version, and whether it is discarded.
+    pub blocks: Vec<(BlockAddr, Version, bool)>,
+    /// Where the region goes on, if it does.
+    pub next: Option<BlockAddr>,
 }
 
 /// What a server has of a block that another wants.

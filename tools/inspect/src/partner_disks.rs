@@ -17,6 +17,9 @@ pub struct PartnerDisks {
     pub behind: Vec<ShardId>,
     /// Shards that only the server held, of which its partner now has more.
     pub better: Vec<ShardId>,
+    /// Shards that only it held and that take nothing from the partner: it is silent, or the server
+    /// still leads them.
+    pub alone: Vec<ShardId>,
     /// The partners for shards that only it held, if they did not answer.
     pub silent: BTreeSet<ServerId>,
     /// Those that answered, and have nothing of such a shard.
@@ -40,8 +43,14 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         }
         let partner = entry.partner_of(server);
         match (disk(partner, shard), own) {
+            (_, Some(own)) if matches!(own.duty, Duty::Serving | Duty::Starting) => {
+                found.alone.push(shard);
+            }
             (_, Some(own)) if own.duty != Duty::Behind => {}
-            (None, _) => found.silent.extend([partner]),
+            (None, _) => {
+                found.silent.insert(partner);
+                found.alone.push(shard);
+            }
             (Some(theirs), _) if theirs.is_blank => found.blank.extend([partner]),
             (Some(theirs), Some(own)) if has_more(theirs, own) => found.better.push(shard),
             (Some(_), _) => {}

@@ -9,7 +9,9 @@ use onecopy_cluster::{CoordinatorEntry, VoterSet};
 use onecopy_protocol::map_rules::MapState;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::history::HistoryId;
-use onecopy_wire::map::{ClusterMap, ServerInfo, Servers, ShardEntry, Share, Volume, Volumes};
+use onecopy_wire::map::{
+    ClusterMap, GivenUp, ServerInfo, Servers, ShardEntry, Share, Volume, Volumes,
+};
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
 };
@@ -67,6 +69,12 @@ fn shard(old: &old::ShardEntry) -> ShardEntry {
         mirror: old.mirror.map(member),
         floor: Version(old.floor),
         loss_accepted_below: start_of(old.loss_accepted_below),
+        awaits_merge: false,
+        // Format 1 does not say how much its last accepted loss kept.
+        given_up: match (old.mirror, old.loss_accepted_below) {
+            (Some(_), _) | (_, 0) => GivenUp::default(),
+            (None, term) => GivenUp { above: Version::ZERO, below: start_of(term) },
+        },
         generation: old.generation,
         unprotected_since: old.unprotected_since,
     }

@@ -17,6 +17,8 @@ mod files;
 mod guards;
 #[cfg(debug_assertions)]
 mod late_writes;
+#[cfg(debug_assertions)]
+mod merges;
 mod moves;
 mod outages;
 #[cfg(debug_assertions)]

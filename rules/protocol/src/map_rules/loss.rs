@@ -1,6 +1,6 @@
 //! What an operator can do about a server or a disk that will not come back.
 
-use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry};
+use onecopy_wire::map::{ClusterMap, GivenUp, MapUpdate, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,9 @@ impl MapState {
             let survivor = entry.in_sync().find(|member| member.server != server);
             match survivor {
                 Some(survivor) => set_members(entry, survivor, None, Version::ZERO, unix_seconds),
-                None if accept_loss => start_over(entry, entry.partner_of(server), unix_seconds),
+                None if accept_loss => {
+                    start_over(entry, entry.partner_of(server), false, unix_seconds)
+                }
                 None => continue,
             }
             update.shards.push(*entry);
@@ -72,7 +74,7 @@ impl MapState {
         report.at_risk.retain(|shard| shards.contains(shard));
         for shard in &report.at_risk {
             let entry = &mut self.map.shards[shard.0 as usize];
-            start_over(entry, entry.partner_of(server), unix_seconds);
+            start_over(entry, entry.partner_of(server), true, unix_seconds);
             update.shards.push(*entry);
         }
         Ok(report)
@@ -81,25 +83,38 @@ impl MapState {
     pub(super) fn accept_disk_loss(
         &mut self,
         server: ServerId,
+        alone: &[ShardId],
         unix_seconds: u64,
         update: &mut MapUpdate,
     ) -> Result<LossReport, Refusal> {
         let report = LossReport::of(&self.map, server)?;
         for shard in &report.at_risk {
             let entry = &mut self.map.shards[shard.0 as usize];
-            start_over(entry, server, unix_seconds);
+            start_over(entry, server, !alone.contains(shard), unix_seconds);
             update.shards.push(*entry);
         }
         Ok(report)
     }
 }
 
-/// Opens a term in which `server` may lead with whatever its disk holds.
-fn start_over(entry: &mut ShardEntry, server: ServerId, unix_seconds: u64) {
+/// Opens a term in which `server` may lead with whatever its disk holds. If it `merges`, it first
+/// adds what only its partner's has.
+fn start_over(entry: &mut ShardEntry, server: ServerId, merges: bool, unix_seconds: u64) {
     // The term must rise even if the same placeholder is already there.
     entry.primary = None;
     let lost = versions::past_loss(entry.start.max(entry.floor));
     set_members(entry, Member { server, incarnation: NOBODY }, None, lost, unix_seconds);
     entry.floor = Version::ZERO;
     entry.loss_accepted_below = entry.start;
+    entry.awaits_merge = merges;
+}
+
+/// A server is about to lead with its disk at `position`. If it is the heir of an accepted loss and
+/// has not merged, later writes are given up, and no later merge may bring them back.
+pub(super) fn note_heir(entry: &mut ShardEntry, position: Version) {
+    let has_merged = std::mem::take(&mut entry.awaits_merge);
+    if !has_merged && entry.primary.is_some_and(|it| it.incarnation == NOBODY) {
+        let lost = GivenUp { above: position, below: entry.loss_accepted_below };
+        entry.given_up = entry.given_up.and(lost);
+    }
 }

@@ -1,0 +1,67 @@
+//! An operator accepts the loss of writes, and the checks excuse those that no disk can give back.
+
+use std::collections::BTreeMap;
+
+use onecopy_protocol::map_rules::{Action, LossReport};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
+
+use crate::Sim;
+use crate::check::Verdict;
+
+impl Sim {
+    pub(crate) fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
+        let server = ServerId(at as u32);
+        self.stop(server.into(), false);
+        if accept_loss {
+            let at_risk = self.at_risk(server);
+            self.give_up_writes(&at_risk, |entry| vec![entry.partner_of(server)]);
+        }
+        self.order(Action::DeclareLost { server, accept_loss })
+    }
+
+    /// As the command does with `--force`, it gives up the disks of partners that are down.
+    pub(crate) fn accept_disk_loss(&mut self, at: usize) -> Verdict {
+        let (server, at_risk) = (ServerId(at as u32), self.at_risk(ServerId(at as u32)));
+        let is_alone = |shard: &ShardId| {
+            let partner = self.map().shards[shard.0 as usize].partner_of(server);
+            !self.world.machine(partner.into()).running
+        };
+        let alone = Vec::from_iter(at_risk.iter().copied().filter(is_alone));
+        self.give_up_writes(&at_risk, |entry| match alone.contains(&entry.shard) {
+            true => vec![server],
+            false => vec![server, entry.partner_of(server)],
+        });
+        self.order(Action::AcceptDiskLoss(server, alone))
+    }
+
+    fn at_risk(&self, server: ServerId) -> Vec<ShardId> {
+        LossReport::of(self.map(), server).unwrap_or_default().at_risk
+    }
+
+    /// Excuses the writes to `shards` that are on none of the disks that go on, the heir's first.
+    fn give_up_writes(&mut self, shards: &[ShardId], disks: impl Fn(&ShardEntry) -> Vec<ServerId>) {
+        let mut kept: BTreeMap<BlockAddr, Version> = BTreeMap::new();
+        for entry in Vec::from_iter(shards.iter().map(|it| self.map().shards[it.0 as usize])) {
+            let disks = disks(&entry);
+            let image = |id: &ServerId| self.servers[id.0 as usize].disk.durable.shard(entry.shard);
+            let own = image(&disks[0]);
+            kept.extend(own.blocks().iter().map(|(&addr, cell)| (addr, cell.version)));
+            let theirs = disks[1..].iter().flat_map(|id| image(id).blocks());
+            let newer = theirs.filter(|&(&addr, cell)| cell.version > own.cell(addr).version);
+            for (addr, cell) in Vec::from_iter(newer.map(|(&addr, &cell)| (addr, cell))) {
+                // The heir owes it for a while.
+                self.note_harm(addr, cell.version);
+                if cell.is_good() && self.world.history.stamp_at(addr, cell.version).is_some() {
+                    kept.insert(addr, cell.version);
+                }
+            }
+        }
+        let map = self.world.coordinators.map();
+        let is_at_risk = |addr| shards.contains(&map.locate(addr).shard);
+        let keep = |addr| is_at_risk(addr).then(|| kept.get(&addr).copied().unwrap_or_default());
+        self.world.history.roll_back(keep);
+        self.callers.late.excuse(is_at_risk);
+        self.ruined.retain(|shard| !shards.contains(shard));
+    }
+}

@@ -1,0 +1,96 @@
+//! Both disks of a shard have lost writes, and each has some that the other lacks.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::*;
+use onecopy_sim::Wear::LoseIndex;
+use onecopy_sim::{Config, Load, Sim, Verdict, ms};
+use onecopy_wire::Version;
+use onecopy_wire::inspect::Duty;
+use onecopy_wire::session::{Failure, Placement};
+
+use crate::guards::needs;
+use crate::script::*;
+
+const BLOCKS: u64 = 40;
+
+/// Both disks lose a third of their blocks. The runbook is followed as far as `accept-loss`.
+fn both_damaged(config: Config) -> Verdict<Sim> {
+    let mut sim = busy(config, Load::default())?;
+    sim.set_load(None);
+    sim.await_idle()?;
+    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+    (0..BLOCKS).try_for_each(|at| sim.write(0, block(at), Placement::Uncached).map(drop))?;
+    sim.inject(&[Wear(0, LoseIndex(33)), Wear(1, LoseIndex(33)), DeclareLost(1)])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+    sim.run_for(LEASE).map(|()| sim)
+}
+
+fn read_all_and_finish(mut sim: Sim) -> Verdict {
+    sim.repair()?;
+    sim.await_health()?;
+    (0..BLOCKS).try_for_each(|at| sim.read(1, block(at)).map(drop))?;
+    sim.finish()
+}
+
+#[test]
+fn the_heir_takes_what_only_its_partner_has() {
+    needs(Guard::HeirMergesPartner, Saved, || {
+        let mut sim = both_damaged(config())?;
+        sim.inject(&[AcceptDiskLoss(0)])?;
+        read_all_and_finish(sim)
+    });
+}
+
+#[test]
+fn a_merge_under_load_outlasts_a_fault_at_any_step() -> Verdict {
+    for_each_timing(200, |config| {
+        let fault = [PowerCut(S0), PowerCut(S1), Reset(S0), Crash(S0)][config.seed as usize % 4];
+        let steps = config.seed * 7;
+        let mut sim = both_damaged(config)?;
+        sim.inject(&[AcceptDiskLoss(0)])?;
+        sim.set_load(Some(Load::default()));
+        sim.run_steps(steps)?;
+        sim.inject(&[fault])?;
+        sim.run_for(ms(500))?;
+        read_all_and_finish(sim)
+    })
+}
+
+#[test]
+fn an_heir_waits_for_its_partner_until_that_disk_is_given_up_too() -> Verdict {
+    let mut sim = both_damaged(config())?;
+    sim.inject(&[AcceptDiskLoss(0), PowerCut(S1)])?;
+    sim.run_for(ms(10_000))?;
+    assert_eq!(sim.duty(0), Duty::Behind);
+    sim.inject(&[AcceptDiskLoss(0)])?;
+    sim.run_to(|sim| sim.duty(0) == Duty::Serving)?;
+    read_all_and_finish(sim)
+}
+
+#[test]
+fn a_merge_brings_back_no_write_that_an_earlier_loss_gave_up() {
+    needs(Guard::GivenUpStaysLost, Once, || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::DiskBehind]);
+        let kept = sim.write(0, block(1), Placement::Uncached)?;
+        sim.inject(&[Crash(S1)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(S0)])?;
+        sim.run_for(LEASE)?;
+        sim.inject(&[WriteOff(0), Start(S1)])?;
+        sim.run_to(|sim| sim.duty(1) == Duty::Serving)?;
+        assert_eq!(sim.read(1, BLOCK)?.0, Version::ZERO);
+        sim.inject(&[Wear(1, LoseIndex(100))])?;
+        sim.repair()?;
+        sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+        sim.run_for(LEASE)?;
+        sim.inject(&[AcceptDiskLoss(1)])?;
+        sim.await_health()?;
+        assert_eq!(sim.read(2, BLOCK)?.0, Version::ZERO);
+        assert_eq!(sim.read(2, block(1))?.0, kept);
+        sim.finish()
+    });
+}

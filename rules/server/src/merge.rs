@@ -1,0 +1,113 @@
+//! After an accepted loss, the heir takes what only its partner's disk has, before it leads and
+//! that disk is made equal to its own.
+//!
+//! Each such block becomes a hole at the partner's version. A repair then fetches the bytes, and a
+//! resync leaves the partner's alone. The map says when a merge is due, so a crash only repeats it.
+
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::PAGE;
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::peer::{MergeListing, MergeStep, PeerMessage, Record};
+use onecopy_wire::{BlockAddr, ServerId, Version};
+
+use crate::cursor::Cursor;
+use crate::disk::{Cause, Stored, Ticket};
+use crate::host::Cx;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
+
+/// The heir's progress through its partner's blocks.
+#[derive(Default)]
+pub(crate) struct Merge {
+    next: Cursor,
+    is_waiting: bool,
+    /// The last change that it made to the disk.
+    staged: Ticket,
+}
+
+impl Merge {
+    pub fn is_done(&self) -> bool {
+        self.next.region == REGIONS
+    }
+
+    pub fn has_staged(&self) -> bool {
+        self.staged != Ticket::default()
+    }
+
+    pub fn is_durable(&self, cx: &Cx<'_>) -> bool {
+        cx.is_durable(self.staged)
+    }
+
+    /// The link has changed, so an answer may be lost and the partner may have another disk.
+    pub fn restart(&mut self) {
+        if !self.is_done() {
+            *self = Self { staged: self.staged, ..Self::default() };
+        }
+    }
+
+    /// Asks for the next page, once the last one is durable.
+    pub fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        if self.is_done() || self.is_waiting || !self.is_durable(cx) {
+            return;
+        }
+        self.is_waiting = true;
+        let Cursor { region, from } = self.next;
+        let digest = cx.disk.digests(entry.shard)[region];
+        let step = MergeStep::List { region: region as u16, from, digest };
+        let partner = entry.partner_of(cx.host.me.server);
+        cx.tell_partner(partner, &PeerMessage::Merge(entry.shard, entry.revision, step));
+    }
+
+    pub fn on_listed(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, listing: MergeListing) {
+        let Cursor { region, from } = self.next;
+        if !self.is_waiting || (usize::from(listing.region), listing.from) != (region, from) {
+            return;
+        }
+        for (addr, version, is_discarded) in listing.blocks {
+            if is_wanted(cx, entry, addr, version) {
+                self.staged = match is_discarded {
+                    true => cx.apply(entry.shard, &Record::Copy { addr, version, content: None }),
+                    false => cx.apply_hole(entry.shard, addr, version),
+                };
+            }
+        }
+        self.next = match listing.next {
+            Some(from) => Cursor { region, from },
+            None => Cursor { region: region + 1, from: BlockAddr(0) },
+        };
+        self.is_waiting = false;
+        cx.host.review_due |= self.is_done();
+        self.ask(cx, entry);
+    }
+}
+
+fn is_wanted(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr, version: Version) -> bool {
+    addr.shard(cx.host.shard_count) == entry.shard
+        && cx.disk.version(entry.shard, addr) < version
+        && version < entry.start
+        && !(entry.given_up.contains(version) && Guard::GivenUpStaysLost.holds())
+        && !is_deleted(&cx.host.volumes, addr)
+}
+
+/// Answers the heir with a page of a region, unless it has the same `digest` there.
+pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Cursor, digest: u64) {
+    let (shard, mut after) = (entry.shard, at);
+    // Coordinators that have forgotten a term give its versions to other bytes.
+    let has_news = cx.disk.digests(shard).get(at.region).is_some_and(|&own| own != digest)
+        && !cx.disk.state(shard).is_ahead_of(entry);
+    let page = if has_news { after.take_in_region(cx, shard, PAGE) } else { Vec::new() };
+    // A version whose bytes never landed here must not hide an older one that the heir can read.
+    let torn = cx.disk.torn(shard);
+    let has_landed = |it: &Stored| {
+        cx.disk.condition(shard, it.addr).flaw.is_none_or(|flaw| flaw.cause != Cause::Missing)
+            && !torn.iter().any(|torn| (torn.addr, torn.version) == (it.addr, it.version))
+    };
+    let blocks = page.into_iter().filter(has_landed).map(|it| (it.addr, it.version, it.discarded));
+    let listing = MergeListing {
+        region: at.region as u16,
+        from: at.from,
+        blocks: blocks.collect(),
+        next: (has_news && after.region == at.region).then_some(after.from),
+    };
+    cx.tell_partner(heir, &PeerMessage::Merge(shard, entry.revision, MergeStep::Listed(listing)));
+}
