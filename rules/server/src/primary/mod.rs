@@ -17,6 +17,7 @@ mod holdings;
 mod log;
 mod notices;
 mod reads;
+mod requests;
 mod resync;
 mod scrub;
 mod sessions;
@@ -29,8 +30,8 @@ mod writes;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{Record, ReportedRole, ToMirror};
-use onecopy_wire::session::{Action, Failure, Reply, Request};
-use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ServerId, ShardId, Term, Time, Version};
+use onecopy_wire::session::Reply;
+use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
 use self::absence::Absences;
@@ -40,7 +41,6 @@ use self::check::Check;
 use self::follower::{Follower, SyncState};
 use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
-use self::holdings::Holding;
 pub(super) use self::holdings::Holdings;
 use self::log::Log;
 use self::scrub::Scrub;
@@ -51,7 +51,6 @@ use self::transits::Transits;
 use self::witness::Witnessing;
 use super::fence::{PreviousTerm, Witnesses};
 use super::host::Cx;
-use super::nodes::Caller;
 use super::shard::ReportedRoles;
 use crate::disk::Ticket;
 use onecopy_protocol::copies::LeaseKey;
@@ -175,55 +174,6 @@ impl Primary {
         self.is_leased(now) && (self.phase == Phase::Open || Some(version) <= self.committed())
     }
 
-    pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
-        // A node never asks for a block whose grant it still uses. But a check may cross a grant.
-        let is_holder = |it: &Holding| it.node == caller.sender.node;
-        let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
-        let is_settle = matches!(request.action, Action::Settle);
-        if !is_check && !is_settle && self.holdings.get(caller.addr).is_some_and(is_holder) {
-            self.release(cx, caller.addr);
-        }
-        self.admit(cx, caller, request, None);
-    }
-
-    /// `held` is the arrival of a write that was held, and whose turn has come.
-    fn admit(
-        &mut self,
-        cx: &mut Cx<'_>,
-        caller: Caller,
-        request: Request<'_>,
-        held: Option<LogicalTime>,
-    ) {
-        if let Phase::Behind(_) = self.phase {
-            return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
-        }
-        if !self.may_answer(cx.now, caller.sender) {
-            return cx.turn_away(caller, Reply::Busy);
-        }
-        let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
-        match (request.action, refusal) {
-            // Not even a receipt answers a write that has to wait.
-            (_, Some(Reply::Busy)) => cx.turn_away(caller, Reply::Busy),
-            (Action::Write(write), refusal) => {
-                self.write(cx, caller, (&request, write), held, refusal)
-            }
-            (_, Some(refusal)) => cx.reply(caller, None, refusal),
-            (Action::Settle, None) => self.settle(cx, caller),
-            (Action::Read | Action::Scan | Action::Claim, None)
-                if self.awaits_old_write(caller) =>
-            {
-                cx.turn_away(caller, Reply::Busy);
-            }
-            (Action::Read, None) => self.read(cx, caller, true),
-            (Action::Scan, None) => self.read(cx, caller, false),
-            (Action::Check, None) => reads::check(cx, caller),
-            (Action::Claim, None) => self.claim(cx, caller),
-            (Action::Reclaim { version, checksum }, None) => {
-                self.reclaim(cx, caller, version, checksum)
-            }
-        }
-    }
-
     pub fn tick(&mut self, cx: &mut Cx<'_>) {
         self.lease_itself(cx);
         self.expire_sessions(cx);
@@ -331,19 +281,4 @@ impl Primary {
     fn lease_key(&self) -> LeaseKey {
         LeaseKey { shard: self.shard, epoch: self.term.0 as u32 }
     }
-}
-
-/// What to answer if the request's block is in no volume.
-fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
-    let volumes = &cx.host.volumes;
-    // A shrink discards the blocks that it has cut off.
-    let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
-    let may_pass_end = is_discard || matches!(request.action, Action::Settle);
-    let failure = match volumes.by_id.get(&request.addr.volume()) {
-        Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
-        Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
-        None => Failure::UnknownVolume,
-    };
-    let is_behind = volumes.revision < request.volumes_revision;
-    Some(if is_behind { Reply::Busy } else { Reply::Failed(failure) })
 }
