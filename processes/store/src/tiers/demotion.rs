@@ -91,7 +91,7 @@ impl Backing {
         let Some(Round { step: Step::Copying(reads), victims, .. }) = &mut self.round else {
             unreachable!("a round waits for its reads")
         };
-        *reads -= 1;
+        *reads = reads.checked_sub(1).expect("each read finishes once");
         if victims[read.tag as usize].is_none() {
             return;
         }

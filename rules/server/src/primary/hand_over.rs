@@ -98,8 +98,8 @@ impl Primary {
                 Step::Draining
             }
             Step::Draining if self.log.is_empty() => {
-                self.set_lease(cx, Time::ZERO);
-                self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
+                assert!(self.sessions.is_empty() || !Guard::all_hold(), "no session is left");
+                self.end_lease(cx);
                 cx.host.beat_now(self.partner);
                 Step::Yielded(cx.now)
             }

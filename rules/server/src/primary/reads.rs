@@ -202,6 +202,9 @@ impl Primary {
         let mut landed = false;
         for Reader { caller, wants_grant, .. } in readers {
             let may_have = wants_grant && landing.is_some_and(|it| it != Landing::Shared);
+            if may_have && Guard::all_hold() {
+                assert!(self.holdings.get(addr).is_none(), "{addr:?} is granted twice");
+            }
             let grant =
                 may_have.then(|| self.grant(cx, caller, (version, content.checksum))).flatten();
             if grant.is_some() {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use onecopy_wire::session::{Demand, Lease, LeasedGrant, ToNode};
 use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, SessionId, Time, Version};
 
-use super::Primary;
 use super::holdings::Holding;
 use super::sharing::Contention;
 use super::transits::Recall;
+use super::{Phase, Primary};
 use crate::ConnId;
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
@@ -64,9 +64,13 @@ impl Primary {
     /// Answers nothing until its followers have promised again.
     pub fn give_up_lease(&mut self, cx: &mut Cx<'_>) {
         if self.needs_lease() {
-            self.set_lease(cx, Time::ZERO);
-            self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
+            self.end_lease(cx);
         }
+    }
+
+    pub(super) fn end_lease(&mut self, cx: &mut Cx<'_>) {
+        self.set_lease(cx, Time::ZERO);
+        self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
     }
 
     /// With no mirror that could take over, it needs nobody's promise.
@@ -126,6 +130,7 @@ impl Primary {
         if !self.hand_over.allows_grants() || !cx.host.nodes.is_open(sender.conn) {
             return None;
         }
+        assert!(self.phase == Phase::Open || !Guard::all_hold(), "only an open term grants");
         self.sessions.entry(sender.node).or_insert_with(|| Session {
             id: cx.host.next_session(),
             conn: sender.conn,

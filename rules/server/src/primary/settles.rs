@@ -39,6 +39,8 @@ impl Primary {
         }
         let arrival = cx.host.nodes.advance_time();
         self.arrivals.note_settle(arrival, caller.sender.conn);
+        let last = self.settles.waiting.last().map(|&(_, arrival)| arrival);
+        assert!(last < Some(arrival), "settles wait in order");
         self.settles.waiting.push((caller, arrival));
         self.answer_settles(cx);
     }
