@@ -37,25 +37,25 @@ pub fn replay<T>(
     })
 }
 
-/// A stretch of the journal, in which only each shard's own order matters.
+/// A segment of the journal, in which only each shard's own order matters.
 #[derive(Default)]
-struct Stretch {
+struct Segment {
     by_shard: BTreeMap<ShardId, Vec<Entry>>,
     of_no_shard: Vec<Entry>,
     then_dropped: Option<u32>,
 }
 
-fn sort_out(decode: Decode, batch: &[u8]) -> Result<Vec<Stretch>, Unusable> {
-    let (mut stretches, mut open) = (Vec::new(), Stretch::default());
+fn sort_out(decode: Decode, batch: &[u8]) -> Result<Vec<Segment>, Unusable> {
+    let (mut segments, mut open) = (Vec::new(), Segment::default());
     decode(batch, &mut |entry| match (entry.shard(), entry) {
         (Some(shard), entry) => open.by_shard.entry(shard.id()).or_default().push(entry),
         (None, Entry::Dropped { volume }) => {
-            stretches.push(Stretch { then_dropped: Some(volume), ..mem::take(&mut open) });
+            segments.push(Segment { then_dropped: Some(volume), ..mem::take(&mut open) });
         }
         (None, entry) => open.of_no_shard.push(entry),
     })?;
-    stretches.push(open);
-    Ok(stretches)
+    segments.push(open);
+    Ok(segments)
 }
 
 /// One shard's part.
@@ -90,7 +90,7 @@ struct Replay<'scope, 'env> {
     decode: Decode,
     unreadable: &'env [(BlockAddr, Version)],
     batch: Vec<u8>,
-    decoders: VecDeque<ScopedJoinHandle<'scope, Result<Vec<Stretch>, Unusable>>>,
+    decoders: VecDeque<ScopedJoinHandle<'scope, Result<Vec<Segment>, Unusable>>>,
     parts: BTreeMap<ShardId, Part<'scope>>,
     /// What belongs to no shard, until the parts join it.
     whole: Catalog,
@@ -119,13 +119,13 @@ impl Replay<'_, '_> {
         while self.decoders.len() > running
             && let Some(decoder) = self.decoders.pop_front()
         {
-            let stretches = decoder.join().expect("decoding does not panic")?;
-            stretches.into_iter().for_each(|stretch| self.hand_on(stretch));
+            let segments = decoder.join().expect("decoding does not panic")?;
+            segments.into_iter().for_each(|segment| self.hand_on(segment));
         }
         Ok(())
     }
 
-    fn hand_on(&mut self, Stretch { by_shard, of_no_shard, then_dropped }: Stretch) {
+    fn hand_on(&mut self, Segment { by_shard, of_no_shard, then_dropped }: Segment) {
         for (shard, entries) in by_shard {
             let start = || Part::start(self.scope, self.unreadable);
             self.parts.entry(shard).or_insert_with(start).add(entries);
