@@ -133,10 +133,15 @@ fn deleting_a_servers_record_blesses_no_map_that_gave_a_volumes_id_again() {
     kill_all(&mut cluster);
     restore(&mut cluster);
     cluster.onecopy("volume create new --size 4MiB").ok();
-    fs::remove_file(cluster.data_dir(server(0)).join("map.seen")).unwrap();
+    let path = cluster.data_dir(server(0)).join("map.seen");
+    let record = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
     cluster.restart(server(0)).unwrap();
     expect_exit(&mut cluster, server(0), "put back their latest");
     restore(&mut cluster);
+    cluster.restart(server(0)).unwrap();
+    expect_exit(&mut cluster, server(0), "no map.seen");
+    fs::write(path, record).unwrap();
     supervise(&mut cluster);
     expect(&cluster, "v", 1);
 }

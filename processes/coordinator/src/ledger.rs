@@ -10,7 +10,7 @@ use onecopy_cluster::{Interest, VoterSet};
 use onecopy_protocol::map_rules::{MapState, Order, Outcome, Refusal};
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{Member, ServerId, ShardId};
+use onecopy_wire::{Member, ServerId, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{LogId, Vote};
@@ -75,6 +75,9 @@ pub struct Ledger {
     pub history: Option<HistoryId>,
     pub epoch: Epoch,
     pub epoch_began: Position,
+    /// The last volume id from before the epochs in which no server has proposed anything. If this
+    /// is a backup that has run, later ids may also be those of volumes that it lacks.
+    pub unserved_after: Option<VolumeId>,
     /// Indexed by shard id.
     shard_changed: Vec<Position>,
     /// The same, oldest change first.
@@ -100,6 +103,7 @@ impl Ledger {
             history: None,
             epoch: Epoch::default(),
             epoch_began: 0,
+            unserved_after: None,
             shard_changed: Vec::new(),
             by_change: BTreeSet::new(),
             shard_moved: Vec::new(),
@@ -153,6 +157,11 @@ impl Ledger {
         }
     }
 
+    /// Whether `author` has led in this history, as far as it remembers.
+    pub fn has_author(&self, author: u64) -> bool {
+        self.authors.iter().any(|&(_, it)| it == author)
+    }
+
     pub fn apply(&mut self, id: LogId, entry: Option<Stamped>) -> Applied {
         self.applied = id;
         let Stamped { command, author, unix_seconds } = entry?;
@@ -172,12 +181,14 @@ impl Ledger {
             Command::BeginEpoch => {
                 self.epoch = Epoch { id: author, last_volume: self.state.map().volumes.last_id };
                 self.epoch_began = id.index;
+                self.unserved_after.get_or_insert(self.epoch.last_volume);
             }
             Command::Overwrite(update, lost) => {
                 self.note_changes(&update);
                 self.overwrite(update, lost);
             }
             Command::Propose(proposals) => {
+                self.unserved_after = None;
                 let update = self.state.propose(&proposals, unix_seconds);
                 self.note_changes(&update);
             }

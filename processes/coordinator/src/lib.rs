@@ -24,6 +24,7 @@ mod node;
 mod peers;
 mod permits;
 mod recovery;
+pub mod restore;
 mod rights;
 mod runs;
 #[cfg(test)]

@@ -22,7 +22,7 @@ const SIZE: usize = SLOTS[1] + SLOT;
 /// What a directory holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
-    /// It is new, or release 0.1.0 left it.
+    /// It is new, or the file was deleted.
     Nothing,
     Damaged,
     Mark(Mark),
@@ -34,6 +34,11 @@ pub fn read(dir: &Path) -> io::Result<Found> {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Found::Nothing),
         Err(cause) => Err(cause),
     }
+}
+
+/// Durably marks `mark`, whatever was marked before.
+pub fn replace(dir: &DataDir, mark: Mark) -> Result<(), DataDirError> {
+    dir.replace(NAME, &whole(mark))
 }
 
 pub struct Bookmark {
@@ -48,7 +53,7 @@ impl Bookmark {
         // With one slot torn, a second tear must not find the other being written.
         let is_whole = |bytes: Vec<u8>| bytes.len() == SIZE && slots(&bytes).count() == SLOTS.len();
         if !fs::read(&path).is_ok_and(is_whole) {
-            dir.replace(NAME, &whole(mark))?;
+            replace(dir, mark)?;
         }
         dir.hold(NAME)?;
         let file = File::options().write(true).open(&path);

@@ -32,13 +32,14 @@ pub enum ServerError {
     #[error(
         "the coordinators' map lacks changes that this server has seen, and its data is left as it \
          is; stop every coordinator, put back their latest data directories, and start them again; \
-         or if this directory is from a copy of the cluster, use the original's"
+         if only a backup is left, see `onecopy restore --help`; \
+         if this directory is from a copy of the cluster, use the original's"
     )]
     MapLost,
     #[error(
         "this server's data is of another history than the coordinators' map, and is left as it is; \
          one of the two was founded on empty directories, so mount the right disks on every host, \
-         and restart the processes there"
+         and restart the processes there; or finish the `onecopy restore` that was begun"
     )]
     OtherHistory,
     #[error(
@@ -70,10 +71,23 @@ pub enum ServerError {
     BookmarkFailed(String),
     #[error(
         "{0} is damaged and the coordinators have restarted, so this server cannot tell whether \
-         their map is the latest; if their directories were never restored from a backup, delete \
-         that one file"
+         its data belongs with their map; keep its directory and start it on an empty one, or if \
+         it has a shard's only copy, see `onecopy restore --help`"
     )]
     BookmarkDamaged(PathBuf),
+    #[error(
+        "{0} has blocks but no map.seen, so it may be from a copy of the cluster, and is left as it \
+         is; start this server on its own directory or on an empty one, or if this one has a \
+         shard's only copy, see `onecopy restore --help`"
+    )]
+    BookmarkMissing(PathBuf),
+    #[error("{0} is no directory; check --data, and that its disk is mounted")]
+    NoDirectory(PathBuf),
+    #[error(
+        "{0} is not as any survey in the plan shows it, and is left as it is; name the directory \
+         that was surveyed, or if the server has run since, survey it and plan again"
+    )]
+    NotSurveyed(PathBuf),
     #[error(
         "server {id} already runs as another process, with the address {address}, so this one \
          is a copy and stops; remove it, or stop the other first if this one is to replace it"

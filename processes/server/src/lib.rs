@@ -17,6 +17,7 @@ mod network;
 mod original;
 mod partners;
 mod relays;
+pub mod restore;
 mod rights;
 mod start;
 

@@ -8,8 +8,8 @@ use std::thread;
 use onecopy_cluster::DataDirError;
 use onecopy_net::Waker;
 use onecopy_protocol::guard::Guard;
-use onecopy_store::Tiers;
-use onecopy_wire::history::{Epoch, Mark};
+use onecopy_store::{Label, Store, Tiers};
+use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use parking_lot::Mutex;
 
@@ -35,6 +35,7 @@ pub struct Lineage {
 
 impl Lineage {
     pub fn read(directories: Arc<Directories>) -> Result<Arc<Self>, ServerError> {
+        mark_first_release(&directories)?;
         let found = bookmark::read(directories.data.path())?;
         let seen = match (found, directories.history()?) {
             (Found::Mark(mark), Some(history)) if mark.history != history => {
@@ -52,6 +53,7 @@ impl Lineage {
     pub fn check(&self, map: &ClusterMap, epoch: Epoch, store: &Tiers) -> Result<(), ServerError> {
         let mut map = map.clone();
         let data = &self.directories.data;
+        let mut is_unknown = false;
         match self.found {
             Found::Mark(mark) if mark.epoch != Epoch::default() => {}
             // No map is set back within an epoch.
@@ -61,11 +63,16 @@ impl Lineage {
             }
             // It has not run in this epoch, so it stores no volume that was made in it.
             _ if Guard::UnmarkedServerPredatesEpoch.holds() => {
-                map.volumes.last_id = epoch.last_volume
+                map.volumes.last_id = epoch.last_volume;
+                // A copy of the cluster gives the same terms and versions to other bytes.
+                is_unknown = self.found == Found::Nothing && store.shards().next().is_some();
             }
             _ => {}
         }
-        if store.is_ahead_of(&map) { Err(ServerError::MapLost) } else { Ok(()) }
+        if store.is_ahead_of(&map) {
+            return Err(ServerError::MapLost);
+        }
+        if is_unknown { Err(ServerError::BookmarkMissing(data.path().into())) } else { Ok(()) }
     }
 
     /// Call it once the first map is accepted, or a refused one would lock the true one out.
@@ -137,4 +144,16 @@ impl Lineage {
             _ => {}
         }
     }
+}
+
+/// Release 0.1.0 kept no mark. Its store shows its age only until it is opened, so it gets one first.
+fn mark_first_release(directories: &Directories) -> Result<(), ServerError> {
+    let data = &directories.data;
+    if bookmark::read(data.path())? == Found::Nothing
+        && directories.history()?.is_none()
+        && Store::label_in(data.path())? == Some(Label::default())
+    {
+        bookmark::replace(data, Mark::start_of(HistoryId::UNNAMED))?;
+    }
+    Ok(())
 }

@@ -114,7 +114,7 @@ fn check_domain(file: &ClusterFile, id: ServerId, map: &ClusterMap) -> Result<()
     Ok(())
 }
 
-fn tier_options(
+pub fn tier_options(
     file: &ClusterFile,
     id: ServerId,
     directories: &Directories,

@@ -15,7 +15,7 @@ pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
 use onecopy_server_rules::disk::{ShardState, Ticket};
-use onecopy_wire::{Time, VolumeId};
+use onecopy_wire::{ShardId, Time, VolumeId};
 use turn::Growth;
 pub use turn::SEAL_DELAY;
 
@@ -183,6 +183,12 @@ impl Store {
     /// The volumes that have blocks here, staged or published.
     pub(crate) fn volumes(&self) -> BTreeSet<VolumeId> {
         self.catalog.volumes()
+    }
+
+    /// The shards that it has a state for.
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let held = self.catalog.states.iter().filter(|(_, state)| **state != self.blank);
+        held.map(|(&shard, _)| shard)
     }
 
     /// The highest volume that it has blocks of.

@@ -12,6 +12,19 @@ use crate::format::Place;
 use crate::index::{Tally, order};
 use crate::store::listed;
 
+impl super::Tiers {
+    /// The shards that it has anything of.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.flash.shards()
+    }
+
+    /// The highest volume that it has blocks of.
+    pub fn last_volume(&self) -> Option<VolumeId> {
+        let below = self.backing.as_ref().and_then(|backing| backing.disk.last_volume());
+        self.flash.last_volume().max(below)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub flash: &'a Store,

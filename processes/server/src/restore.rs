@@ -1,0 +1,96 @@
+//! A stopped server's side of a restore of the coordinators: saying what its disk holds, and moving
+//! its directory into the history that was planned from that.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use onecopy_cluster::ClusterFile;
+use onecopy_protocol::restore::{ShardCopy, Survey};
+use onecopy_server_rules::disk::{Disk, ShardState};
+use onecopy_store::Tiers;
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
+
+use crate::ServerError;
+use crate::bookmark::{self, Found};
+use crate::directories::Directories;
+use crate::lineage::Lineage;
+use crate::start::tier_options;
+
+/// How many blocks are listed at a time.
+const PAGE: usize = 4096;
+
+/// What the directory of stopped server `id` holds.
+pub fn survey(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Survey, ServerError> {
+    let directories = open(file, id, data)?;
+    Lineage::read(Arc::clone(&directories))?;
+    read(file, id, &directories)
+}
+
+/// Moves the directory to `mark`, if it is still as one of `surveys` shows it.
+pub fn apply(
+    file: &ClusterFile,
+    id: ServerId,
+    data: &Path,
+    surveys: &[Survey],
+    mark: Mark,
+) -> Result<(), ServerError> {
+    let directories = open(file, id, data)?;
+    let found = read(file, id, &directories)?;
+    // An earlier run may have got this far, and the server may have run since.
+    let own = found.mark.filter(|it| it.history == mark.history);
+    if own.is_none() {
+        if !surveys.contains(&found) {
+            return Err(ServerError::NotSurveyed(data.into()));
+        }
+        bookmark::replace(&directories.data, mark)?;
+    }
+    Ok(directories.bind(own.unwrap_or(mark))?)
+}
+
+/// A mistyped path must not pass for an empty disk.
+fn open(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Arc<Directories>, ServerError> {
+    if !data.is_dir() {
+        return Err(ServerError::NoDirectory(data.into()));
+    }
+    Directories::open(file, id, data)
+}
+
+fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, ServerError> {
+    let mark = match bookmark::read(dirs.data.path())? {
+        Found::Mark(mark) => Some(mark),
+        Found::Nothing | Found::Damaged => None,
+    };
+    let history = match mark {
+        Some(mark) => Some(mark.history),
+        None => dirs.history()?,
+    };
+    let epoch = mark.map(|it| it.epoch).filter(|it| *it != Epoch::default());
+    let epoch = epoch.map(|it| it.id).or(dirs.data.identity().epoch);
+
+    let store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
+    let shards = store.shards().map(|shard| (shard, copy_of(&store, shard))).collect();
+    let last_volume = store.last_volume().unwrap_or_default();
+    store.close()?;
+    let mark = mark.filter(|it| it.position > 0);
+    Ok(Survey { server: id, history, epoch, mark, last_volume, shards })
+}
+
+fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
+    let mut ends = BTreeMap::<VolumeId, u64>::new();
+    for region in 0..REGIONS {
+        let mut from = Some(BlockAddr::new(VolumeId(0), 0));
+        while let Some(start) = from {
+            let page = store.list(shard, region, start, PAGE);
+            for stored in page.iter().filter(|it| !it.discarded) {
+                let end = ends.entry(stored.addr.volume()).or_default();
+                *end = (stored.addr.block() + 1).max(*end);
+            }
+            from = page.get(PAGE - 1).map(|last| last.addr);
+        }
+    }
+    let ShardState { complete, term, position, .. } = *store.state(shard);
+    ShardCopy { complete, term, position, ends }
+}
