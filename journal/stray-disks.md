@@ -19,8 +19,7 @@ versions, and a resync compares only versions.
 The directory lists its last 32 numbers, so that restoring `blocks` alone still works. On a full disk the list cannot change, and the
 last number is used again.
 
-Still open: a whole directory from a staging copy is refused through its `map.seen`, and passes once that is deleted, if its terms are no
-later than the map's. The server then sees just what it sees after the coordinators were restored from a backup.
+A whole directory from a staging copy is refused through its `map.seen`, and passed once that was deleted. See [restores](restores.md).
 
 ## A store that is overwritten while it is open
 

@@ -21,6 +21,7 @@ mod nbd;
 mod output;
 mod plan;
 mod recover;
+mod restore;
 mod servers;
 mod status;
 
@@ -114,6 +115,12 @@ enum Command {
     DeclareLost(loss::DeclareOptions),
     /// Let a server go on from an old or empty disk, though it had the only current copy
     AcceptLoss(loss::Options),
+    /// Go on from a backup of the coordinators and from the servers' disks, with everything stopped
+    ///
+    /// It also brings back servers that have lost their map.seen. Then any coordinator's own
+    /// directory serves as the backup.
+    #[command(subcommand)]
+    Restore(restore::Command),
     /// Print a script that lets a shell complete these commands
     Completions {
         /// The shell
@@ -173,6 +180,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::OkToStop(servers) => servers::ok_to_stop(servers, global),
         Command::DeclareLost(options) => loss::declare_lost(options, global),
         Command::AcceptLoss(options) => loss::accept_loss(options, global),
+        Command::Restore(command) => restore::run(command, global),
         Command::Completions { shell } => manual::completions(shell),
         Command::ManPages { dir } => manual::man_pages(&dir),
     }

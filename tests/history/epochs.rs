@@ -21,7 +21,7 @@ use crate::{BLOCKS, COORDINATORS, copy, filled, kill_all, write};
 const TRIAL: Duration = Duration::from_secs(3);
 
 /// A copy of the cluster at other addresses, which is not started yet.
-fn copy_of(cluster: &TestCluster) -> (LocalCluster, TempDir) {
+pub fn copy_of(cluster: &TestCluster) -> (LocalCluster, TempDir) {
     let dir = scratch();
     cluster.processes().into_iter().for_each(|role| cluster.freeze(role).unwrap());
     copy(cluster.dir(), dir.path());

@@ -3,6 +3,8 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+#[cfg(debug_assertions)]
+mod backups;
 mod copies;
 mod domains;
 #[cfg(debug_assertions)]

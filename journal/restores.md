@@ -1,0 +1,34 @@
+# Restoring the coordinators
+
+## The problem
+
+The manual said to delete `map.seen` on each server if only a backup of the coordinators was left. Tried on running processes, that
+failed both ways. If any server had restarted since the backup, its disk held a later term, and it refused for good. And a staging
+copy's directory, rightly refused, was accepted once the file was gone: 208 of 256 reads were wrong. A server cannot tell the two cases
+apart. Only someone who sees all the disks at once can.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| A flag that makes a server forget its mark | The deleted file under another name. |
+| An unmarked disk joins as a mirror, compared by checksum | Safe for a staging copy, but after a restore every disk is unmarked, and nobody leads. |
+| Add a large number to every term and volume id | Needs no survey. But the backup's in-sync sets are stale, so an outdated mirror could lead, and servers erase the volumes whose ids were skipped. |
+| An order to the running coordinators, listing marks to accept | Marks are ordered by position, so a node at the same mark would be told of no change, and old directories would still be of this history. |
+| Survey, plan and apply on stopped directories, into a new history | Kept. It adds no message, and the checks that keep histories apart shut out every node and disk that the plan did not see. It costs a stop and three commands. |
+
+## What the plan decides
+
+Disks of one epoch cannot have forked, so the plan takes those, and any that the backup provably precedes in that epoch. A server that was
+down across a cold start looks like a staging copy, and must be left out and refilled.
+
+Disks rank by completeness, term and position. The best leads alone, since nothing shows whether its partner was still in sync.
+
+A volume that the backup lacks keeps its id as `recovered-ID`. The awkward case is a backup that was started first and given a new volume,
+with a lost one's id. So the ledger remembers the last id from before the epochs in which no server proposed anything, and the plan
+trusts no later name that has blocks.
+
+## Still open
+
+A damaged `map.seen` used to be cured by deleting it, and now costs a refill or a restore. If only staging disks are surveyed, or the
+backup is staging's, the plan cannot know. The simulator does not drive restores.

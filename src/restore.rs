@@ -1,0 +1,158 @@
+//! `restore`: going on from a backup of the coordinators, whatever the servers have done since.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use onecopy_cluster::{ClusterFile, replace_file};
+use onecopy_coordinator::restore::{Findings, Plan, Survey};
+use onecopy_inspect::name_some;
+use onecopy_wire::{ServerId, crc32c};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use crate::global::Global;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// First, for each stopped server: write down what its disk holds
+    Survey {
+        /// The server's id
+        #[arg(long, value_name = "K")]
+        server: u32,
+        /// Its data directory
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// The new file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Second, once: make a map from the backup and the surveys
+    Plan(PlanOptions),
+    /// Third, for each stopped coordinator and server: move its directory to that map
+    Apply {
+        #[command(flatten)]
+        process: Process,
+        /// Its data directory. A coordinator's may be empty
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// What `restore plan` wrote
+        plan: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct PlanOptions {
+    /// The id of the coordinator that the backup is of
+    #[arg(long, value_name = "K")]
+    coordinator: u32,
+    /// The latest backup of any coordinator's data directory
+    #[arg(long, value_name = "DIR")]
+    backup: PathBuf,
+    /// The new file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Go on though a disk is missing or behind, losing the writes that no other has
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// What `restore survey` wrote, for every server
+    #[arg(required = true, value_name = "SURVEY")]
+    surveys: Vec<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Process {
+    /// The server's id
+    #[arg(long, value_name = "K")]
+    server: Option<u32>,
+    /// The coordinator's id
+    #[arg(long, value_name = "K")]
+    coordinator: Option<u32>,
+}
+
+pub fn run(command: Command, global: &Global) -> Result<()> {
+    let file = global.cluster_file()?;
+    match command {
+        Command::Survey { server, data, out } => {
+            let survey = onecopy_server::restore::survey(&file, ServerId(server), &data)?;
+            save(&file, &out, &survey)?;
+            let shards = survey.shards.len();
+            let text = format!(
+                "server {server} holds {shards} shards\n\
+                 next: keep it stopped, and give every server's survey to `onecopy restore plan`"
+            );
+            global.print(&json!({ "shards": shards }), text)
+        }
+        Command::Plan(options) => plan(&file, options, global),
+        Command::Apply { process, data, plan } => {
+            let plan: Plan = load(&file, &plan, "plan")?;
+            if let Some(id) = process.server.map(ServerId) {
+                onecopy_server::restore::apply(&file, id, &data, &plan.surveys, plan.mark)?;
+            }
+            if let Some(id) = process.coordinator {
+                onecopy_coordinator::restore::apply(&file, id, &data, &plan)?;
+            }
+            let history = plan.mark.history.to_string();
+            let text = format!("{} is now in history {history}", data.display());
+            global.print(&json!({ "history": history }), text)
+        }
+    }
+}
+
+fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()> {
+    let PlanOptions { coordinator, backup, out, accept_data_loss, surveys } = options;
+    let surveys = surveys.iter().map(|path| load(file, path, "survey"));
+    let surveys = surveys.collect::<Result<Vec<Survey>>>()?;
+    let plan = onecopy_coordinator::restore::plan(file, coordinator, &backup, surveys)?;
+    let Findings { behind, missing, recovered, grown, empty } = &plan.findings;
+
+    let risks = [
+        name_some("server", missing).map(|it| format!("no survey shows a shard on {it}")),
+        name_some("shard", behind).map(|it| format!("no disk has every write of {it}")),
+    ];
+    let risks = Vec::from_iter(risks.into_iter().flatten());
+    ensure!(
+        risks.is_empty() || accept_data_loss,
+        "{}; survey every server on its own latest disk, or if that is gone for good, \
+         add --accept-data-loss",
+        risks.join(", and ")
+    );
+    save(file, &out, &plan)?;
+
+    let mut lines = Vec::from_iter(risks.iter().map(|risk| format!("AT RISK: {risk}")));
+    let volumes = [
+        ("volumes that the backup cannot name, sized to their last block", recovered),
+        ("volumes that are now sized to their last block", grown),
+        ("volumes with no blocks, which may have been deleted since the backup", empty),
+    ];
+    let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
+    lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));
+    lines.push(
+        "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
+         revoke again any credential that was revoked since the backup, and restart the databases"
+            .into(),
+    );
+    global.print(&plan.findings, lines.join("\n"))
+}
+
+/// These files travel between hosts, so the first line ties the rest to its cluster and its bytes.
+fn seal(file: &ClusterFile, body: &str) -> String {
+    format!("onecopy restore {} {:08x}", file.id, crc32c(body.as_bytes()))
+}
+
+fn save(file: &ClusterFile, path: &Path, content: &impl Serialize) -> Result<()> {
+    ensure!(!path.exists(), "{path:?} exists already; name a new file");
+    let body = serde_json::to_string(content)? + "\n";
+    replace_file(path, format!("{}\n{body}", seal(file, &body)).as_bytes())
+        .with_context(|| format!("cannot write {path:?}"))
+}
+
+fn load<T: DeserializeOwned>(file: &ClusterFile, path: &Path, kind: &str) -> Result<T> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+    let sealed = text.split_once('\n').filter(|(first, body)| *first == seal(file, body));
+    sealed.and_then(|(_, body)| serde_json::from_str(body).ok()).with_context(|| {
+        format!("{path:?} is not a whole {kind} of this cluster; see `onecopy restore --help`")
+    })
+}
