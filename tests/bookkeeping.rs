@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use common::{TestCluster, assert_holds, eventually, fill, pattern, server};
 use onecopy_client::{Placement, Volume};
-use onecopy_launch::Spec;
+use onecopy_launch::{Role, Spec};
 use onecopy_store::{DISK_DIR, Target, damage, find_damage, offsets_of};
 use onecopy_wire::{BLOCK_SIZE, crc32c};
 
@@ -173,6 +173,65 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
         assert_holds(&volume, rewritten.clone(), 2);
         assert_holds(&volume, left.clone(), 1);
     });
+}
+
+/// Why the first process of a role exits when it is started on `dir`.
+fn refusal(cluster: &TestCluster, role: &str, dir: &Path) -> String {
+    let output = cluster.onecopy(&format!("{role} --id 0 --data")).arg(dir).output();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn a_flipped_bit_in_an_identity_is_named_as_damage_and_its_advice_loses_nothing() {
+    let (mut cluster, volume) = filled_pair(Some(4 << 20), Duration::ZERO);
+    let cases = [
+        (server(0), "server", "", "history"),
+        (server(0), "server", "", "starts"),
+        (server(0), "server", DISK_DIR, "history"),
+        (Role::Coordinator(0), "coordinator", "", "cluster"),
+    ];
+    for (role, command, tier, field) in cases {
+        cluster.kill(role);
+        let path = cluster.data_dir(role).join(tier).join("identity.toml");
+        let mut text = fs::read(&path).unwrap();
+        let line = str::from_utf8(&text).unwrap().find(field).unwrap();
+        // One digit becomes another, so that the file still parses.
+        *text[line..].iter_mut().find(|byte| byte.is_ascii_digit()).unwrap() ^= 1;
+        fs::write(&path, text).unwrap();
+        let advice = refusal(&cluster, command, cluster.data_dir(role));
+        assert!(advice.contains(&format!("{} is damaged", path.display())), "{advice}");
+        assert!(advice.contains("delete this one file"), "{advice}");
+        fs::remove_file(&path).unwrap();
+        cluster.restart(role).unwrap();
+        cluster.settle();
+    }
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 0));
+}
+
+#[test]
+fn a_store_without_heads_is_left_alone_and_its_advice_loses_nothing() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    let dir = cluster.data_dir(server(0)).to_owned();
+    let processes = cluster.processes();
+    processes.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    processes.iter().for_each(|&role| cluster.kill(role));
+    let file = File::options().write(true).open(dir.join("blocks")).unwrap();
+    file.write_all_at(&vec![0; 3 << 20], 0).unwrap();
+    let before = fs::read(dir.join("blocks")).unwrap();
+    for role in processes.into_iter().filter(|&role| role != server(0)) {
+        cluster.restart(role).unwrap();
+    }
+    let advice = refusal(&cluster, "server", &dir);
+    assert!(advice.contains("last copy") && advice.contains("declare-lost K`"), "{advice}");
+    assert!(fs::read(dir.join("blocks")).unwrap() == before);
+
+    cluster.wait_until(common::PATIENCE, |status| status.has_leader()).unwrap();
+    cluster.onecopy("declare-lost 0 --yes").ok();
+    assert_holds(&volume, BLOCKS, 0);
+    fs::rename(&dir, dir.with_extension("aside")).unwrap();
+    cluster.restart(server(0)).unwrap();
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 0));
 }
 
 /// As some engines write them. All have the same CRC-32C.

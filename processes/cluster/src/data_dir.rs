@@ -14,7 +14,7 @@ use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::held::{Gone, HeldFiles};
-use crate::units::cluster_id_text;
+use crate::identity::Identity;
 
 const IDENTITY: &str = "identity.toml";
 const PRIVATE: u32 = 0o700;
@@ -58,44 +58,13 @@ pub enum DataDirError {
     #[error("{path} belongs to {found}, not to {wanted}; check --data and --id")]
     OtherRole { path: PathBuf, found: Role, wanted: Role },
     #[error(
-        "{path} is damaged ({cause}); if its directory is surely that of {role} of this cluster, \
-         delete this one file, and the next start writes it again"
+        "{path} is damaged ({cause}); it holds no data, so if the files beside it are surely \
+         those of {role} of this cluster, and not of a copy of it, delete this one file and keep \
+         the rest; the next start writes it again"
     )]
     Damaged { path: PathBuf, cause: String, role: Role },
     #[error(transparent)]
     Gone(#[from] Gone),
-}
-
-/// What `identity.toml` says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
-    #[serde(with = "cluster_id_text")]
-    cluster: ClusterId,
-    /// The [`HistoryId`] of the directory's data, once it has had a map.
-    #[serde(default, with = "id_text", skip_serializing_if = "Option::is_none")]
-    pub history: Option<u64>,
-    /// The id of the last epoch that a server ran in.
-    #[serde(default, with = "id_text", skip_serializing_if = "Option::is_none")]
-    pub epoch: Option<u64>,
-    /// A server's last starts here, oldest first. Its block store is labelled with one of them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub starts: Vec<i64>,
-    role: Role,
-}
-
-/// TOML's integers have 63 bits, so these ids are written as a cluster's is.
-mod id_text {
-    use serde::{Deserializer, Serializer};
-
-    use super::{ClusterId, cluster_id_text};
-
-    pub fn serialize<S: Serializer>(id: &Option<u64>, out: S) -> Result<S::Ok, S::Error> {
-        cluster_id_text::serialize(&ClusterId(id.unwrap_or_default()), out)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(text: D) -> Result<Option<u64>, D::Error> {
-        cluster_id_text::deserialize(text).map(|id| Some(id.0))
-    }
 }
 
 /// A locked data directory. The lock ends with this value, or with the process.
@@ -141,8 +110,7 @@ impl DataDir {
             fs::set_permissions(&path, Permissions::from_mode(PRIVATE)).map_err(failed)?;
         }
         let is_new = claimed.is_none();
-        let (history, epoch, starts) = Default::default();
-        let identity = claimed.unwrap_or(Identity { cluster, history, epoch, starts, role });
+        let identity = claimed.unwrap_or(Identity::new(cluster, role));
         // A full disk may have no room for it.
         let token = Some(random::bytes()).filter(|it| lock.write_all_at(it, 0).is_ok());
         let dir =
@@ -222,7 +190,7 @@ impl DataDir {
     }
 
     fn write_identity(&self, identity: &Identity) -> Result<(), DataDirError> {
-        self.replace(IDENTITY, toml::to_string(identity).expect("it has a TOML form").as_bytes())
+        self.replace(IDENTITY, identity.encode().as_bytes())
     }
 
     fn failed(&self, name: &str, cause: io::Error) -> DataDirError {
@@ -256,11 +224,8 @@ fn check_identity(
     cluster: ClusterId,
     role: Role,
 ) -> Result<Identity, DataDirError> {
-    let found: Identity = toml::from_slice(text).map_err(|error| DataDirError::Damaged {
-        role,
-        path: dir.join(IDENTITY),
-        cause: error.message().to_owned(),
-    })?;
+    let damaged = |cause| DataDirError::Damaged { role, path: dir.join(IDENTITY), cause };
+    let found = Identity::decode(text).map_err(damaged)?;
     let path = dir.to_owned();
     if found.cluster != cluster {
         return Err(DataDirError::OtherCluster { path, found: found.cluster, wanted: cluster });

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use crate::format::FORMAT_VERSION;
 
 /// The way on from a store that is beyond use. It may still hold the only copy of some blocks.
-const SET_ASIDE: &str = "leave it as it is, since it may hold the last copy of some shards: \
-     `onecopy declare-lost --dry-run` names those. Once `onecopy status` shows every shard served \
-     without this server, start it on an empty directory, and it copies them from their mirrors";
+const SET_ASIDE: &str = "leave it as it is, since it may hold the last copy of some shards. \
+     With its partners running, `onecopy declare-lost K`, for this server's id, lets them go on \
+     where they have every write, and names the other shards. Once `onecopy status` shows every \
+     shard served, move this server's directory aside and start it on an empty one, which it fills \
+     from its mirrors. Keep the old one until the cluster is healthy";
 
 /// Why a store cannot open or go on.
 #[derive(Debug, thiserror::Error)]
