@@ -88,3 +88,35 @@ fn mistakes_in_the_set_up_are_named() {
     assert_eq!(site.cluster.onecopy("read used 70000").bytes(), pattern(0, 0));
     Instance::start(&site, FIRST).end(Signal::INT);
 }
+
+/// A moved marker no longer gets this far: see `homes`. A relation's file still can.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_file_that_was_copied_to_the_other_kind_of_tablespace_gives_an_error_and_no_rows() {
+    let site = Site::new("1GiB");
+    site.initdb(FIRST, "autovacuum = off");
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
+    let file_of = |table: &str| {
+        let path = ok(&mut sql(&format!("SELECT pg_relation_filepath('{table}')")));
+        format!("data-{FIRST}/{path}")
+    };
+    for name in ["files", "tablespace"] {
+        site.sh(&format!("mkdir -p {name}"));
+        ok(&mut sql(&format!(
+            "CREATE TABLESPACE \"{name}\" LOCATION '{}';
+             CREATE TABLE in_{name} TABLESPACE \"{name}\" AS SELECT 1 AS n;
+             CREATE TABLE into_{name} (n int) TABLESPACE \"{name}\"",
+            site.path(name).display()
+        )));
+    }
+    let copies = [("in_tablespace", "into_files"), ("in_files", "into_tablespace")]
+        .map(|(from, to)| format!("cp {} {}", file_of(from), file_of(to)));
+    postgres.end(Signal::INT);
+
+    site.sh(&copies.join(" && "));
+    let _postgres = Instance::start(&site, FIRST);
+    fails(&mut sql("TABLE into_files"), &["invalid page"]);
+    fails(&mut sql("TABLE into_tablespace"), &["no place on the volume", "SET TABLESPACE"]);
+    assert_eq!(ok(&mut sql("TABLE in_files; TABLE in_tablespace")), "1\n1");
+}
