@@ -1,9 +1,9 @@
 //! `declare-lost` and `accept-loss`: going on without a server or a disk that will not come back.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control, LossReport};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
-use onecopy_inspect::{name_some, partner_disks};
+use onecopy_inspect::{name_some, partner_disks, who_hears};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
@@ -49,10 +49,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     if options.dry_run {
         return print(global, &with_behind(report, &disks.behind), false, &stakes);
     }
-    ensure!(
-        is_stopped(&file, &map, server)?,
-        "server {server} is running; only a stopped server can be declared lost"
-    );
+    check_stopped(&file, &map, server)?;
     if let Some(names) = name_some("server", disks.silent.union(&disks.blank)) {
         ensure!(
             !accept_data_loss || options.force,
@@ -60,7 +57,11 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
              lost; start it on its own disk, or add --force if that is lost too"
         );
     }
-    options.agree(&stakes, &format!("Is server {server} stopped, not just cut off or frozen?"))?;
+    options.agree(&stakes, &format!("Nobody hears from server {server}. Is it stopped?"))?;
+    if !options.yes {
+        // It may have come back while the question waited.
+        check_stopped(&file, &map, server)?;
+    }
     report = control.declare_lost(server, accept_data_loss)?;
     let next = match report.at_risk.len() {
         stuck if stuck > 0 && !accept_data_loss => format!("{stuck} shards {fate}"),
@@ -96,8 +97,22 @@ fn with_behind(mut report: LossReport, behind: &[ShardId]) -> LossReport {
     report
 }
 
+fn check_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<()> {
+    ensure!(
+        is_out_of_reach(file, map, server)?,
+        "server {server} is running; only a stopped server can be declared lost"
+    );
+    if let Some(names) = who_hears(file, server) {
+        bail!(
+            "server {server} is running, out of this host's reach, as {names} can hear it; \
+             mend the network, or stop the server before you declare it lost"
+        );
+    }
+    Ok(())
+}
+
 /// The cluster file may be out of date, so the map's address is tried too.
-fn is_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<bool> {
+fn is_out_of_reach(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<bool> {
     let is_absent = |file| state(file, server).map(|it| matches!(it, Down | Silent | Mismatch));
     let mut as_mapped = file.clone();
     as_mapped.servers.retain(|entry| entry.id != server);

@@ -36,6 +36,7 @@
 
 mod callers;
 mod crowd;
+mod cut_off;
 mod damage;
 mod deleted;
 mod deposed;

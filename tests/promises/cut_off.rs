@@ -1,0 +1,90 @@
+//! A lone primary that the tool cannot reach is not declared lost while anyone else hears from it.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use crate::callers::{block, bytes_of, decode, open_with};
+use crate::judge::Outcome;
+use crate::refusals::{BLOCKS, read_all, write_all};
+use crate::rig::Process::{self, Coordinator, Heir, Library, Server};
+use crate::rig::{Cli, Rig, within_a_minute};
+use crate::switch::Harm;
+
+const DECLARE: &str = "declare-lost 0 --accept-data-loss --yes";
+
+/// Cuts server 0 off from all but those of whom `hears` holds.
+fn isolate(rig: &Rig, hears: fn(Process) -> bool) {
+    rig.switch.harm(Harm::Cut, move |from, to| {
+        from == Server(0) && !hears(to) || to == Server(0) && !hears(from)
+    });
+}
+
+/// Server 0 alone holds 2, and server 1 is back with 1. Gives a tool that goes through the switch.
+fn lone_primary() -> (Rig, Cli) {
+    let mut rig = Rig::start(2);
+    let tool = Cli { file: rig.file_of(Heir).into() };
+    // The tool tries the map's address too.
+    tool.ok("update-servers --yes");
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.kill(&[Server(1)]);
+    write_all(&rig, 2);
+    isolate(&rig, |other| other != Server(1));
+    rig.spawn(Server(1));
+    assert!(within_a_minute(|| rig.cli.json("status")["servers"][1]["state"] == "waiting"));
+    (rig, tool)
+}
+
+#[track_caller]
+fn assert_refused(tool: &Cli, hearer: &str) {
+    let said = tool.run(DECLARE).expect_err("it still runs");
+    assert!(said.contains("server 0 is running") && said.contains(hearer), "{said}");
+}
+
+#[test]
+fn one_that_only_a_coordinator_or_its_partner_hears_is_not_declared_lost() {
+    let (rig, tool) = lone_primary();
+    isolate(&rig, |other| other == Coordinator(1));
+    assert_refused(&tool, "coordinator 1");
+    isolate(&rig, |other| other == Server(1));
+    assert_refused(&tool, "server 1");
+    rig.switch.heal();
+    rig.cli.settle().unwrap();
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(2))));
+}
+
+#[test]
+fn one_that_only_a_node_hears_is_not_declared_lost_whether_that_is_idle_or_writes() {
+    let (rig, tool) = lone_primary();
+    let volume = open_with(&rig.file_of(Library), "v", Default::default());
+    assert_eq!(decode(block(0), &volume.scan(0).unwrap()[..]), Outcome::Read(2));
+    isolate(&rig, |other| other == Library);
+    assert_refused(&tool, "node ");
+
+    let stop = AtomicBool::new(false);
+    let write_round = |value: &u64| {
+        BLOCKS.iter().for_each(|&it| _ = volume.write(it, &bytes_of(block(it), *value)).unwrap());
+    };
+    let (said, last) = thread::scope(|scope| {
+        let writer =
+            scope.spawn(|| (3..).take_while(|_| !stop.load(SeqCst)).inspect(write_round).last());
+        let said = tool.run(DECLARE);
+        stop.store(true, SeqCst);
+        (said, writer.join().unwrap().expect("it goes on answering"))
+    });
+    assert!(said.expect_err("it still runs").contains("node "));
+    rig.switch.heal();
+    rig.cli.settle().unwrap();
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(last))));
+}
+
+#[test]
+fn one_that_has_just_vanished_without_hanging_up_is_declared_lost() {
+    let (mut rig, tool) = lone_primary();
+    let volume = open_with(&rig.file_of(Library), "v", Default::default());
+    volume.scan(0).unwrap();
+    isolate(&rig, |_| false);
+    rig.kill(&[Server(0)]);
+    tool.ok(DECLARE);
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+}
