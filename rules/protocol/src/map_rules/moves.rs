@@ -12,6 +12,8 @@ use onecopy_wire::ServerId;
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Servers, ShardEntry};
 
+use super::members::assert_stays_valid;
+
 /// Starts the moves that are due and calls off those that are not. Adds the changes to `update`.
 pub(super) fn plan(map: &mut ClusterMap, update: &mut MapUpdate) {
     if map.servers.revision == 0 {
@@ -27,6 +29,7 @@ pub(super) fn plan(map: &mut ClusterMap, update: &mut MapUpdate) {
     }
     for (entry, mut planned) in map.shards.iter_mut().zip(plan.shards) {
         if *entry != planned {
+            assert_stays_valid(entry, &planned);
             planned.newcomer.into_iter().for_each(|id| planned.former.remove(id));
             // What it was sent may have become a block's last good copy.
             if let Some(dropped) = entry.newcomer.filter(|&id| !planned.involves(id)) {
