@@ -1,5 +1,7 @@
 //! An operator's blocking calls to the coordinators.
 
+mod volumes;
+
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -7,12 +9,10 @@ use std::time::{Duration, Instant};
 use onecopy_auth::Credential;
 use onecopy_os::random;
 use onecopy_protocol::map_rules::{
-    Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal, VolumeEdit, VolumeRef,
-    check_volume_name,
+    Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal,
 };
-use onecopy_wire::attachment::Attachment;
-use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
-use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{Serial, ServerId, ShardId};
 
 use crate::messages::{Answer, Call};
 use crate::race::Racers;
@@ -92,105 +92,6 @@ impl Control {
         }
     }
 
-    /// Every volume.
-    pub fn volumes(&self) -> Result<Volumes, ControlError> {
-        match self.racers.race(Call::Volumes, self.deadline())? {
-            Answer::Volumes(volumes) => Ok(volumes),
-            _ => Err(wrong_answer()),
-        }
-    }
-
-    /// The volume called `name` just now. Every change names what this returns.
-    pub fn volume(&self, name: &str) -> Result<Volume, ControlError> {
-        Ok(self
-            .volumes()?
-            .named(name)
-            .cloned()
-            .ok_or_else(|| Refusal::NoSuchVolume(name.to_owned()))?)
-    }
-
-    /// Makes a volume, with the victim cache on.
-    pub fn create_volume(&self, name: &str, blocks: u64) -> Result<Volume, ControlError> {
-        self.create(name, blocks, false)
-    }
-
-    /// Makes a volume of at most this size that no node opens by name, in place of any other such.
-    pub fn begin_import(&self, name: &str, blocks: u64) -> Result<Volume, ControlError> {
-        self.create(name, blocks, true)
-    }
-
-    /// See [`VolumeEdit::FinishImport`].
-    pub fn finish_import(
-        &self,
-        volume: impl Into<VolumeRef>,
-        blocks: u64,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::FinishImport(blocks))
-    }
-
-    /// Changes a volume's size. After a shrink, discard past the end and call `finish_shrink`.
-    pub fn resize_volume(
-        &self,
-        volume: impl Into<VolumeRef>,
-        blocks: u64,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Resize(blocks))
-    }
-
-    /// Lets a volume grow again. `revision` is that of the volumes before the discards began; if it
-    /// has moved, this fails with [`Refusal::Stale`].
-    pub fn finish_shrink(
-        &self,
-        volume: impl Into<VolumeRef>,
-        revision: u64,
-    ) -> Result<Volume, ControlError> {
-        let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::FinishShrink };
-        let order = Order { id: random::number(), basis: revision, action };
-        as_volume(self.execute(order, self.deadline())?)
-    }
-
-    /// Turns a volume's victim cache on or off.
-    pub fn set_victim_cache(
-        &self,
-        volume: impl Into<VolumeRef>,
-        on: bool,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::VictimCache(on))
-    }
-
-    /// Limits a volume to a share of each server's RAM, or lifts its limit.
-    pub fn set_ram_limit(
-        &self,
-        volume: impl Into<VolumeRef>,
-        limit: Option<Share>,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::RamLimit(limit))
-    }
-
-    /// Deletes a volume, and returns what it was.
-    pub fn delete_volume(&self, volume: impl Into<VolumeRef>) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Delete)
-    }
-
-    /// Names `node` as a volume's attachment, if that is still `replacing`.
-    pub fn attach(
-        &self,
-        volume: impl Into<VolumeRef>,
-        node: NodeId,
-        replacing: Option<Attachment>,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Attach { node, replacing })
-    }
-
-    /// See [`VolumeEdit::Detach`].
-    pub fn detach(
-        &self,
-        volume: impl Into<VolumeRef>,
-        attachment: Attachment,
-    ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Detach(attachment))
-    }
-
     /// What declaring `server` lost would mean. Changes nothing.
     pub fn at_risk(&self, server: ServerId) -> Result<LossReport, ControlError> {
         Ok(LossReport::of(&self.map()?, server)?)
@@ -259,15 +160,6 @@ impl Control {
         crate::connection::after(self.timeout)
     }
 
-    fn edit(&self, volume: impl Into<VolumeRef>, edit: VolumeEdit) -> Result<Volume, ControlError> {
-        as_volume(self.order(Action::Volume { volume: volume.into(), edit })?)
-    }
-
-    fn create(&self, name: &str, blocks: u64, importing: bool) -> Result<Volume, ControlError> {
-        check_volume_name(name)?;
-        as_volume(self.order(Action::CreateVolume { name: name.to_owned(), blocks, importing })?)
-    }
-
     /// Carries out `action` on whatever the map is by then.
     pub(crate) fn order(&self, action: Action) -> Result<Outcome, ControlError> {
         let deadline = self.deadline();
@@ -300,13 +192,6 @@ impl Control {
             Answer::Executed(result) => Ok(result?),
             _ => Err(wrong_answer()),
         }
-    }
-}
-
-fn as_volume(outcome: Outcome) -> Result<Volume, ControlError> {
-    match outcome {
-        Outcome::Volume(volume) => Ok(volume),
-        _ => Err(wrong_answer()),
     }
 }
 

@@ -1,0 +1,176 @@
+//! What a server reports of itself, its shards and its nodes.
+
+use serde::{Deserialize, Serialize};
+
+use super::Damage;
+use crate::activity::Activity;
+use crate::map::ShardEntry;
+use crate::{Member, NodeId, ServerId, Version};
+
+/// A server's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// Who answers.
+    pub member: Member,
+    /// How many shards the cluster has.
+    pub shard_count: u32,
+    /// The revision of the volumes that it knows.
+    pub volumes_revision: u64,
+    /// Its process.
+    pub pid: u32,
+    /// Where a copy of it was last refused, and how many seconds ago. Untrusted text.
+    pub refused_copy: Option<(String, u64)>,
+    /// Which of its files its next start would not find, if any.
+    pub files_gone: Option<String>,
+    /// Why it does not follow the coordinators' map, if it has refused that.
+    pub refused_map: Option<String>,
+    /// The CPU time that its process has used.
+    pub cpu_micros: u64,
+    /// What its data is on, such as `tmpfs` or `ext4`.
+    pub device: String,
+    /// Its disk has no room for new writes.
+    pub disk_full: bool,
+    /// Its disk has stopped answering.
+    pub disk_hung: bool,
+    /// Its disk fails most reads, so it cannot be relied on for any block, owed or not.
+    pub fails_reads: bool,
+    /// Its disk has shown damage, and has yet to be read in full.
+    pub is_rereading: bool,
+    /// Slots in its RAM.
+    pub ram_capacity: u64,
+    /// Slots in use.
+    pub ram_blocks: u64,
+    /// Totals since it started.
+    pub counters: Counters,
+    /// Its waits and its busiest blocks.
+    pub activity: Activity,
+    /// The shards that it stores.
+    pub shards: Vec<ShardStatus>,
+    /// The nodes that are connected, or still hold a lease.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// A database node, as one server knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub node: NodeId,
+    /// Its own description. Untrusted text.
+    pub label: String,
+    /// Whether [`Query::Frames`] can be passed on to it.
+    pub connected: bool,
+}
+
+/// One shard on one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The newest entry that the server knows.
+    pub entry: ShardEntry,
+    /// What the server does for it.
+    pub duty: Duty,
+    /// How far its disk has got, if that holds a complete copy.
+    pub position: Option<Version>,
+    /// Its disk has never been given any of the shard.
+    pub is_blank: bool,
+    /// At a primary, the resync of its partner.
+    pub resync: Option<ResyncProgress>,
+    /// What is wrong with this server's copy.
+    pub damage: Damage,
+}
+
+/// What a server does for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// It is primary and in full service.
+    Serving,
+    /// It is primary, but waits for its fence, its lease or a hand-over.
+    Starting,
+    /// It is the in-sync mirror.
+    Mirroring,
+    /// It is being resynced.
+    CatchingUp,
+    /// It waits for its partner.
+    Waiting,
+    /// It should lead, but its disk has lost acknowledged writes.
+    Behind,
+}
+
+/// How far a resync has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncProgress {
+    /// Who is being brought in sync.
+    pub server: ServerId,
+    /// Regions that differed.
+    pub regions: u32,
+    /// How many of them are done.
+    pub regions_done: u32,
+    /// Blocks sent.
+    pub blocks_copied: u64,
+}
+
+/// A server's totals since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Reads answered from RAM.
+    pub ram_hits: u64,
+    /// Reads answered from another node's cache.
+    pub peer_hits: u64,
+    /// Reads answered from flash.
+    pub flash_reads: u64,
+    /// Reads of flash that fell through to the disk behind it.
+    pub disk_reads: u64,
+    /// Reads answered without a grant.
+    pub loans: u64,
+    /// Writes committed as primary.
+    pub writes: u64,
+    /// Recalls sent.
+    pub recalls: u64,
+    /// Writes whose senders were asked whether they still wanted them.
+    pub challenges: u64,
+    /// Held writes that were dropped, as their senders did not say so.
+    pub dropped_writes: u64,
+    /// Evictions that counted.
+    pub evictions: u64,
+    /// Notices ignored, because the directory no longer showed their grant.
+    pub late_notices: u64,
+    /// Blocks put in RAM.
+    pub populations: u64,
+    /// Blocks that RAM had no room for, and that the policy valued below those in it.
+    pub declined: u64,
+    /// Blocks read from flash in order to populate RAM.
+    pub reloads: u64,
+    /// Populations dropped because the bytes were shed and the reload queue was full.
+    pub dropped_overload: u64,
+    /// Populations dropped because a write, a grant or a failover overtook them.
+    pub dropped_overtaken: u64,
+    /// Populations dropped because the bytes failed their checksum.
+    pub dropped_checksum: u64,
+    /// Hidden frames granted again.
+    pub reclaims: u64,
+    /// Requests pushed back.
+    pub busy: u64,
+    /// Reads of its disk that ended in an error, or in other bytes than were written.
+    pub failed_reads: u64,
+    /// Damaged blocks repaired from another holder.
+    pub repairs: u64,
+    /// Damaged heads and journal pages that its store has rewritten.
+    pub bookkeeping_repairs: u64,
+    /// Stored blocks that the scrub has read.
+    pub scrubbed: u64,
+    /// Blocks sent to resync a partner.
+    pub resync_copies: u64,
+    /// Shards taken over from, or carried on without, a partner that seemed to have failed.
+    pub failovers: u64,
+}
+
+impl Counters {
+    /// Reads answered, from any tier.
+    pub fn reads(&self) -> u64 {
+        self.ram_hits + self.peer_hits + self.flash_reads
+    }
+
+    /// Populations dropped, for any reason.
+    pub fn dropped_populations(&self) -> u64 {
+        self.dropped_overload + self.dropped_overtaken + self.dropped_checksum
+    }
+}
