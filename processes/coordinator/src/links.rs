@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::rights;
-use crate::runs::Tenure;
+use crate::runs::ServerLock;
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
@@ -68,7 +68,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         node,
         framed,
         watch: None,
-        tenure: Tenure::default(),
+        server_lock: ServerLock::default(),
         introduced: None,
         epoch: None,
         last_sent: Instant::now(),
@@ -84,7 +84,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             _ = epoch.changed() => link.tell_epoch().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
-            challenged = link.tenure.challenged() => {
+            challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
             }
@@ -98,7 +98,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         node.machine.store.earlier_run.get_or_init(knows);
                     }
                     FromLink::Introduce(run) => link.introduced = Some(run),
-                    FromLink::Alive(run) => link.tenure.defend(node, link.framed, run).await?,
+                    FromLink::Alive(run) => link.server_lock.defend(node, link.framed, run).await?,
                     FromLink::Heartbeat => node.heartbeats.note(&link.framed.peer().holder),
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
@@ -108,7 +108,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     // They were meant for an earlier reign, or rest on another history.
                     FromLink::Propose(_) if link.watch.is_none() => {}
                     FromLink::Propose(proposals) => {
-                        link.tenure.check()?;
+                        link.server_lock.check()?;
                         let holder = &link.framed.peer().holder;
                         let server = rights::check_proposals(holder, &proposals)?;
                         in_flight.push(propose(node, server, proposals));
@@ -132,7 +132,7 @@ struct Link<'a> {
     framed: &'a mut Framed,
     /// What it wants, and how far it has been told.
     watch: Option<(Interest, Option<Mark>)>,
-    tenure: Tenure,
+    server_lock: ServerLock,
     /// The server's process, until its watch shows that it is of our history.
     introduced: Option<Run>,
     /// The last that it was told.
@@ -189,7 +189,7 @@ impl Link<'_> {
             return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
         }
         if let Some(run) = self.introduced.take() {
-            self.tenure.seek(self.node, self.framed, run).await?;
+            self.server_lock.seek(self.node, self.framed, run).await?;
         }
         self.watch = Some((interest, seen.filter(|_| has_map)));
         self.push(BTreeSet::new()).await

@@ -58,13 +58,13 @@ impl Runs {
 
 /// One link's hold on the name of its server, if it is a server's.
 #[derive(Default)]
-pub struct Tenure {
+pub struct ServerLock {
     /// It closes when another link takes this one's place.
     challenges: Option<mpsc::Receiver<Challenge>>,
     unanswered: VecDeque<Challenge>,
 }
 
-impl Tenure {
+impl ServerLock {
     /// Makes this link its server's, or tells its process to exit.
     pub async fn seek(&mut self, node: &Node, framed: &mut Framed, run: Run) -> Result<(), Ended> {
         let holder = &framed.peer().holder;

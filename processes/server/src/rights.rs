@@ -14,7 +14,7 @@ use crate::network::Remote;
 
 /// What becomes of a message.
 #[expect(clippy::large_enum_variant, reason = "a box would let refusals make the server allocate")]
-pub enum Ruling {
+pub enum Decision {
     /// The machine gets it, perhaps with less in it.
     Pass,
     Ignore,
@@ -35,7 +35,7 @@ pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
     server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
-pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> Ruling {
+pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> Decision {
     let name = |id: VolumeId| server.volumes().by_id.get(&id).map(|volume| volume.name.as_str());
     let may_write = |id| name(id).is_some_and(|name| access.may_write(name));
     // The machine itself turns away whatever is about a volume that it does not know.
@@ -45,20 +45,20 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
             let failure = match request.action {
                 _ if is_foreign(request.addr.volume()) => Failure::Forbidden,
                 Action::Write(_) | Action::Claim if access.read_only => Failure::ReadOnly,
-                _ => return Ruling::Pass,
+                _ => return Decision::Pass,
             };
             let (id, addr, reply) = (request.id, request.addr, Reply::Failed(failure));
             let time = LogicalTime::default();
-            return Ruling::Answer(ToNode::Reply { id, addr, time, grant: None, reply });
+            return Decision::Answer(ToNode::Reply { id, addr, time, grant: None, reply });
         }
         ToServer::Notice(notice) => {
             notice.bytes = notice.bytes.filter(|_| may_write(notice.addr.volume()))
         }
-        ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Ruling::Ignore,
+        ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Decision::Ignore,
         ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
-        ToServer::Attend(attend) if !may_write(attend.volume) => return Ruling::Ignore,
+        ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server.
-        ToServer::CannotReach(_) if access.read_only => return Ruling::Ignore,
+        ToServer::CannotReach(_) if access.read_only => return Decision::Ignore,
         // A false version would stop the shard for every volume. So only a writer is believed, and
         // only about a disk that may really have been set back.
         ToServer::Witness { shard, seen, .. }
@@ -76,5 +76,5 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> R
         | ToServer::LastHeard(..)
         | ToServer::Inspected(..) => {}
     }
-    Ruling::Pass
+    Decision::Pass
 }

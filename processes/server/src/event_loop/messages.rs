@@ -11,7 +11,7 @@ use onecopy_wire::session::{ToNode, ToServer};
 
 use super::{EventLoop, Machine};
 use crate::network::Remote;
-use crate::rights::{self, Ruling};
+use crate::rights::{self, Decision};
 
 impl EventLoop {
     /// The round's next event. The machine gets a look at all of a node's turn beforehand.
@@ -47,9 +47,9 @@ impl EventLoop {
         let links = &mut self.machine.net.links;
         if let Some(access) = rights::limits(links, link) {
             match rights::screen(access, &self.machine.server, &mut message) {
-                Ruling::Pass => {}
-                Ruling::Ignore => return,
-                Ruling::Answer(refusal) => return links.send(link, &refusal),
+                Decision::Pass => {}
+                Decision::Ignore => return,
+                Decision::Answer(refusal) => return links.send(link, &refusal),
             }
         }
         match message {
