@@ -1,6 +1,7 @@
 //! Lost blocks whose good bytes are still on a disk, where only an operator may choose them.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use onecopy_client::{Client, Options};
@@ -21,6 +22,20 @@ fn copies(shown: &Value) -> Value {
         let copies = lost["copies"].as_array().unwrap().iter();
         copies.map(|copy| json!([lost["block"], copy["server"], copy["kind"]]))
     }))
+}
+
+fn upgraded(dir: &Path) -> LocalCluster {
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir, &Spec::default()).unwrap();
+    cluster.start_all().unwrap();
+    cluster
+}
+
+fn await_disputes(cluster: &LocalCluster, lost: u64) {
+    eventually("they are lost", || {
+        let status = onecopy_inspect::status(cluster.file());
+        status.shards.unprotected.is_empty()
+            && (status.damage.lost_blocks, status.damage.damaged_copies) == (lost, 2 * lost)
+    })
 }
 
 #[test]
@@ -76,19 +91,10 @@ fn disputed_blocks_of_an_upgraded_cluster_come_back_from_the_chosen_server() {
     let dir = old_directory();
     [100, 150, 399].into_iter().for_each(|block| forge(&dir.path().join("server-0"), block));
     forge(&dir.path().join("server-1"), 101);
-    let mut cluster =
-        LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
-    cluster.start_all().unwrap();
+    let mut cluster = upgraded(dir.path());
     let path = cluster.file_path().to_owned();
     let onecopy = |line| Onecopy::new(line).cluster(&path);
-    let await_lost = |cluster: &LocalCluster, lost| {
-        eventually("they are lost", || {
-            let status = onecopy_inspect::status(cluster.file());
-            status.shards.unprotected.is_empty()
-                && (status.damage.lost_blocks, status.damage.damaged_copies) == (lost, 2 * lost)
-        })
-    };
-    await_lost(&cluster, 4);
+    await_disputes(&cluster, 4);
 
     let saved = dir.path().join("saved");
     let disputed = |block| [0, 1].map(|id| json!([block, id, "disputed"]));
@@ -103,7 +109,7 @@ fn disputed_blocks_of_an_upgraded_cluster_come_back_from_the_chosen_server() {
     cluster.terminate(server(1)).unwrap();
     onecopy("recover db 100 --restore-from 0 --yes").fails("no answer from server 1");
     cluster.restart(server(1)).unwrap();
-    await_lost(&cluster, 4);
+    await_disputes(&cluster, 4);
 
     let restored = |line| {
         eventually("the primaries have settled", || {
@@ -140,4 +146,28 @@ fn rotten_bytes_are_not_offered_and_only_an_administrator_gets_any() {
     assert!(matches!(ask(&admin, shard), Answer::Kept(Some(it)) if it.bytes == pattern(4, 0)));
     assert_eq!(ask(&admin, ShardId(u32::MAX)), Answer::Kept(None));
     assert!(matches!(ask(&own, shard), Answer::Unavailable(why) if why.contains("administrator")));
+}
+
+#[test]
+fn a_restore_undoes_no_write_that_races_with_it() {
+    const LOST: Range<u64> = 100..300;
+    let dir = old_directory();
+    LOST.for_each(|block| forge(&dir.path().join("server-0"), block));
+    let cluster = upgraded(dir.path());
+    await_disputes(&cluster, LOST.end - LOST.start);
+    let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();
+    let restore = Onecopy::new("recover db --restore-from 1 --yes").cluster(cluster.file_path());
+
+    // The writer starts from the far end, once the command has listed the blocks.
+    let running = restore.spawn();
+    eventually("the first is restored", || volume.scan(LOST.start).is_ok());
+    let rewritten = |block: u64| block % 2 == 1;
+    for block in LOST.rev().filter(|&it| rewritten(it)) {
+        volume.write(block, &pattern(block, 1)).unwrap();
+    }
+    running.wait_with_output().unwrap();
+    for block in LOST {
+        let expected = pattern(block, rewritten(block).into());
+        assert!(volume.scan(block).unwrap()[..] == expected, "block {block}");
+    }
 }

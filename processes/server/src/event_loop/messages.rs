@@ -116,6 +116,13 @@ impl EventLoop {
                 let question = |number| ToNode::LastHeard(number, server);
                 return self.relays.ask(tool, node, question, clock::now(), links);
             }
+            // A server's credential may ask for a status, but opens no other server's blocks.
+            Query::Kept(shard, addr) => {
+                match links.peer(tool).map(|it| it.holder.check_inspector()) {
+                    Some(Ok(())) => return self.machine.store.read_kept(shard, addr, tool.0),
+                    _ => Answer::Unavailable("only an administrator may read kept bytes".into()),
+                }
+            }
             Query::Versions(ref blocks) if blocks.len() > PAGE => too_many(PAGE),
             _ => self.machine.apply(|server, io| server.inspect(io, query)),
         };
