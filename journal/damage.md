@@ -71,6 +71,31 @@ both disks of a pair had shown dozens of errors, and 24 blocks that nobody had r
 
 If the replaced version is itself above the mirror's position, nobody has it, and the block stays owed.
 
+## Bytes that only an operator can choose
+
+A sealed write that only the primary had, and that then rots, hides the acknowledged version under the mirror's hole. A wrong page
+that passes format 1's CRC leaves two disputed copies. Both blocks counted as lost, with the good bytes on a disk.
+
+| option | verdict |
+|---|---|
+| Undo the write, or trust one side | Nothing on the disks shows which is right. |
+| A message that lifts the hole or the dispute | One version would come to name other bytes, under caches and receipts. |
+| Read a stopped server's file | Stops a server of a pair that is already damaged. |
+| The store hands the bytes to a tool, which makes a conditional write | Built, as `recover`. The rules see only a write. |
+
+A repair keeps the version, so the condition alone would let a restore bury a block that had just come back. The tool reads it first.
+A repair between that read and the write is still overwritten. A hole's own version is all that the index has room for, at 20.5 bytes a block.
+
+## A read that fails before the comparison
+
+With one disk full of wrong pages and the other failing every read for 15 s after the upgrade, the simulator showed a wrong page
+replace the good copy and become confirmed. Comparing CRCs is no help, as both copies pass the same one. So a disk now reads its own
+copy three times first, and gives it up only if it is rotten or the disk reads something else.
+
+The first try waited for another block to be read. Seed 1,000,000,004 had bad sectors under all of them, and nothing was ever repaired.
+The old answer, to count a success when there is nothing to try, declared a dead disk well, and made `disk-failing` come and go.
+A read of the store's heads tells the two apart.
+
 ## Wrong guesses
 
 - That any failure could count towards "this disk fails its reads". One lost block that is asked for again and again would then
@@ -88,9 +113,8 @@ If the replaced version is itself above the mirror's position, nobody has it, an
 
 ## Left open
 
-- The older bytes that a hole keeps, and those of a disputed block, are not freed, but no command reads them.
-- A restart forgets a rereading, until eight more reads fail.
 - A write that only the primary has, and that rots after its commit was sealed, is not undone. Nothing on the disk shows that it was never
   acknowledged. That would take each shard's committed position in the journal.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
-- An unconfirmed copy that fails a read is repaired from the other unconfirmed copy, with nothing to compare.
+- An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
+- A hole does not record the version of the bytes under it, so `recover` calls them older even if they are of a write that the shard dropped.

@@ -1,6 +1,9 @@
 //! A disk that has shown some damage is searched for the rest.
 
-use crate::common::{self, eventually, server};
+use onecopy_inspect::status;
+use onecopy_wire::ServerId;
+
+use crate::common::{self, TestCluster, eventually, logs, server};
 use crate::{BLOCKS, assert_whole, filled, rot};
 
 #[test]
@@ -12,6 +15,40 @@ fn damage_that_no_caller_met_is_repaired_before_the_partner_may_stop() {
     eventually("the partner may stop", || {
         cluster.onecopy("ok-to-stop 1").output().status.success()
     });
+    cluster.kill(server(1));
+    assert_whole(&cluster);
+}
+
+fn restart_at_rate(cluster: &mut TestCluster, resync_rate: u64) {
+    let mut file = cluster.file().clone();
+    file.resync_rate = resync_rate;
+    cluster.set_file(file).unwrap();
+    cluster.terminate(server(0)).unwrap();
+    cluster.restart(server(0)).unwrap();
+}
+
+#[test]
+fn a_restart_does_not_end_the_search() {
+    const CRAWL: u64 = 64 << 10;
+    let mut cluster = filled(2);
+    let usual = cluster.file().resync_rate;
+    let searched = |cluster: &TestCluster| status(cluster.file()).damage.rereading;
+    restart_at_rate(&mut cluster, CRAWL);
+    cluster.settle();
+    rot(&cluster, 0, BLOCKS.filter(|block| block % 2 == 1));
+    common::assert_holds(&cluster.client(0).volume("db").unwrap(), 0..BLOCKS.end / 4, 0);
+    eventually("the search has begun", || logs(cluster.dir()).contains("reading all the others"));
+
+    restart_at_rate(&mut cluster, CRAWL);
+    eventually("it is back", || cluster.onecopy("status").json()["servers"][0]["pid"].is_u64());
+    assert_eq!(searched(&cluster), [ServerId(0)]);
+    cluster.onecopy("ok-to-stop 1").fails("do not stop");
+
+    restart_at_rate(&mut cluster, usual);
+    cluster.settle();
+    restart_at_rate(&mut cluster, CRAWL);
+    cluster.settle();
+    assert_eq!(logs(cluster.dir()).matches("every block of the disk has been read").count(), 1);
     cluster.kill(server(1));
     assert_whole(&cluster);
 }

@@ -30,6 +30,8 @@ pub struct Catalog {
     pub stamps: BTreeMap<StampKind, Stamp>,
     /// See [`Entry::Salvaged`].
     pub is_salvaged: bool,
+    /// See [`Entry::Rereading`].
+    pub needs_rereading: bool,
     /// As found at this start or an earlier one.
     pub torn: Vec<(ShardId, Torn)>,
     staged: FxHashMap<Ticket, Staged>,
@@ -60,6 +62,7 @@ impl Catalog {
             }
             Entry::Stamp(kind, stamp) => drop(self.stamps.insert(kind, stamp)),
             Entry::Salvaged(is_salvaged) => self.is_salvaged = is_salvaged,
+            Entry::Rereading(is_needed) => self.needs_rereading = is_needed,
             Entry::Torn { shard, addr, version, replaced } => {
                 let (version, replaced) = (Version(version), Version(replaced));
                 self.torn.push((shard.id(), Torn { addr: BlockAddr(addr), version, replaced }));
@@ -129,7 +132,8 @@ impl Catalog {
             self.repeat(shard, first, std::array::from_fn(place))
         });
         let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
-        salvaged.into_iter().chain(stamps).chain(states).chain(staged)
+        let rereading = self.needs_rereading.then_some(Entry::Rereading(true));
+        salvaged.into_iter().chain(rereading).chain(stamps).chain(states).chain(staged)
     }
 
     /// The entries that repeat the index's stripes, from the one at `from` on.

@@ -19,6 +19,8 @@ pub enum Owner {
     Demotion,
     /// An operator, who gets even the bytes that a flaw bars.
     Operator,
+    /// A caller who asks only whether the device answers.
+    Probe,
 }
 
 /// What a read is of.
@@ -106,7 +108,7 @@ impl FinishedRead {
         let Location { slot, sum } = self.request.place.location().expect("it has bytes");
         let buffer = self.buffer.as_mut().expect("it was admitted");
         self.failure = match device.read(slot, buffer) {
-            Ok(()) if sum.matches(&buffer.0) => None,
+            Ok(()) if self.request.owner == Owner::Probe || sum.matches(&buffer.0) => None,
             Ok(()) => {
                 tracing::warn!(slot, "a stored block fails its checksum");
                 Some(Failure::Mismatch)

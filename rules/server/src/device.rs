@@ -50,6 +50,8 @@ pub(crate) enum Purpose {
     Retry,
     /// To see whether the disk fails every read.
     Trial,
+    /// The same, by a read of no block.
+    Probe,
     /// To find the damage that nobody has met, on a disk that has shown some.
     Reread,
 }
@@ -225,13 +227,24 @@ impl Cx<'_> {
     }
 
     pub fn load(&mut self, shard: ShardId, load: Load) {
+        let tag = self.note_load(load);
+        self.disk.read(shard, load.addr, tag);
+    }
+
+    pub fn probe(&mut self) {
+        let (addr, version, term) = Default::default();
+        let tag = self.note_load(Load { addr, version, term, purpose: Purpose::Probe });
+        self.disk.probe(tag);
+    }
+
+    fn note_load(&mut self, load: Load) -> u64 {
         let device = &mut self.host.device;
         if device.loads.is_empty() {
             device.loads_moved = self.now;
         }
         device.last_tag += 1;
         device.loads.insert(device.last_tag, (load, self.now));
-        self.disk.read(shard, load.addr, device.last_tag);
+        device.last_tag
     }
 
     pub fn purge_deleted_volumes(&mut self) {

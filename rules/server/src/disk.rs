@@ -164,6 +164,10 @@ pub trait Disk {
     /// is not durable yet. The result comes back with `tag`.
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64);
 
+    /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
+    /// says only whether it is [`Loaded::Unreadable`].
+    fn probe(&mut self, tag: u64);
+
     /// The shard's state after every staged record.
     fn state(&self, shard: ShardId) -> &ShardState;
 
@@ -200,6 +204,12 @@ pub trait Disk {
 
     /// The shard's torn writes, as found when the store opened. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
+
+    /// Whether the disk has shown damage, and has yet to be read in full.
+    fn needs_rereading(&self) -> bool;
+
+    /// Notes that. It shows at once, and is durable soon unless the disk is full.
+    fn set_needs_rereading(&mut self, is_needed: bool);
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a
     /// restart, and are then dropped again.

@@ -25,6 +25,10 @@ const CHOICE: usize = 16;
 pub(crate) struct FailedReads {
     /// A bit for each read that failed, the latest lowest.
     latest: u32,
+    /// Most of those have failed.
+    pub fails_now: bool,
+    /// It fails now, or did during the rereading that is under way. Good and bad stretches of one
+    /// disk would otherwise send its shards back and forth.
     pub is_failing: bool,
     next_trial: Time,
     trials: u64,
@@ -32,11 +36,17 @@ pub(crate) struct FailedReads {
 
 impl FailedReads {
     /// Says whether the disk has begun or ceased to count as failing.
-    fn note(&mut self, has_failed: bool) -> bool {
+    fn note(&mut self, has_failed: bool, is_rereading: bool) -> bool {
         self.latest = self.latest << 1 | u32::from(has_failed);
-        let limit = if self.is_failing { SOUND_FROM + 1 } else { FAILING_FROM };
-        let is_failing = self.latest.count_ones() >= limit;
+        let limit = if self.fails_now { SOUND_FROM + 1 } else { FAILING_FROM };
+        self.fails_now = self.latest.count_ones() >= limit;
+        let is_failing = self.fails_now || self.is_failing && is_rereading;
         std::mem::replace(&mut self.is_failing, is_failing) != is_failing
+    }
+
+    /// Whether a block that keeps failing is at fault itself, and not the whole disk.
+    pub fn reads_others(&self) -> bool {
+        !self.fails_now && self.latest & 1 == 0
     }
 
     /// A number to choose a block by, if a trial is due.
@@ -56,7 +66,8 @@ impl Cx<'_> {
         if has_failed {
             self.host.device.rereading.note_failure();
         }
-        if self.host.device.failed_reads.note(has_failed) {
+        let is_rereading = self.host.device.rereading.is_due();
+        if self.host.device.failed_reads.note(has_failed, is_rereading) {
             match self.host.device.failed_reads.is_failing {
                 true => tracing::warn!("the disk fails most reads; leaving them to the partners"),
                 false => tracing::info!("the disk reads well again"),
@@ -75,8 +86,8 @@ impl Cx<'_> {
             let load = Load { addr, version, term: entry.term, purpose: Purpose::Trial };
             self.load(entry.shard, load);
         } else {
-            // With nothing to try, it would count as failing for good.
-            self.count_read(false);
+            // With no block to try, only the bookkeeping tells bad sectors from a dead disk.
+            self.probe();
         }
     }
 
@@ -84,5 +95,18 @@ impl Cx<'_> {
         let regions = (0..REGIONS).map(|step| (choice as usize % REGIONS + step) % REGIONS);
         let mut blocks = regions.flat_map(|it| self.disk.list(shard, it, BlockAddr(0), CHOICE));
         blocks.find(|it| !it.discarded && self.disk.condition(shard, it.addr).flaw.is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn good_and_bad_stretches_of_one_rereading_change_the_verdict_once() {
+        let mut reads = FailedReads::default();
+        let changes = (0..400).filter(|read| reads.note(read / 40 % 2 == 0, true)).count();
+        assert_eq!((changes, reads.is_failing, reads.fails_now), (1, true, false));
+        assert!(reads.note(false, false) && !reads.is_failing);
     }
 }

@@ -13,6 +13,9 @@ use onecopy_protocol::guard::Guard;
 
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+        if load.purpose == Purpose::Probe {
+            return cx.count_read(matches!(loaded, Loaded::Unreadable));
+        }
         if let Purpose::Supply { to, is_confirmed } = load.purpose {
             cx.supply(to, is_confirmed, load, loaded);
         }
@@ -73,7 +76,7 @@ impl Shard {
     fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
-            (Purpose::Supply { .. } | Purpose::Trial, _) => {}
+            (Purpose::Supply { .. } | Purpose::Trial | Purpose::Probe, _) => {}
             (Purpose::Reread, _) => self.reread(cx),
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
@@ -130,6 +133,7 @@ impl Shard {
             | Purpose::Supply { .. }
             | Purpose::Retry
             | Purpose::Trial
+            | Purpose::Probe
             | Purpose::Reread => {
                 unreachable!("no primary waits for these")
             }

@@ -12,7 +12,7 @@ use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
 use crate::device::{Load, Purpose};
-use crate::disk::{Flaw, Loaded};
+use crate::disk::{Condition, Flaw, Loaded};
 use crate::host::Cx;
 use onecopy_protocol::guard::Guard;
 
@@ -53,6 +53,10 @@ struct Search {
     loads: SmallVec<[Load; 1]>,
     /// Of this disk's bytes, if they were read and only a CRC vouches for them.
     unconfirmed: Option<Checksum>,
+    /// Of another unconfirmed copy, which waits to be compared with this disk's.
+    offered: Option<Checksum>,
+    /// This disk gave bytes that fail their CRC, so it has none worth keeping.
+    is_rotten: bool,
     rounds: u8,
     /// Those who have yet to answer in this round.
     asked: SmallVec<[ServerId; 4]>,
@@ -143,6 +147,20 @@ impl Repairs {
             cx.dispute(entry.shard, addr);
         }
         let condition = cx.disk.condition(entry.shard, addr);
+        if let Supply::Unconfirmed(content) = supply
+            && self.is_uncompared(condition, wanted)
+        {
+            let search = self.searches.get_mut(&wanted)?;
+            if search.rounds < ROUNDS {
+                search.offered = content.is_intact().then_some(content.checksum).or(search.offered);
+                search.note_answer(cx, entry, wanted, sender);
+                return None;
+            }
+            // A disk that reads nothing may come back with the only right copy.
+            if !search.is_rotten && !cx.host.device.failed_reads.reads_others() {
+                return Some((self.searches.remove(&wanted)?.loads, Err(Shortfall::NoAnswer)));
+            }
+        }
         let bytes = match supply {
             Supply::Confirmed(content) => Some(content),
             Supply::Unconfirmed(_) if condition.is_disputed() => {
@@ -156,21 +174,22 @@ impl Repairs {
             let is_owed =
                 is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
             if is_owed && cx.disk.has_room() {
-                tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block");
+                let doubt = match supply {
+                    Supply::Unconfirmed(_) => " from a copy that only its old CRC vouches for",
+                    _ => "",
+                };
+                tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block{doubt}");
                 cx.apply(entry.shard, &Record::Copy { addr, version, content });
                 cx.host.counters.repairs += 1;
             }
             return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
         }
         let search = self.searches.get_mut(&wanted)?;
-        search.asked.retain(|it| *it != sender);
         // Bytes that were damaged on their way are no refusal.
         if bytes.is_none() && !search.refused.contains(&sender) {
             search.refused.push(sender);
         }
-        if search.asked.is_empty() && search.deadline.is_some() {
-            search.read_again(cx, entry, wanted);
-        }
+        search.note_answer(cx, entry, wanted, sender);
         None
     }
 
@@ -184,9 +203,20 @@ impl Repairs {
         is_current: bool,
     ) -> Option<Ended<'a>> {
         let search = self.searches.get_mut(&wanted).filter(|it| it.deadline.is_none())?;
+        search.is_rotten = matches!(loaded, Loaded::Damaged);
+        let condition = cx.disk.condition(entry.shard, wanted.0);
+        let is_contradicted = |own: Content<'_>| {
+            condition.is_unconfirmed && search.offered.is_some_and(|it| it != own.checksum)
+        };
         let bytes = match loaded.content() {
             // The read was of a later version.
             _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(Shortfall::NoAnswer),
+            Some(Some(own)) if is_contradicted(own) => {
+                if is_current && !condition.is_disputed() {
+                    cx.dispute(entry.shard, wanted.0);
+                }
+                Err(Shortfall::NoAnswer)
+            }
             Some(content) => Ok(content),
             None if search.rounds < ROUNDS => {
                 search.ask(cx, entry, wanted);
@@ -195,6 +225,14 @@ impl Repairs {
             None => Err(search.give_up(cx, entry, wanted.0, is_current)),
         };
         Some((self.searches.remove(&wanted)?.loads, bytes))
+    }
+
+    /// Whether this disk's copy is unconfirmed, and has yet to be read for a comparison.
+    fn is_uncompared(&self, condition: Condition, wanted: Wanted) -> bool {
+        condition.is_unconfirmed
+            && !condition.is_disputed()
+            && self.searches.get(&wanted).is_none_or(|search| search.unconfirmed.is_none())
+            && Guard::UnconfirmedIsCompared.holds()
     }
 
     /// Whether this disk's copy is unconfirmed, and the answer shows that another differs from it.
@@ -235,6 +273,13 @@ impl Search {
             cx.tell_partner(source, &PeerMessage::Want(wanted.0, wanted.1));
         }
         if self.asked.is_empty() {
+            self.read_again(cx, entry, wanted);
+        }
+    }
+
+    fn note_answer(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted, by: ServerId) {
+        self.asked.retain(|it| *it != by);
+        if self.asked.is_empty() && self.deadline.is_some() {
             self.read_again(cx, entry, wanted);
         }
     }

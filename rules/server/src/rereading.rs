@@ -34,6 +34,11 @@ impl Rereading {
         self.failures = self.failures.saturating_add(1);
     }
 
+    /// A restart cut a pass short, so it begins again.
+    pub fn resume(&mut self) {
+        self.failures = FAILURES;
+    }
+
     /// Whether the disk is likely to have damage that nobody has met.
     pub fn is_due(&self) -> bool {
         self.failures >= FAILURES && Guard::DamagedDiskIsReread.holds()
@@ -48,11 +53,13 @@ impl Shards {
         }
         if !std::mem::replace(&mut rereading.is_under_way, true) {
             tracing::warn!("the disk has several damaged blocks; reading all the others");
+            cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
         }
         self.all().for_each(|shard| shard.reread(cx));
         if self.all().all(|shard| shard.unread.is_none()) && !cx.host.device.is_rereading() {
             tracing::info!("every block of the disk has been read");
+            cx.disk.set_needs_rereading(false);
             cx.host.device.rereading = Rereading::default();
         }
     }
@@ -64,7 +71,7 @@ impl Shard {
         let (shard, term) = (self.entry.shard, self.entry.term);
         let damage = cx.disk.damage(shard);
         // Lost blocks are no work under way, unless the disk would only go on to fail the rest.
-        let lost = if cx.host.device.failed_reads.is_failing { 0 } else { damage.lost };
+        let lost = if cx.host.device.failed_reads.fails_now { 0 } else { damage.lost };
         while let Some(cursor) = self.unread
             && damage.owed - lost < BACKLOG
             && cx.host.device.has_time()

@@ -77,6 +77,8 @@ pub enum Entry {
         version: u64,
         replaced: u64,
     },
+    /// Whether the server has met damage, and has yet to read all its blocks.
+    Rereading(bool),
 }
 
 impl Entry {
@@ -86,7 +88,7 @@ impl Entry {
             | Self::State { shard, .. }
             | Self::Stripe { shard, .. }
             | Self::Torn { shard, .. } => Some(shard),
-            Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) => None,
+            Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) | Self::Rereading(_) => None,
         }
     }
 

@@ -8,9 +8,9 @@ use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
 
 use super::{Amendment, Filling, Store};
 use crate::fault::Fault;
-use crate::format::{Body, Entry, Place};
+use crate::format::{Body, Entry, Location, Place, Sum, head_slots};
 use crate::index::Cursor;
-use crate::reads::Owner;
+use crate::reads::{Owner, Request};
 
 impl Store {
     /// The published blocks of a region at or above `from`, erased ones included.
@@ -62,6 +62,14 @@ impl Disk for Store {
         self.read_for(Owner::Caller, shard, addr, tag);
     }
 
+    fn probe(&mut self, tag: u64) {
+        let slot = head_slots(tag)[0];
+        let place = Place::sound(Version::ZERO, Body::At(Location { slot, sum: Sum::Checksum(0) }));
+        let request = Request { owner: Owner::Probe, shard: ShardId(0), addr: BlockAddr(0), place };
+        self.space.pin(slot);
+        self.reads.add_stored(tag, request, slot);
+    }
+
     fn state(&self, shard: ShardId) -> &ShardState {
         self.catalog.states.get(&shard).unwrap_or(&self.blank)
     }
@@ -104,6 +112,17 @@ impl Disk for Store {
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         self.catalog.torn.iter().filter(|(of, _)| *of == shard).map(|&(_, torn)| torn).collect()
+    }
+
+    fn needs_rereading(&self) -> bool {
+        self.catalog.needs_rereading
+    }
+
+    fn set_needs_rereading(&mut self, is_needed: bool) {
+        let was_needed = std::mem::replace(&mut self.catalog.needs_rereading, is_needed);
+        if was_needed != is_needed && self.space.has_room_for_upkeep() {
+            self.add_entry(&Entry::Rereading(is_needed));
+        }
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {

@@ -35,6 +35,7 @@ fn a_known_history_gives_known_bytes() {
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
     assert_eq!(checksum(&image).0, 0x7243db5441bcd888, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
+    assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
 }
 
 #[test]

@@ -12,7 +12,9 @@ use super::driver::block;
 use super::model::{Change, SHARDS, bytes, shards};
 use super::tier_rig::{Rig, options};
 use crate::format::PAGE_BYTES;
-use crate::{DISK_DIR, Store, Target, Tiers, damage, damage_block, find_damage, offsets_of};
+use crate::{
+    DISK_DIR, FinishedRead, Store, Target, Tiers, damage, damage_block, find_damage, offsets_of,
+};
 
 #[test]
 fn a_block_that_flash_cannot_give_stays_there_and_is_owed() {
@@ -60,18 +62,37 @@ fn an_operator_gets_the_bytes_under_a_hole_from_either_tier_and_none_that_were_d
             .map(|(version, seed)| (version, bytes(seed.unwrap()).to_vec()));
     let mut kept = |number| {
         rig.tiers.read_kept(block(number).shard(SHARDS), block(number), 0);
-        loop {
-            let now = rig.tiers.deadline().expect("a read is under way").max(Time(1 << 50));
-            rig.tiers.poll(now).unwrap();
-            if let Some(read) = rig.tiers.next_read(now) {
-                return read.kept().map(|it| (it.version, it.bytes));
-            }
-        }
+        next_read(&mut rig.tiers).kept().map(|it| (it.version, it.bytes))
     };
     assert!(kept(on_disk).is_some_and(|(_, bytes)| bytes == under_disk.1));
     assert!(kept(on_flash) == Some((None, under_flash.1)));
     assert!(kept(rotten) == Some((Some(behind_rot.0), behind_rot.1)));
     assert!(kept(discarded).is_none());
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_probe_fails_only_while_the_disk_reads_nothing() {
+    use onecopy_server_rules::disk::Loaded;
+
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 100);
+    for (fault, fails) in [("", false), ("fail-reads 100", true), ("", false)] {
+        std::fs::write(dir.path().join(DISK_DIR).join("fault"), fault).unwrap();
+        rig.tiers.probe(7);
+        let read = next_read(&mut rig.tiers);
+        assert_eq!((read.tag, matches!(read.loaded(), Loaded::Unreadable)), (7, fails));
+    }
+}
+
+fn next_read(tiers: &mut Tiers) -> FinishedRead {
+    loop {
+        let now = tiers.deadline().expect("a read is under way").max(Time(1 << 50));
+        tiers.poll(now).unwrap();
+        if let Some(read) = tiers.next_read(now) {
+            return read;
+        }
+    }
 }
 
 #[test]

@@ -201,6 +201,7 @@ impl Backing {
             match read.request.owner {
                 Owner::Caller if !self.falls_through(&read) => return Some(read),
                 Owner::Caller => {}
+                Owner::Probe => return Some(read),
                 Owner::Operator if !may_be_kept_below(&read) => return Some(read),
                 Owner::Operator => {
                     let Request { owner, shard, addr, .. } = read.request;
@@ -211,7 +212,7 @@ impl Backing {
             flash.recycle(read);
         }
         while let Some(mut read) = self.disk.next_read(now) {
-            if read.is_for_operator() {
+            if matches!(read.request.owner, Owner::Operator | Owner::Probe) {
                 return Some(read);
             }
             if let Some(tag) = self.promote(flash, &read) {

@@ -177,6 +177,11 @@ impl Disk for Tiers {
         }
     }
 
+    fn probe(&mut self, tag: u64) {
+        // The disk behind flash holds most blocks, so it is the one to doubt.
+        self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);
+    }
+
     fn state(&self, shard: ShardId) -> &ShardState {
         self.flash.state(shard)
     }
@@ -238,6 +243,14 @@ impl Disk for Tiers {
             Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
             None => self.flash.torn(shard),
         }
+    }
+
+    fn needs_rereading(&self) -> bool {
+        self.flash.needs_rereading()
+    }
+
+    fn set_needs_rereading(&mut self, is_needed: bool) {
+        self.flash.set_needs_rereading(is_needed);
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {

@@ -232,6 +232,12 @@ impl Disk for SimDisk {
         self.new_reads.push(tag);
     }
 
+    fn probe(&mut self, tag: u64) {
+        let cell = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
+        self.reads.insert(tag, (BlockAddr::default(), cell));
+        self.new_reads.push(tag);
+    }
+
     fn state(&self, shard: ShardId) -> &ShardState {
         &self.visible.shard(shard).state
     }
@@ -289,6 +295,14 @@ impl Disk for SimDisk {
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         Vec::from_iter(self.torn.filter(|it| it.0 == shard).map(|it| it.1))
+    }
+
+    fn needs_rereading(&self) -> bool {
+        self.durable.needs_rereading
+    }
+
+    fn set_needs_rereading(&mut self, is_needed: bool) {
+        self.durable.needs_rereading = is_needed;
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {

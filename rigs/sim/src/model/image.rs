@@ -132,6 +132,7 @@ impl ShardImage {
 pub struct Image {
     shards: FxHashMap<ShardId, ShardImage>,
     empty: ShardImage,
+    pub needs_rereading: bool,
 }
 
 impl Image {
