@@ -1,0 +1,31 @@
+# Merging two damaged disks
+
+Both mirrors lost both copies of different journal pages. Each store salvaged the rest, and the runbook let one lead. Its resync then
+made the other equal, which cost 165 blocks that the other had. The [store's journal](store-format-2.md) had left this open because a merge cannot show that it saved
+everything. That is a reason to ask an operator, and none to throw good blocks away.
+
+| option | why not |
+|---|---|
+| Let the resync take the partner's newer blocks as it meets them | The heir has served the older ones by then, so a block would go back and then forth. |
+| Copy the bytes before leading | Needs its own window, retries, checks for room and answer to a read that fails once. Repair has all of those. |
+| Merge whenever a partner is there | Writes that `--accept-data-loss` gave up would return if their disk did, and a partner that restarted just then would be overwritten. |
+| **List the partner, and make a hole at each newer version** | Chosen. A read of a hole waits for its repair, and a resync skips equal versions. |
+
+The order says whether to merge, so the map remembers it, and the heir waits for a partner that dies halfway. Repeating
+`accept-loss --force` ends that wait. The price of holes is that the partner is still needed for a while after the shard serves.
+
+A second loss must not bring back what a first gave up. The first idea was to take nothing older than the last accepted loss, but
+that drops every good old block of a partner that has not been in sync since. So the entry keeps the range from the heir's position to
+its term's start, until the two are in sync again.
+
+Left open:
+
+- An heir that went on alone from an incomplete disk also gave up versions below its position. A later merge may bring those back.
+- A partner that was out of sync may hold a write that was never acknowledged. Nothing tells it from one that the heir lost, so it is taken.
+- A newcomer's or a former holder's newer blocks are not merged.
+
+## A store with no heads
+
+Zeroing the first 3 MiB takes all 16 heads. Putting the second copies 16 MiB in would make every store that large from its first
+commit, and the migration would need those slots in small files on full disks. It would only move the limit, too. So the
+heads stayed, and the message now gives the steps that lose nothing.
