@@ -40,8 +40,7 @@ Which shards a lost page touched is unknown, and nearly every page touches all. 
 A salvage cannot be undone, so a passing fault must not cause one. A slot that gives errors is tried 16 times, and a start that cannot read
 a good head 16 times in 32 refuses to judge. With 3 tries and one read in two failing, one page in 64 would have been given up.
 
-Left open: after `accept-loss` the partner is made equal, though its own lost pages may have named other blocks. Merging the two would
-often save everything, but nothing can show that it did.
+At first `accept-loss` made the partner equal, though its own lost pages may have named other blocks. The two are now [merged](merging-disks.md).
 
 ## Migration
 
