@@ -15,7 +15,8 @@ A test that copies the directory between two writes and puts it back hits it thr
 | a durable record on a third server | its sync | a second kind of stored state, for a case of three faults |
 | **a partner's memory, else the floor** | one round trip, on a link that exists | a cluster of two servers pays the Raft commit |
 
-The first three were not built.
+The first three were not built. The first is what a cluster of two servers gets, and it makes a lone write eight times as slow
+([figures](cost-of-safety.md)). With a third server the difference is within the noise.
 
 ## What it took
 
