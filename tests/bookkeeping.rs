@@ -129,6 +129,7 @@ fn when_both_mirrors_lost_a_page_nothing_is_served_until_that_is_accepted() {
     cluster.terminate(server(1)).unwrap();
     cluster.onecopy("declare-lost 1 --yes").ok();
     eventually("it still refuses", || state(&cluster) == "behind");
+    cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
     cluster.onecopy("accept-loss 0 --force --yes").ok();
     cluster.restart(server(1)).unwrap();
     assert_each_serves_alone(&mut cluster, || {
