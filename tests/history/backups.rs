@@ -105,6 +105,21 @@ fn a_copys_directory_is_refused_whichever_of_its_files_are_deleted() {
 }
 
 #[test]
+fn a_copys_store_is_refused_without_the_directorys_identity() {
+    let (mut cluster, staging, _dir) = with_a_copys_directory();
+    swap_disk(&mut cluster, server(0));
+    let dir = cluster.data_dir(server(0)).to_owned();
+    fs::rename(dir.join("blocks"), dir.join("own")).unwrap();
+    copy(&staging.data_dir(server(0)).join("blocks"), &dir.join("blocks"));
+    fs::remove_file(dir.join("identity.toml")).unwrap();
+    cluster.start_all().unwrap();
+    expect_exit(&mut cluster, server(0), "another copy of this directory");
+    fs::rename(dir.join("own"), dir.join("blocks")).unwrap();
+    supervise(&mut cluster);
+    expect(&cluster, "v", 2);
+}
+
+#[test]
 fn a_restore_takes_no_copys_directory_before_or_after_the_plan() {
     let (mut cluster, _staging, _dir) = with_a_copys_directory();
     let live = cluster.data_dir(COORDINATORS[0]).to_owned();

@@ -16,7 +16,7 @@ use onecopy_wire::{VolumeId, crc32c};
 pub const NAME: &str = "map.seen";
 /// Where the slot for every mark begins, and the one for durable marks.
 const SLOTS: [usize; 2] = [0, 4096];
-const SLOT: usize = 44;
+const SLOT: usize = 52;
 const SIZE: usize = SLOTS[1] + SLOT;
 
 /// What a directory holds.
@@ -36,14 +36,25 @@ pub fn read(dir: &Path) -> io::Result<Found> {
     }
 }
 
+/// The label that the store had when the mark was written, for when `identity.toml` is lost.
+pub fn start_in(dir: &Path) -> Option<i64> {
+    let (_, start) = slots(&fs::read(dir.join(NAME)).ok()?).next()?;
+    Some(start).filter(|&start| start != 0)
+}
+
+fn start_of(dir: &DataDir) -> i64 {
+    dir.identity().starts.pop().unwrap_or_default()
+}
+
 /// Durably marks `mark`, whatever was marked before.
 pub fn replace(dir: &DataDir, mark: Mark) -> Result<(), DataDirError> {
-    dir.replace(NAME, &whole(mark))
+    dir.replace(NAME, &whole(mark, start_of(dir)))
 }
 
 pub struct Bookmark {
     file: File,
     pub mark: Mark,
+    start: i64,
 }
 
 impl Bookmark {
@@ -58,7 +69,7 @@ impl Bookmark {
         dir.hold(NAME)?;
         let file = File::options().write(true).open(&path);
         dir.check()?;
-        let opened = file.map(|file| Self { file, mark });
+        let opened = file.map(|file| Self { file, mark, start: start_of(dir) });
         let written = opened.and_then(|mut it| it.advance(mark, true).map(|()| it));
         written.map_err(|cause| DataDirError::File { path, cause })
     }
@@ -67,40 +78,42 @@ impl Bookmark {
     pub fn advance(&mut self, mark: Mark, durably: bool) -> io::Result<()> {
         self.mark = self.mark.max(mark);
         let [any, durable] = SLOTS.map(|offset| offset as u64);
-        self.file.write_all_at(&encode(self.mark), any)?;
+        self.file.write_all_at(&encode(self.mark, self.start), any)?;
         if durably {
             self.file.sync_data()?;
-            self.file.write_all_at(&encode(self.mark), durable)?;
+            self.file.write_all_at(&encode(self.mark, self.start), durable)?;
             self.file.sync_data()?;
         }
         Ok(())
     }
 }
 
-fn whole(mark: Mark) -> Vec<u8> {
-    let mut bytes = encode(mark);
+fn whole(mark: Mark, start: i64) -> Vec<u8> {
+    let mut bytes = encode(mark, start);
     bytes.resize(SLOTS[1], 0);
-    [bytes, encode(mark)].concat()
+    [bytes, encode(mark, start)].concat()
 }
 
 fn parse(bytes: &[u8]) -> Option<Mark> {
-    slots(bytes).max().or_else(|| {
+    slots(bytes).map(|(mark, _)| mark).max().or_else(|| {
         // The whole file of release 0.2.0.
         let [position, author] = numbers(bytes)?;
         Some(Mark { position, author, ..Mark::start_of(HistoryId::UNNAMED) })
     })
 }
 
-fn slots(bytes: &[u8]) -> impl Iterator<Item = Mark> {
+fn slots(bytes: &[u8]) -> impl Iterator<Item = (Mark, i64)> {
     SLOTS.into_iter().filter_map(|at| {
-        let [position, author, history, id, last_volume] = numbers(bytes.get(at..at + SLOT)?)?;
+        let [position, author, history, id, last_volume, start] =
+            numbers(bytes.get(at..at + SLOT)?)?;
         let epoch = Epoch { id, last_volume: VolumeId(last_volume.try_into().ok()?) };
-        Some(Mark { position, author, history: HistoryId(history), epoch })
+        Some((Mark { position, author, history: HistoryId(history), epoch }, start.cast_signed()))
     })
 }
 
-fn encode(Mark { position, author, history, epoch }: Mark) -> Vec<u8> {
-    let numbers = [position, author, history.0, epoch.id, epoch.last_volume.0.into()];
+fn encode(Mark { position, author, history, epoch }: Mark, start: i64) -> Vec<u8> {
+    let numbers =
+        [position, author, history.0, epoch.id, epoch.last_volume.0.into(), start.cast_unsigned()];
     let mut bytes = numbers.map(u64::to_le_bytes).concat();
     bytes.extend(crc32c(&bytes).to_le_bytes());
     bytes
@@ -128,8 +141,8 @@ mod tests {
 
     #[test]
     fn a_tear_in_either_slot_leaves_the_other() {
-        let mut bytes = whole(OLD);
-        bytes[..SLOT].copy_from_slice(&encode(NEW));
+        let mut bytes = whole(OLD, 1);
+        bytes[..SLOT].copy_from_slice(&encode(NEW, 1));
         assert_eq!(parse(&bytes), Some(NEW));
         for at in 0..SLOT {
             let flipped = |offsets: &[usize]| {

@@ -8,7 +8,7 @@ use onecopy_os::random;
 use onecopy_store::{Label, Store};
 use onecopy_wire::{ClusterId, ServerId, checksum};
 
-use crate::ServerError;
+use crate::{ServerError, bookmark};
 
 /// A store that is restored without the rest of its directory may be this many starts old.
 const STARTS_KEPT: usize = 32;
@@ -20,7 +20,8 @@ pub fn renew(dir: &DataDir, cluster: ClusterId, id: ServerId) -> Result<Label, S
     if found.is_some_and(|label| label != Label::default() && label.owner != owner) {
         return Err(ServerError::ForeignStore(dir.path().into()));
     }
-    let (found, known) = (found.map(|label| label.start.cast_signed()), dir.identity().starts);
+    let (found, mut known) = (found.map(|label| label.start.cast_signed()), dir.identity().starts);
+    known.extend(bookmark::start_in(dir.path()).filter(|_| known.is_empty()));
     if found.is_some_and(|start| !known.is_empty() && !known.contains(&start)) {
         return Err(ServerError::StoreOfCopy(dir.path().into()));
     }
