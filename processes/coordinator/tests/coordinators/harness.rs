@@ -14,7 +14,9 @@ use onecopy_launch::{Process, spawn_tied};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid,
+};
 use tempfile::TempDir;
 
 /// Far more than anything takes, even on a loaded machine.
@@ -121,8 +123,11 @@ impl Cluster {
         Pid::from_child(&self.children[id as usize].as_ref().unwrap().0)
     }
 
+    /// Returns once every thread has stopped. They run on until one of them takes the signal.
     pub fn freeze(&self, id: u32) {
         kill_process(self.pid(id), Signal::STOP).unwrap();
+        let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(self.pid(id)), until).unwrap();
     }
 
     pub fn thaw(&self, id: u32) {
