@@ -150,8 +150,8 @@ impl Control {
 
     /// Hands the map to the next set of coordinators, which must all be running.
     pub fn change_coordinators(&self, next: VoterSet) -> Result<(), ControlError> {
-        match self.racers.race(Call::Reseat(next), self.deadline())? {
-            Answer::Reseated(result) => result.map_err(ControlError::Rejected),
+        match self.racers.race(Call::ChangeVoters(next), self.deadline())? {
+            Answer::VotersChanged(result) => result.map_err(ControlError::Rejected),
             _ => Err(wrong_answer()),
         }
     }

@@ -80,7 +80,7 @@ pub enum Call {
     Volumes,
     Basis(Action),
     Execute(Order),
-    Reseat(VoterSet),
+    ChangeVoters(VoterSet),
     LastHeard(ServerId),
 }
 
@@ -109,7 +109,7 @@ pub enum Answer {
     /// What became of the order.
     Executed(Result<Outcome, Refusal>),
     /// The new set of coordinators is at work, or why nothing was changed.
-    Reseated(Result<(), String>),
+    VotersChanged(Result<(), String>),
     /// How long ago this coordinator last heard from the server, if ever.
     LastHeard(Option<Duration>),
 }

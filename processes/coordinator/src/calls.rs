@@ -13,7 +13,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
     match &call {
         Call::Execute(order) => rights::check_action(&framed.peer().holder, &order.action)?,
-        Call::Reseat(_) => rights::check_admin(&framed.peer().holder)?,
+        Call::ChangeVoters(_) => rights::check_admin(&framed.peer().holder)?,
         _ => {}
     }
     framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
@@ -38,7 +38,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Basis(action) => {
             read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
         }
-        Call::Reseat(next) => succession::change(node, next).await,
+        Call::ChangeVoters(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {

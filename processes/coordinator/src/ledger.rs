@@ -40,7 +40,7 @@ pub enum Command {
     /// Changes nothing, but takes a majority.
     Barrier,
     /// Ends this generation of coordinators, and names the next.
-    Reseat(VoterSet),
+    ChangeVoters(VoterSet),
     /// Begins an epoch, named after its author.
     BeginEpoch,
     /// The result of an earlier release's command: the parts that changed, and all lost members.
@@ -168,7 +168,7 @@ impl Ledger {
         self.note_author(author);
         match command {
             Command::Barrier => {}
-            Command::Reseat(voter_set) => {
+            Command::ChangeVoters(voter_set) => {
                 self.voters = voter_set.ids();
                 self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
                 self.voter_set = voter_set;

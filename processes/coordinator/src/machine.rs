@@ -78,7 +78,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(command) => Some(command),
                 _ => None,
             };
-            if let Some(Stamped { command: Command::Reseat(_), .. }) = command {
+            if let Some(Stamped { command: Command::ChangeVoters(_), .. }) = command {
                 let (mut next, leader) = (self.ledger.borrow().clone(), entry.log_id.leader_id);
                 next.apply(entry.log_id, command.clone());
                 let vote = Vote::new(leader.term, leader.node_id);

@@ -131,7 +131,7 @@ impl Plan {
 fn replay(Image { snapshot: mut ledger, mut entries, .. }: Image) -> Ledger {
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
         let EntryPayload::Normal(stamped) = entry.payload else { continue };
-        let ends_set = matches!(stamped.command, Command::Reseat(_));
+        let ends_set = matches!(stamped.command, Command::ChangeVoters(_));
         ledger.apply(entry.log_id, Some(stamped));
         if ends_set {
             break;

@@ -27,16 +27,17 @@ pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
     node.confirm().await?;
     if next == node.voter_set {
         // Until they all vote, one failure could stop the map.
-        let all_vote = standings(node, &next).await?.iter().all(|it| it.votes_in(next.generation));
-        let done = all_vote.then_some(Answer::Reseated(Ok(())));
+        let all_vote =
+            progress_of(node, &next).await?.iter().all(|it| it.votes_in(next.generation));
+        let done = all_vote.then_some(Answer::VotersChanged(Ok(())));
         return done.ok_or_else(|| "not all of the new coordinators vote yet".into());
     }
     let allowed = check(&node.machine.ledger.borrow(), &next);
     // A generation needs all its members to start, and the map would wait for a missing one.
-    if let Err(refusal) = allowed.and(standings(node, &next).await) {
-        return Ok(Answer::Reseated(Err(refusal)));
+    if let Err(refusal) = allowed.and(progress_of(node, &next).await) {
+        return Ok(Answer::VotersChanged(Err(refusal)));
     }
-    node.commit(Command::Reseat(next)).await?;
+    node.commit(Command::ChangeVoters(next)).await?;
     Err("it is handing over to the new coordinators".into())
 }
 
@@ -55,7 +56,7 @@ fn check(ledger: &Ledger, next: &VoterSet) -> Result<(), String> {
     }
 }
 
-async fn standings(node: &Node, next: &VoterSet) -> Result<Vec<Progress>, String> {
+async fn progress_of(node: &Node, next: &VoterSet) -> Result<Vec<Progress>, String> {
     let others = next.members.iter().filter(|it| it.id != node.id);
     let asked = others.map(|member| async move {
         let mut peer = node.peer(node.file.coordinator(member.id).unwrap_or(member));

@@ -57,7 +57,9 @@ fn replay(state: &mut old::MapState, command: old::Command, unix_seconds: u64) -
             return Command::Form(HistoryId::UNNAMED, convert::map(&state.map));
         }
         old::Command::Form(_) | old::Command::Barrier => return Command::Barrier,
-        old::Command::Reseat(voter_set) => return Command::Reseat(convert::voter_set(&voter_set)),
+        old::Command::Reseat(voter_set) => {
+            return Command::ChangeVoters(convert::voter_set(&voter_set));
+        }
         old::Command::Propose(proposals) => state.propose(&proposals, unix_seconds),
         old::Command::Execute(order) => state.execute(&order, unix_seconds),
     }

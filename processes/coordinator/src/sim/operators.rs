@@ -83,9 +83,9 @@ pub async fn change_coordinators() -> bool {
     sleep(with(|world| world.any_span(Duration::from_secs(1)))).await;
     loop {
         with(|world| world.tender.notify_waiters());
-        let answer = timeout(COMMAND, call(Call::Reseat(next.clone()))).await;
+        let answer = timeout(COMMAND, call(Call::ChangeVoters(next.clone()))).await;
         with(|world| world.note(format!("the change to {:?} got {answer:?}", next.ids())));
-        if let Ok((Answer::Reseated(Ok(())), _)) = answer {
+        if let Ok((Answer::VotersChanged(Ok(())), _)) = answer {
             with(|world| world.retire_all_but(&next.ids())).into_iter().for_each(machine::crash);
             return true;
         }

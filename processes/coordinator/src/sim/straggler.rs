@@ -31,7 +31,7 @@ pub async fn scenario() {
     // The others get the set's last entry. It hears no answer, and appends one more.
     let id = straggler.id;
     with(|world| world.cuts.extend(next.iter().map(|&other| (other, id))));
-    let last = Command::Reseat(VoterSet { generation: 1, members: file.coordinators });
+    let last = Command::ChangeVoters(VoterSet { generation: 1, members: file.coordinators });
     for command in [last, Command::Barrier] {
         let node = straggler.clone();
         scheduler::spawn(Owner::Generation(id), async move { node.commit(command).await });
