@@ -6,7 +6,7 @@ use onecopy_wire::peer::Supply;
 use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;
-use crate::repair::{Bytes, Ended, Shortfall, Wanted};
+use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;
 use onecopy_protocol::guard::Guard;
@@ -98,7 +98,7 @@ impl Shard {
             (_, content) => {
                 let unconfirmed = content.flatten().map(|content| content.checksum);
                 if !self.repairs.take_over(cx, &self.entry, load, unconfirmed) {
-                    self.finish_load(cx, load, Err(Shortfall::NoAnswer));
+                    self.finish_load(cx, load, Err(LoadFailure::NoAnswer));
                 }
             }
         }

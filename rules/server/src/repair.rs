@@ -35,7 +35,7 @@ pub(crate) type Wanted = (BlockAddr, Version);
 
 /// Why a load ended without bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Shortfall {
+pub(crate) enum LoadFailure {
     /// Nobody who is in reach or in sync can read it.
     NoCopy,
     /// Somebody has yet to say.
@@ -43,7 +43,7 @@ pub(crate) enum Shortfall {
 }
 
 /// A load's bytes, or none for zeros.
-pub(crate) type Bytes<'a> = Result<Option<Content<'a>>, Shortfall>;
+pub(crate) type Bytes<'a> = Result<Option<Content<'a>>, LoadFailure>;
 
 /// Loads that had failed, and how the search for their block ended.
 pub(crate) type Ended<'a> = (SmallVec<[Load; 1]>, Bytes<'a>);
@@ -142,7 +142,7 @@ impl Repairs {
         let (addr, version) = wanted;
         if self.is_contradicted(cx, entry, wanted, supply) {
             if !is_current {
-                return Some((self.searches.remove(&wanted)?.loads, Err(Shortfall::NoAnswer)));
+                return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
             }
             cx.dispute(entry.shard, addr);
         }
@@ -158,7 +158,7 @@ impl Repairs {
             }
             // A disk that reads nothing may come back with the only right copy.
             if !search.is_rotten && !cx.host.device.failed_reads.reads_others() {
-                return Some((self.searches.remove(&wanted)?.loads, Err(Shortfall::NoAnswer)));
+                return Some((self.searches.remove(&wanted)?.loads, Err(LoadFailure::NoAnswer)));
             }
         }
         let bytes = match supply {
@@ -210,12 +210,12 @@ impl Repairs {
         };
         let bytes = match loaded.content() {
             // The read was of a later version.
-            _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(Shortfall::NoAnswer),
+            _ if cx.disk.version(entry.shard, wanted.0) != wanted.1 => Err(LoadFailure::NoAnswer),
             Some(Some(own)) if is_contradicted(own) => {
                 if is_current && !condition.is_disputed() {
                     cx.dispute(entry.shard, wanted.0);
                 }
-                Err(Shortfall::NoAnswer)
+                Err(LoadFailure::NoAnswer)
             }
             Some(content) => Ok(content),
             None if search.rounds < ROUNDS => {
@@ -295,7 +295,7 @@ impl Search {
         entry: &ShardEntry,
         addr: BlockAddr,
         is_current: bool,
-    ) -> Shortfall {
+    ) -> LoadFailure {
         let host = &*cx.host;
         let silent = || entry.sources_of(host.me.server).filter(|id| !self.refused.contains(id));
         let is_lost = silent().all(|id| host.has_stayed_away(id, cx.now));
@@ -310,6 +310,6 @@ impl Search {
             }
             cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
         }
-        if may_answer { Shortfall::NoAnswer } else { Shortfall::NoCopy }
+        if may_answer { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
     }
 }

@@ -11,7 +11,7 @@ use crate::device::{Load, Purpose, ZEROS};
 use crate::host::Cx;
 use crate::nodes::Caller;
 use crate::ram::Resident;
-use crate::repair::{Bytes, Shortfall};
+use crate::repair::{Bytes, LoadFailure};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 
@@ -159,7 +159,7 @@ impl Primary {
         self.transits.update(addr, |transit| transit.loading.take_if(|it| *it == version));
         let content = match bytes {
             Ok(content) => content,
-            Err(shortfall) => return self.fail_readers(cx, addr, version, shortfall),
+            Err(failure) => return self.fail_readers(cx, addr, version, failure),
         };
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
         let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
@@ -171,8 +171,14 @@ impl Primary {
         cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
     }
 
-    fn fail_readers(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, why: Shortfall) {
-        let is_final = why == Shortfall::NoCopy && self.is_current(cx, addr, version);
+    fn fail_readers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        addr: BlockAddr,
+        version: Version,
+        why: LoadFailure,
+    ) {
+        let is_final = why == LoadFailure::NoCopy && self.is_current(cx, addr, version);
         for reader in self.transits.take_readers(addr, version) {
             match is_final {
                 true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),
