@@ -1,6 +1,8 @@
 //! Fetches the bytes that disks still keep of a lost block, and that no read may return.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
@@ -11,6 +13,10 @@ use serde::Serialize;
 
 use crate::census::{Census, dial};
 use crate::status::PATIENCE;
+
+/// Longer than the fence that follows a restart.
+const LEADER_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_GAP: Duration = Duration::from_millis(50);
 
 /// How a copy stands to the version that is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -68,9 +74,8 @@ impl Keepers {
     /// `None` if the block's primary does not tell its version.
     pub fn fetch(&mut self, addr: BlockAddr) -> Option<Kept> {
         let entry = *self.map.locate(addr);
-        let versions = self.ask(entry.primary?.server, &Query::Versions(vec![addr]))?;
-        let Answer::Versions(versions) = versions else { return None };
-        let mut kept = Kept { version: (*versions.first()?)?, copies: vec![], silent: vec![] };
+        let mut kept =
+            Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
         for server in self.keepers_of(&entry) {
             match self.ask(server, &Query::Kept(entry.shard, addr)) {
                 Some(Answer::Kept(None)) => {}
@@ -89,6 +94,21 @@ impl Keepers {
     pub fn absent(&self) -> BTreeSet<ServerId> {
         let keepers = self.map.shards.iter().flat_map(|entry| self.keepers_of(entry));
         keepers.filter(|server| !self.links.contains_key(server)).collect()
+    }
+
+    /// Asks whoever leads the shard by now, and waits out a hand-over or a fence.
+    fn version(&mut self, entry: &ShardEntry, addr: BlockAddr) -> Option<Version> {
+        let (started, query) = (Instant::now(), Query::Versions(vec![addr]));
+        loop {
+            let version = self.keepers_of(entry).into_iter().find_map(|server| {
+                let Answer::Versions(versions) = self.ask(server, &query)? else { return None };
+                *versions.first()?
+            });
+            if version.is_some() || started.elapsed() > LEADER_PATIENCE {
+                return version;
+            }
+            thread::sleep(RETRY_GAP);
+        }
     }
 
     fn keepers_of(&self, entry: &ShardEntry) -> BTreeSet<ServerId> {
