@@ -52,4 +52,5 @@ Several words had more than one meaning, and some were private metaphors.
 | | a node's hidden frames | `Reclaimer`. A sweep now only frees a server's void entries. |
 | `Grant` | the wire | `LeasedGrant` |
 
-Later commits renamed `Stretch` in the store's replay to `Segment`, `Tenure` to `ServerLock`, `Reseat` to `ChangeVoters`, and `Shortfall` to `LoadFailure`.
+Later commits renamed `Stretch` in the store's replay to `Segment`, `Tenure` to `ServerLock`, `Ruling` to `Decision`,
+`Reseat` to `ChangeVoters`, and `Shortfall` to `LoadFailure`.
