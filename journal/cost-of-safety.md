@@ -26,3 +26,22 @@ Two costs stand out of the noise. A lone server of two waits for the coordinator
 founding waits half a second, in case a running process knows of an earlier one. We claim no gain from the rows that look
 faster: nothing was done to speed them up, and we did not find their cause.
 
+## At the peak
+
+12 + 36 at 500,000 reads a second, on two slow hosts (Zen 3) where every node's core is full. There a little more work for each read
+becomes a much longer queue. No run had a wrong answer or an error.
+
+| | 0.2.0 | after |
+|---|--:|--:|
+| e39dead, three runs: mean miss | 506 (366 to 510) | 533 (465 to 693) |
+| RAM hit, p99 | 1,666 (1,355 to 1,732) | 2,073 (1,577 to 3,746) |
+| 040e03c, four runs on a host that neither could keep up on: mean miss | 2,854 (2,372 to 3,280) | 3,690 (3,231 to 4,314) |
+| reads a second there | 469k (463 to 474) | 466k (461 to 470) |
+
+So the mean miss is 5% and 29% longer, and the rate within 1%. The ranges overlap, but the medians lie above 0.2.0's range both times.
+
+## Power cuts on separate machines
+
+e6a5e49 ran `write-heavy` for 100 s on three servers' machines and a client's. One machine lost power twice, all three together three
+times, and one was frozen for 5 s. 448,571 misses and 220,860 writes gave no wrong answer and no error, the cluster came back each time with no
+operator, and the audit was clean.
