@@ -96,6 +96,21 @@ The first try waited for another block to be read. Seed 1,000,000,004 had bad se
 The old answer, to count a success when there is nothing to try, declared a dead disk well, and made `disk-failing` come and go.
 A read of the store's heads tells the two apart.
 
+## Undoing the only readable version
+
+Seed 49,578: the mirror's disk silently lost a write. The next write of that block reached only the primary, replaced the one good copy,
+and had not committed when the primary lost its power. The mirror took over, and its resync undid that write with a hole.
+
+| option | verdict |
+|---|---|
+| Always take the newcomer's later version | The old one may have been read after the takeover and rotted since. The simulator then reports `NotLate`. |
+| Take it at its own version, as a merge does | The hole hides the primary's bytes before the others are known to be readable. No position moves, so a disk set back past it would go unnoticed. |
+| Leave it to `recover` | Safe, and still what happens in doubt. |
+| Fetch it and order it as a new write, if nobody was told of the block in this term | Built. To callers the mirror might as well have had the write. It is safe after a passing error too. |
+
+What was told is kept in memory, and noted on loads and writes, never on a RAM hit. The new write's id marks the old receipt as forgotten,
+so both disks learn that in the same record, with no change of format.
+
 ## Wrong guesses
 
 - That any failure could count towards "this disk fails its reads". One lost block that is asked for again and again would then
@@ -115,6 +130,7 @@ A read of the store's heads tells the two apart.
 
 - A write that only the primary has, and that rots after its commit was sealed, is not undone. Nothing on the disk shows that it was never
   acknowledged. That would take each shard's committed position in the journal.
+- Adoption ends with a restart, a second change of primary, a reclaim of the block or 14,000 blocks served. The simulator does not excuse the loss that follows.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
 - A hole does not record the version of the bytes under it, so `recover` calls them older even if they are of a write that the shard dropped.

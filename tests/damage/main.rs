@@ -1,7 +1,10 @@
 //! Damaged disks under real servers: no move, resync or restart costs a block's good copy.
 
+mod adoption;
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/detour.rs"]
+mod detour;
 #[cfg(debug_assertions)]
 mod failing_reads;
 mod moves;

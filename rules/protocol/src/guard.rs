@@ -194,6 +194,12 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: it takes no write that an earlier loss gave up.
     GivenUpStaysLost,
+    /// 54: a resync commits the last primary's later write of a block that nobody can read.
+    LastWriteAdopted,
+    /// 54: it does not once a caller may have learnt the block's version in this term.
+    AdoptsOnlyUnanswered,
+    /// 54: a block's requests wait until its adopted write has committed.
+    AdoptionHoldsRequests,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -39,6 +39,9 @@ impl Shards {
 
 impl Shard {
     pub fn on_supply(&mut self, cx: &mut Cx<'_>, from: ServerId, wanted: Wanted, it: Supply<'_>) {
+        if let Some(primary) = self.primary_mut() {
+            primary.on_supply(cx, wanted, it);
+        }
         let is_current = self.is_current(cx, wanted);
         let ended = self.repairs.on_supply(cx, &self.entry, (from, it), wanted, is_current);
         self.end_search(cx, ended);

@@ -112,7 +112,12 @@ impl Primary {
                 _ => {}
             }
         }
-        cx.reply(caller, grant, Reply::Written(version));
+        if write.id.is_adopted() {
+            self.adoptions.note_commit(addr);
+            cx.resume(self.shard);
+        } else {
+            cx.reply(caller, grant, Reply::Written(version));
+        }
         for loser in write.conflicts {
             cx.reply(loser, None, Reply::Conflict(version));
         }

@@ -1,0 +1,76 @@
+//! A write that only the failed primary has, over a version that has rotted on its mirror.
+
+use std::time::Duration;
+
+use onecopy_client::{Client, Options};
+use onecopy_cluster::Control;
+use onecopy_launch::Role;
+use onecopy_wire::BlockAddr;
+
+use crate::common::{TestCluster, eventually, pattern, server};
+use crate::detour::Detour;
+use crate::{filled, rot};
+
+/// Leaves round 1 of block 7 on the dead primary alone. Returns that server, and its successor.
+fn after_a_takeover() -> (TestCluster, [u32; 2]) {
+    let mut cluster = filled(2);
+    let detour = Detour::new(&cluster);
+    for id in [0, 1] {
+        let mut file = onecopy_client::ClusterFile::load(&detour.file).unwrap();
+        file.servers[id as usize] = cluster.file().servers[id as usize].clone();
+        let path = cluster.dir().join(format!("detour-{id}.toml"));
+        file.save(&path).unwrap();
+        cluster.terminate(server(id)).unwrap();
+        cluster.set_cluster_file(server(id), path);
+        cluster.restart(server(id)).unwrap();
+        cluster.settle();
+    }
+    let control = Control::new(cluster.file());
+    let map = control.map().unwrap();
+    let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 7);
+    let [primary, mirror] = map.locate(addr).home.map(|id| id.0);
+    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+    let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    writer.scan(7).unwrap();
+
+    // With no coordinators, the primary cannot go on alone.
+    let mut coordinators = cluster.processes();
+    coordinators.retain(|it| !matches!(it, Role::Server(_)));
+    coordinators.iter().for_each(|&role| cluster.kill(role));
+    detour.hold();
+    writer.write(7, &pattern(7, 1)).unwrap_err();
+    drop(writer);
+    cluster.kill(server(primary));
+    coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
+    eventually("the mirror leads", || {
+        control.map().is_ok_and(|map| map.locate(addr).primary.unwrap().server.0 == mirror)
+    });
+    detour.release();
+    (cluster, [primary, mirror])
+}
+
+#[test]
+fn the_old_primarys_write_replaces_a_version_that_has_rotted() {
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
+    assert_eq!(rot(&cluster, mirror, [7]), 1);
+    cluster.restart(server(primary)).unwrap();
+    cluster.settle();
+    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+    cluster.kill(server(primary));
+    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+}
+
+#[test]
+fn once_the_older_version_has_been_read_only_recover_brings_the_write_back() {
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
+    assert!(cluster.client(0).volume("db").unwrap().scan(7).unwrap()[..] == pattern(7, 0));
+    assert_eq!(rot(&cluster, mirror, [7]), 1);
+    cluster.restart(server(primary)).unwrap();
+    eventually("it is lost", || {
+        let status = onecopy_inspect::status(cluster.file());
+        status.shards.unprotected.is_empty() && status.damage.lost_blocks == 1
+    });
+    cluster.onecopy("read db 7").fails("onecopy recover");
+    cluster.onecopy(&format!("recover db 7 --restore-from {primary} --yes")).ok();
+    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+}
