@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
+use onecopy_cluster::{ClusterFile, ControlError, DataDir, Interest, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, socket};
 use onecopy_os::{LeaseClock, clock, random};
@@ -34,6 +34,8 @@ const STOP_CHECK: Duration = Duration::from_millis(100);
 /// Such a server says what it waits for after a second, and then once in this many checks.
 const CHECKS_PER_WARNING: u64 = 100;
 const FIRST_WARNING: u64 = 10;
+/// Several of the looks that [`Directories`] takes at the store.
+const HEAD_GRACE: Duration = DataDir::CHECK_GAP.saturating_mul(4);
 /// How many reads the disk behind a flash cache serves at once.
 const DISK_QUEUE: usize = 32;
 /// With this many updates unread, the map link waits.
@@ -126,6 +128,7 @@ pub fn tier_options(
             read_latency: file.flash_latency,
             poll: file.poll,
             scrub_period: file.scrub_period,
+            head_grace: HEAD_GRACE,
             ..StoreOptions::default()
         },
         disk: StoreOptions {
@@ -134,6 +137,7 @@ pub fn tier_options(
             queue_depth: DISK_QUEUE,
             poll: Duration::ZERO,
             scrub_period: file.scrub_period,
+            head_grace: HEAD_GRACE,
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     })

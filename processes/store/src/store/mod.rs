@@ -42,14 +42,17 @@ pub struct StoreOptions {
     pub poll: Duration,
     /// Every head and journal page is read at least this often. Zero is never.
     pub scrub_period: Duration,
+    /// How long the scrub leaves a damaged head as it is. An old head may be the only sign that a
+    /// backup was copied over the file, and mending erases it, so a [`crate::Watch`] must look first.
+    pub head_grace: Duration,
     /// Replaces the label that it has.
     pub label: Option<Label>,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
-        Self { read_latency, queue_depth: 128, poll, scrub_period, label: None }
+        let [read_latency, poll, scrub_period, head_grace] = [Duration::ZERO; 4];
+        Self { read_latency, queue_depth: 128, poll, scrub_period, head_grace, label: None }
     }
 }
 
@@ -123,7 +126,7 @@ impl Store {
             catalog,
             journal,
             compaction: Compaction::default(),
-            scrub: Scrub::new(options.scrub_period, mended),
+            scrub: Scrub::new(options.scrub_period, options.head_grace, mended),
             space,
             reads: Reads::new(options.read_latency, options.queue_depth),
             workers: Workers::start(device, options.poll)?,
