@@ -5,6 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use onecopy_os::durable;
 use onecopy_wire::ClusterId;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
@@ -16,7 +17,6 @@ use crate::credential::{read_private, write_private};
 use crate::pass::CLAIMS_OID;
 use crate::register::Register;
 use crate::{CredentialError, Holder, Pass, tls};
-use onecopy_os::durable;
 
 const KEY_FILE: &str = "authority.key";
 

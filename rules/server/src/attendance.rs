@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::attachment::{Attend, Attended};
 use onecopy_wire::session::ToNode;
 
 use crate::Shards;
 use crate::host::Cx;
 use crate::nodes::Sender;
-use onecopy_protocol::guard::Guard;
 
 /// An attachment's node is taken for gone once it has hung up, or been silent for this long.
 /// That only decides who is refused. Taking over from a living node is as safe.

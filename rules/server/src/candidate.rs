@@ -3,6 +3,9 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{LEASE, REDIAL};
+use onecopy_protocol::versions;
 use onecopy_wire::Member;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::ReportedRole;
@@ -12,9 +15,6 @@ use crate::fence::Witnesses;
 use crate::host::Cx;
 use crate::merge::Merge;
 use crate::{Server, torn};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{LEASE, REDIAL};
-use onecopy_protocol::versions;
 
 /// How long a new shard waits for the server that should lead it.
 const FORMING_PATIENCE: Duration = Duration::from_secs(3);

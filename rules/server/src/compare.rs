@@ -1,5 +1,7 @@
 //! The mirror's side of the scrub: reads its own copy of a block, and compares the checksums.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::peer::{Comparison, Sample, ToPrimary};
 use onecopy_wire::{BlockAddr, Content, ShardId, Version};
 
@@ -7,8 +9,6 @@ use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Flaw};
 use crate::host::Cx;
 use crate::mirror::Mirror;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 
 impl Mirror {
     pub(crate) fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, sample: Sample) {

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{NodeId, Time};
 
 use crate::host::{Cx, Host};
 use crate::{ConnId, Server, ServerIo};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::LEASE;
 
 /// How long a node that was idle has to answer.
 const PATIENCE: Duration = Duration::from_millis(500);

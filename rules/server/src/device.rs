@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
+use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
 use onecopy_wire::peer::{DiskSpeed, Record, Sample};
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
@@ -12,9 +15,6 @@ use crate::disk::{ShardState, Ticket};
 use crate::failed_reads::FailedReads;
 use crate::host::Cx;
 use crate::rereading::Rereading;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
-use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
 
 /// Past this many loads, reads are pushed back.
 const MAX_LOADS: usize = 8192;

@@ -1,12 +1,12 @@
 //! Takes what database nodes say to the shard that it concerns.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
 use onecopy_wire::{NodeId, Time};
 
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
 use crate::{ConnId, Server, ServerIo, Shards};
-use onecopy_protocol::guard::Guard;
 
 impl Server {
     /// A node said hello, which is not [held](Self::holds_hello). If this returns false, refuse it.

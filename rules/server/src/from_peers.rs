@@ -1,13 +1,13 @@
 //! The links between partners: heartbeats, leases, and routing what concerns one shard.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{HEARTBEAT, REDIAL, SUSPECT};
 use onecopy_wire::peer::{Beat, DiskSpeed, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ServerId};
 
 use crate::host::Cx;
 use crate::partner::Partner;
 use crate::{Server, ServerIo, Shards};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{HEARTBEAT, REDIAL, SUSPECT};
 
 impl Server {
     /// Whether a partner's dial may replace its link. If not, refuse it: either that link's end

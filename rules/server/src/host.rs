@@ -2,6 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
+use onecopy_protocol::settings::ServerSettings;
+use onecopy_protocol::timing::Stalls;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Counters;
@@ -18,10 +22,6 @@ use crate::partner::Partner;
 use crate::presence::Presence;
 use crate::ram::Ram;
 use crate::{Arena, ServerNet};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
-use onecopy_protocol::settings::ServerSettings;
-use onecopy_protocol::timing::Stalls;
 
 pub(crate) struct Host {
     pub me: Member,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::copies::scan_slots;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, OwedBlock, PAGE, Query, Scope, ServerStatus,
@@ -12,7 +13,6 @@ use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use crate::primary::{Holdings, Primary};
 use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
-use onecopy_protocol::copies::scan_slots;
 
 /// A cursor into the directory below this is a slot of RAM. From here on it counts parts of the
 /// shards' holdings.

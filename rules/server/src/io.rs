@@ -1,12 +1,12 @@
 //! What the server machine needs from the process around it.
 
+use onecopy_protocol::copies::CopyEvent;
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{ServerId, Time};
 
 use crate::disk::Disk;
-use onecopy_protocol::copies::CopyEvent;
 
 /// A database node's connection. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,14 +8,14 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::{ServerId, Time};
 
 use crate::host::Cx;
 use crate::primary::listing_time;
 use crate::{Server, ServerIo};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::HEARTBEAT;
 
 /// Enough for a frozen node's lease to run out. Without coordinators no wait would be enough.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
@@ -11,7 +12,6 @@ use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::disk::{ShardState, Ticket};
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// How many blocks are forgotten in a tick.
 const STEP: usize = 1024;

@@ -46,6 +46,7 @@ use std::ops::DerefMut;
 
 pub use contests::Ruling;
 pub use io::{ConnId, ServerIo, ServerNet};
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{Member, NodeId, ShardId};
@@ -54,7 +55,6 @@ pub use primary::{Contention, Readership};
 use self::host::{Cx, Host};
 use self::shards::Shards;
 use crate::disk::{Loaded, Ticket};
-use onecopy_protocol::guard::Guard;
 
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;

@@ -1,5 +1,6 @@
 //! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::peer::Supply;
 
@@ -9,7 +10,6 @@ use crate::host::Cx;
 use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;
-use onecopy_protocol::guard::Guard;
 
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {

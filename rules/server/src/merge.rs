@@ -4,6 +4,8 @@
 //! Each such block becomes a hole at the partner's version. A repair then fetches the bytes, and a
 //! resync leaves the partner's alone. The map says when a merge is due, so a crash only repeats it.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::ShardEntry;
@@ -13,8 +15,6 @@ use onecopy_wire::{BlockAddr, ServerId, Version};
 use crate::cursor::Cursor;
 use crate::disk::{Cause, Stored, Ticket};
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 
 /// The heir's progress through its partner's blocks.
 #[derive(Default)]

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
@@ -13,7 +14,6 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REG
 use crate::disk::Ticket;
 use crate::fence::PreviousTerm;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// What the primary is told once a record is durable.
 enum Ack {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
@@ -11,7 +12,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ConnId;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// A node that holds frames speaks at least this often.
 const LATELY: Duration = Duration::from_millis(600);

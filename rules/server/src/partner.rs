@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_protocol::timing::{SUSPECT, Stalls};
 use onecopy_wire::peer::{Beat, DiskSpeed};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use crate::host::Host;
 use crate::pace::Pace;
-use onecopy_protocol::timing::{SUSPECT, Stalls};
 
 /// How much longer a server waits that is likely the one cut off.
 const DEFERENCE: Duration = Duration::from_millis(500);

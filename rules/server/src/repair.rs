@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Record, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
@@ -14,7 +15,6 @@ use smallvec::SmallVec;
 use crate::device::{Load, Purpose};
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// How often one search asks the others and reads its own disk again.
 const ROUNDS: u8 = 3;

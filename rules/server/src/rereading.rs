@@ -3,6 +3,8 @@
 //! Such damage seldom ends at the blocks that callers happened to read. Left to the scrub, the rest
 //! would have one copy for a week, while the disk counted as sound.
 
+use onecopy_protocol::guard::Guard;
+
 use crate::cursor::Cursor;
 use crate::device::{Load, Purpose};
 use crate::disk::Stored;
@@ -10,7 +12,6 @@ use crate::host::Cx;
 use crate::pace::Budget;
 use crate::shard::Shard;
 use crate::shards::Shards;
-use onecopy_protocol::guard::Guard;
 
 /// How many failed reads start a pass.
 const FAILURES: u32 = 8;

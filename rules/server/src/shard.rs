@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::peer::{MergeStep, ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
@@ -17,7 +18,6 @@ use crate::mirror::Mirror;
 use crate::nodes::Caller;
 use crate::primary::Primary;
 use crate::repair::Repairs;
-use onecopy_protocol::known_map::merge_entry;
 
 /// How soon a proposal that had no effect is made again.
 const PROPOSAL_GAP: Duration = Duration::from_millis(200);

@@ -1,5 +1,6 @@
 //! The shards that a server stores, and how that set follows the map.
 
+use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 use rustc_hash::FxHashMap;
@@ -8,7 +9,6 @@ use crate::host::Cx;
 use crate::leftovers::Leftovers;
 use crate::primary::Primary;
 use crate::shard::Shard;
-use onecopy_protocol::known_map::merge_entry;
 
 pub(crate) struct Shards {
     pub by_id: FxHashMap<ShardId, Shard>,

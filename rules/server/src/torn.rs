@@ -3,6 +3,7 @@
 //! The block becomes a hole at the version that the write replaced, which the mirror then supplies.
 //! That the mirror lacks a write does not alone prove it unacknowledged, as a disk may be set back.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
@@ -10,7 +11,6 @@ use onecopy_wire::peer::Record;
 use crate::disk::{Ticket, Torn};
 use crate::fence::Witnesses;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// The torn writes that nobody can have been told of. `mirrored` is the position of the complete
 /// disk of the other in-sync member.

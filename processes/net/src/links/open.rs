@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use onecopy_auth::{Channel, Credential, Holder};
+use onecopy_os::clock;
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::{Member, ServerId, Time};
 
@@ -11,7 +12,6 @@ use super::budget::Accounts;
 use super::link::{Link, Phase};
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
 use crate::{NetError, handshake, socket};
-use onecopy_os::clock;
 
 /// How often open links are checked.
 pub(super) const CHECK_GAP: Duration = Duration::from_millis(250);

@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use onecopy_os::clock;
 use onecopy_wire::Time;
 use serde::Serialize;
 
 use super::{LinkId, Links};
 use crate::NetError;
-use onecopy_os::clock;
 
 /// Messages wait for company no more once they come to this much.
 const HELD_BYTES: usize = 64 << 10;

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::receipts::WriteId;
@@ -23,8 +25,6 @@ use crate::disk::Ticket;
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
 use crate::repair::{LoadFailure, Wanted};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::versions;
 
 /// Once it has answered for this many blocks, the primary stops counting and adopts nothing.
 const MAX_ANSWERED: usize = 14_000;

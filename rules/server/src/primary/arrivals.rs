@@ -1,10 +1,10 @@
 //! What a write must not be overtaken by: other connections' writes of its block, and their settles.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::{BlockAddr, LogicalTime};
 use rustc_hash::FxHashMap;
 
 use crate::ConnId;
-use onecopy_protocol::guard::Guard;
 
 /// The last writes of so many blocks are remembered, and of twice as many at most.
 const REMEMBERED: usize = 4096;

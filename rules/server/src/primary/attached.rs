@@ -3,13 +3,13 @@
 //! That node keeps every block that it reads, granted or not, and keeps it when its session ends.
 //! So nothing reaches storage RAM except from its hands, and it waits rather than borrow.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 use onecopy_wire::{BlockAddr, NodeId, Term, VolumeId};
 
 use super::Primary;
 use crate::host::Cx;
 use crate::nodes::Caller;
-use onecopy_protocol::guard::Guard;
 
 impl Primary {
     /// What to answer instead, if the request's volume is attached and that stands in its way.

@@ -6,6 +6,8 @@
 
 use std::collections::VecDeque;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::{Action, Demand, Reply, Request, ToNode, Write};
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime};
 
@@ -13,8 +15,6 @@ use super::Primary;
 use crate::ConnId;
 use crate::host::Cx;
 use crate::nodes::Caller;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::LEASE;
 
 /// Past this many, the writers who would be held are pushed back.
 const MAX_HELD: usize = 512;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::Time;
 use onecopy_wire::former::Former;
 use onecopy_wire::inspect::Damage;
@@ -13,7 +14,6 @@ use onecopy_wire::map::{Change, ShardEntry};
 use super::Primary;
 use crate::cursor::Cursor;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 /// How many blocks are read together.
 const BATCH: usize = 32;

@@ -1,5 +1,6 @@
 //! Commits writes: makes each visible and acknowledges it, once it is safe and no old copy is left.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Placement, Reply};
 use onecopy_wire::{BlockAddr, Version};
 
@@ -9,7 +10,6 @@ use super::reads::Found;
 use super::{Phase, Primary};
 use crate::disk::Ticket;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
 
 impl Primary {
     /// Commits whatever has become durable on every disk that it must be on.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ServerId, Time, Version};
@@ -12,7 +13,6 @@ use super::resync::Resync;
 use super::{Phase, Primary};
 use crate::host::Cx;
 use crate::shard::ReportedRoles;
-use onecopy_protocol::guard::Guard;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::ToMirror;
@@ -12,8 +14,6 @@ use onecopy_wire::peer::ToMirror;
 use super::Primary;
 use crate::host::Cx;
 use crate::ram::Ram;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::TICK;
 
 /// How long the primary stays silent for the mirror's proposal.
 const YIELD_PATIENCE: Duration = Duration::from_millis(500);

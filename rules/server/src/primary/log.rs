@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use onecopy_protocol::versions;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::session::Placement;
@@ -12,7 +13,6 @@ use onecopy_wire::{Block, Bytes, Checksum, Content, LogicalTime, Version};
 
 use crate::disk::Ticket;
 use crate::nodes::Caller;
-use onecopy_protocol::versions;
 
 /// Past this many, writers are pushed back.
 const MAX_PENDING: usize = 512;

@@ -1,5 +1,7 @@
 //! What holders send back, and how evicted blocks reach RAM.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::settings::Population;
 use onecopy_wire::session::{Demand, Notice, Reason, Source};
 use onecopy_wire::{BlockAddr, Bytes, Content, NodeId, Token};
 
@@ -8,8 +10,6 @@ use super::holdings::Holding;
 use super::reads::{Found, Landing};
 use crate::device::Purpose;
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::settings::Population;
 
 /// How many of the previous primary's blocks are reloaded in a tick.
 const WARM_STEP: usize = 128;

@@ -1,5 +1,7 @@
 //! Reads and reclaims: finding a block's bytes, and deciding who gets its one copy.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::session::{Demand, Failure, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
@@ -12,8 +14,6 @@ use crate::host::Cx;
 use crate::nodes::Caller;
 use crate::ram::Resident;
 use crate::repair::{Bytes, LoadFailure};
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 
 /// The bytes of a committed version.
 #[derive(Clone, Copy)]

@@ -1,5 +1,6 @@
 //! Admits a node's request: refuses it, turns it away for now, or passes it to its handler.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::LogicalTime;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 
@@ -7,7 +8,6 @@ use super::holdings::Holding;
 use super::{Phase, Primary, reads};
 use crate::host::Cx;
 use crate::nodes::Caller;
-use onecopy_protocol::guard::Guard;
 
 impl Primary {
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::inspect::{PAGE, ResyncProgress};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, SyncReply, ToMirror};
@@ -20,8 +22,6 @@ use crate::disk::Stored;
 use crate::host::Cx;
 use crate::pace::Pace;
 use crate::repair::Bytes;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 
 /// How many listed blocks cost as much of the budget as one copy.
 const LISTED_PER_COPY: f64 = 64.0;

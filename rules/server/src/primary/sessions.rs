@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::{LEASE, RECALL_PATIENCE, after_drift, before_drift};
 use onecopy_wire::session::{Demand, Lease, LeasedGrant, ToNode};
 use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, SessionId, Time, Version};
 
@@ -12,9 +15,6 @@ use super::{Phase, Primary};
 use crate::ConnId;
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
-use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{LEASE, RECALL_PATIENCE, after_drift, before_drift};
 
 /// How long an expired session that is in nobody's way is kept, in case its node renews it.
 const GRACE: Duration = Duration::from_secs(2);

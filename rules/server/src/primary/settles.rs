@@ -4,14 +4,14 @@
 //! dropped, and a settle is answered after that. A new connection needs no settle: each of its reads
 //! waits for those of its own block.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::session::{Failure, Reply};
 use onecopy_wire::{BlockAddr, LogicalTime};
 
 use super::{Phase, Primary};
 use crate::host::Cx;
 use crate::nodes::Caller;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::known_map::is_deleted;
 
 /// Past this many, settles are pushed back.
 const MAX_WAITING: usize = 4096;

@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::TICK;
+use onecopy_protocol::versions;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{ServerId, Time, Version};
 
 use super::{Phase, Primary};
 use crate::host::Cx;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::TICK;
-use onecopy_protocol::versions;
 
 /// How long a commit waits for a witness.
 const PATIENCE: Duration = Duration::from_millis(500);

@@ -1,5 +1,7 @@
 //! Orders writes: each gets a version once, and goes to both disks and the holder at the same time.
 
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions;
 use onecopy_wire::receipts::{Attempt, Fingerprint, WriteId};
 use onecopy_wire::session::{Demand, Failure, Reply, Request, Write};
 use onecopy_wire::{BlockAddr, LogicalTime, Version};
@@ -9,8 +11,6 @@ use super::{Phase, Primary};
 use crate::disk::Ticket;
 use crate::host::Cx;
 use crate::nodes::Caller;
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::versions;
 
 fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
     let Write { number, confirmed_below, content, if_version, .. } = *write;

@@ -3,6 +3,9 @@
 
 mod quotas;
 
+use onecopy_policy::prefetch::prefetch;
+use onecopy_policy::{Lookup, RamPolicy, Rank};
+use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version};
 
@@ -11,9 +14,6 @@ use super::index::Index;
 use super::primary::Readership;
 use super::sweep::Sweep;
 use super::{Arena, ServerNet};
-use onecopy_policy::prefetch::prefetch;
-use onecopy_policy::{Lookup, RamPolicy, Rank};
-use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 
 /// The most slots that one step of the sweep frees, at a few cache misses each.
 const MAX_SWEPT_OUT: usize = 2048;
