@@ -29,7 +29,7 @@ pub struct Growth {
     running: bool,
     /// The whole reserve was not to be had at once, but part of it may be.
     in_steps: bool,
-    /// The last step found no space.
+    /// The last step found no space, and that may still be so.
     pub refused: bool,
     pub retry_at: Time,
     pub give_back_at: Time,
@@ -52,6 +52,8 @@ impl Store {
             self.workers.submit(Job::Check(check));
         }
         self.reclaim();
+        // With a whole reserve nothing asks for space again, so an old refusal would never end.
+        self.growth.refused &= self.space.is_short() || now < self.growth.retry_at;
         if self.close_deadline().is_some_and(|deadline| deadline <= now) {
             self.close_group();
         }

@@ -96,6 +96,21 @@ fn freeing_space_in_any_way_ends_it() {
 }
 
 #[test]
+fn a_store_that_was_once_full_grows_later_without_calling_itself_full() {
+    let (medium, mut driver, count) = full_store();
+    (0..100).for_each(|number| driver.set(block(number), false));
+    driver.poll_until(Duration::from_millis(5), |store| !store.is_full());
+    medium.state.lock().max_slots = None;
+    driver.poll(Duration::from_secs(1));
+    for number in count..count + 300 {
+        driver.set(block(number), true);
+        assert!(!driver.store.is_full(), "an old refusal counts at block {number}");
+        driver.wait();
+    }
+    driver.assert_contents();
+}
+
+#[test]
 fn a_burst_that_takes_all_the_room_commits_and_can_be_discarded() {
     let (_, mut driver, mut count) = full_store();
     while driver.store.has_room() {
