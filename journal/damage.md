@@ -131,6 +131,10 @@ so both disks learn that in the same record, with no change of format.
 - A write that only the primary has, and that rots after its commit was sealed, is not undone. Nothing on the disk shows that it was never
   acknowledged. That would take each shard's committed position in the journal.
 - Adoption ends with a restart, a second change of primary, a reclaim of the block or 14,000 blocks served. The simulator does not excuse the loss that follows.
+- Seed 87786 still loses a block in the same way, with the roles reversed: the mirror's only good copy is replaced by a write that
+  the primary never stores. Adoption treats the symptom. The cause is that a disk lets go of the version before while the write may still be undone.
+  Keeping that version, across a crash too, until the write is known to have committed would end both cases, and make adoption needless.
+- A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
 - A hole does not record the version of the bytes under it, so `recover` calls them older even if they are of a write that the shard dropped.
