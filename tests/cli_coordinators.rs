@@ -2,7 +2,9 @@
 
 mod common;
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 
@@ -73,10 +75,17 @@ fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [3, 4, 5]);
 }
 
+/// Every credential and its contents, without the notes that running processes keep beside them.
+fn credentials(file: &ClusterFile) -> BTreeMap<PathBuf, Vec<u8>> {
+    let notes = file.credentials.join("state");
+    let paths = common::files(&file.credentials).into_iter().filter(|it| !it.starts_with(&notes));
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
 #[test]
 fn a_change_that_cannot_be_made_leaves_no_trace() {
     let cluster = TestCluster::start(2);
-    let (file, before) = (cluster.file().clone(), common::files(&cluster.file().credentials));
+    let (file, before) = (cluster.file().clone(), credentials(cluster.file()));
     let (taken, server) = (&file.coordinators[0].address, &file.servers[0].address);
     for (line, cause) in [
         ("add-coordinator 127.0.0.1:1".into(), "3 or 5"),
@@ -91,6 +100,6 @@ fn a_change_that_cannot_be_made_leaves_no_trace() {
         cluster.onecopy(&line).fails(cause);
     }
     assert_eq!(ClusterFile::load(cluster.file_path()).unwrap(), file);
-    assert_eq!(common::files(&file.credentials), before);
+    assert_eq!(credentials(&file), before);
     assert!(!cluster.file_path().with_added_extension("next").exists());
 }
