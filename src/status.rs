@@ -90,8 +90,18 @@ fn servers(status: &Status, all: bool) -> String {
     let up = status.servers.iter().filter(|server| server.state == ServerState::Up).count();
     let names = ["all".into(), String::new(), format!("{up} of {} up", status.servers.len())];
     let total = row(names, String::new(), &Vec::from_iter(&status.servers));
-    let header =
-        ["server", "address", "state", "pid", "leads", "RAM", "full", "RAM hits", "flash reads"];
+    let header = [
+        "server",
+        "address",
+        "state",
+        "pid",
+        "leads",
+        "RAM",
+        "full",
+        "RAM hits",
+        "of them checks",
+        "flash reads",
+    ];
     let table = table(header, 3, rows.chain([total]));
     match status.servers.len() - listed.len() {
         0 => table,
@@ -99,18 +109,19 @@ fn servers(status: &Status, all: bool) -> String {
     }
 }
 
-fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 9] {
+fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 10] {
     let sum = |figure: fn(&ServerReport) -> u64| servers.iter().copied().map(figure).sum::<u64>();
     let capacity = sum(|it| it.ram_capacity);
-    let [leads, ram, full, hits, flash] = [
+    let [leads, ram, full, hits, checks, flash] = [
         sum(|it| it.leads as u64).to_string(),
         size(capacity),
         format!("{}%", 100 * sum(|it| it.ram_blocks) / capacity.max(1)),
         sum(|it| it.counters.ram_hits).to_string(),
+        sum(|it| it.counters.version_checks).to_string(),
         sum(|it| it.counters.flash_reads).to_string(),
     ]
     .map(|figure| or_dash((capacity > 0).then_some(figure)));
-    [id, address, state, pid, leads, ram, full, hits, flash]
+    [id, address, state, pid, leads, ram, full, hits, checks, flash]
 }
 
 fn others(status: &Status) -> String {

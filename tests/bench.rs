@@ -77,6 +77,10 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
     assert_eq!(total(&report, "/writes_per_s"), writes);
     assert!(number(&report, "/evictions_per_s") > 0.0);
     assert!(number(&report, "/server_cpu_seconds").min(number(&report, "/node_cpu_seconds")) > 0.0);
+    for side in ["server", "node"] {
+        let work = number(&report, &format!("/{side}_work_us_per_read"));
+        assert!(work > 0.0, "{report:#}");
+    }
     assert_eq!([&report["wrong_answers"], &report["errors"]], [0, 0]);
     assert_eq!(report["audit"]["database_nodes"], 3);
     assert!(number(&report, "/audit/copies") > number(&report, "/audit/ram_copies"));
@@ -98,11 +102,29 @@ fn each_workload_does_what_it_is_for() {
     assert_eq!(ram_hits["accesses"], count(&ram_hits, "all_misses"));
     assert!(number(&ram_hits, "/ram_hit_share") > 0.95, "{ram_hits:#}");
 
+    assert_eq!([&scan["version_checks_per_s"], &ram_hits["version_checks_per_s"]], [0.0, 0.0]);
+
     let hot = run("hot-block");
     assert!(count(&hot, "hot_block") > 0);
     let heavy = run("write-heavy --no-victim-cache");
     assert_eq!(heavy["audit"]["ram_copies"], 0);
     assert!(count(&heavy, "write") > 0);
+}
+
+#[test]
+fn reads_of_a_shared_block_are_counted_as_version_checks() {
+    let cluster = small_cluster();
+    let run = || cluster.onecopy("bench --workload hot-block --duration 300ms").json();
+    let mut report = Value::Null;
+    eventually("a node reads the hot block twice at once", || {
+        report = run();
+        total(&report, "/version_checks_per_s") > 0
+    });
+    let [checks, reads] = ["/version_checks_per_s", "/reads_per_s"].map(|it| total(&report, it));
+    assert!(checks < reads, "{report:#}");
+    assert_eq!((number(&report, "/version_check_share") * reads as f64).round() as u64, checks);
+    let servers = onecopy_inspect::status(cluster.file()).servers;
+    assert!(servers.iter().all(|it| it.counters.version_checks <= it.counters.ram_hits));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use onecopy_os::{Bell, clock, spin};
+use onecopy_os::{Bell, clock, spin, work};
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
@@ -103,6 +103,7 @@ impl Poller {
     /// that an idle process sleeps.
     pub fn stay_awake(&mut self, now: Time) {
         self.spin_until = now + self.spin;
+        work::found();
     }
 
     /// Returns once a source is ready, a [`Waker`] was called or `deadline` has come.
@@ -125,8 +126,12 @@ impl Poller {
                 self.give_way(now);
                 self.collect(Some(&NO_TIME))?;
             } else {
+                work::pause(now);
                 self.sleep(spin_from.min(rough))?;
             }
+        }
+        if !self.ready.is_empty() {
+            work::found();
         }
         // Acquires what every waker so far wrote before it called.
         self.shared.state.swap(AWAKE, Ordering::AcqRel);
@@ -138,6 +143,7 @@ impl Poller {
             return;
         }
         let now = clock::now();
+        work::next_turn(now, now);
         if now - self.turn_began >= spin::LONGEST_TURN && spin::pays(now) {
             self.give_way(now);
         }
@@ -148,6 +154,7 @@ impl Poller {
         let now = clock::now();
         if !self.spin.is_zero() && spin::pays(now) {
             self.give_way(now);
+            work::found();
         }
     }
 

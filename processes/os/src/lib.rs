@@ -12,6 +12,7 @@ pub mod random;
 pub mod spin;
 pub mod sync;
 pub mod thread;
+pub mod work;
 
 pub use bell::Bell;
 pub use lease_clock::{Jump, LeaseClock};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 
-use crate::clock;
+use crate::{clock, work};
 
 /// A loop that always finds work still yields this often, so that others on its core take turns.
 pub const LONGEST_TURN: Duration = Duration::from_micros(100);
@@ -48,13 +48,19 @@ pub fn give_way(now: Time) -> Time {
     std::thread::yield_now();
     let back = clock::now();
     REST.set(REST.get().after_yield(now, back));
+    work::next_turn(now, back);
     back
 }
 
 /// For a loop that found nothing: gives way and says to poll again, unless it is `end` or polling
 /// does not pay. `now` must be a fresh reading.
 pub fn goes_on(now: Time, end: Time) -> bool {
-    (now < end && pays(now)).then(|| give_way(now)).is_some()
+    let goes_on = now < end && pays(now);
+    match goes_on {
+        true => _ = give_way(now),
+        false => work::pause(now),
+    }
+    goes_on
 }
 
 /// Asks `probe` until it answers, for at most `limit` and only while that pays.
@@ -67,6 +73,7 @@ pub fn until<T>(limit: Duration, mut probe: impl FnMut() -> Option<T>) -> Option
         }
         now = give_way(now);
     }
+    work::pause(now);
     None
 }
 

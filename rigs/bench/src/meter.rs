@@ -55,8 +55,9 @@ impl<'a> Meter<'a> {
         self.readings.values().map(rise).sum()
     }
 
-    pub fn cpu_seconds(&self) -> f64 {
-        self.readings.values().map(|[first, last]| last.cpu_seconds - first.cpu_seconds).sum()
+    /// By how much a time has risen, over all servers.
+    pub fn seconds(&self, time: impl Fn(&ServerReport) -> f64) -> f64 {
+        self.readings.values().map(|[first, last]| time(last) - time(first)).sum()
     }
 
     /// The kinds of device that the servers' data is on.

@@ -22,6 +22,8 @@ pub(crate) struct Tally {
     /// At the slowest node.
     pub elapsed: Duration,
     pub cpu: Duration,
+    /// In turns that did work.
+    pub work: Duration,
     pub local_hit: Waits,
     pub ram_hit: Waits,
     pub peer: Waits,
@@ -59,6 +61,7 @@ impl Tally {
         self.accesses += other.accesses;
         self.elapsed = self.elapsed.max(other.elapsed);
         self.cpu += other.cpu;
+        self.work += other.work;
         self.local_hit.add(&other.local_hit);
         self.ram_hit.add(&other.ram_hit);
         self.peer.add(&other.peer);

@@ -101,6 +101,7 @@ impl Server {
             files_gone: None,
             refused_map: None,
             cpu_micros: 0,
+            work_micros: 0,
             device: String::new(),
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,

@@ -48,6 +48,8 @@ pub struct ServerReport {
     pub activity: Activity,
     /// The CPU time that its process has used.
     pub cpu_seconds: f64,
+    /// The time that its loops have spent in turns that did work, so without idle polling.
+    pub work_seconds: f64,
     /// What its data is on.
     pub device: Option<String>,
 }
@@ -105,6 +107,7 @@ impl ServerReport {
             counters: status.map(|status| status.counters).unwrap_or_default(),
             activity: status.map(|status| status.activity.clone()).unwrap_or_default(),
             cpu_seconds: status.map_or(0.0, |status| status.cpu_micros as f64 / 1e6),
+            work_seconds: status.map_or(0.0, |status| status.work_micros as f64 / 1e6),
             device: status.map(|status| status.device.clone()),
         }
     }

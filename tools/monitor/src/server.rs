@@ -91,6 +91,8 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
     metrics.add_by(("wait_seconds", "tier"), "The time that requests spent in the server", waits);
     let cpu = Figure::Counter(status.cpu_micros as f64 / 1e6);
     metrics.add("cpu_seconds", "CPU time used, polling included", cpu);
+    let work = Figure::Counter(status.work_micros as f64 / 1e6);
+    metrics.add("work_seconds", "Time in turns that did work, so without idle polling", work);
 
     let resyncs = shards.iter().filter_map(|shard| shard.resync);
     let regions_left =
@@ -155,6 +157,7 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
     metrics.add_by(("dropped_populations", "reason"), help, drops.map(counted));
     for (name, help, count) in [
         ("disk_reads", "Reads of flash that fell through to the disk behind it", it.disk_reads),
+        ("version_checks", "RAM hits that only asked for the version", it.version_checks),
         ("loans", "Reads answered without a grant", it.loans),
         ("writes", "Writes committed as primary", it.writes),
         ("recalls", "Recalls sent to database nodes", it.recalls),

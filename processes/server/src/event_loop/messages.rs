@@ -1,7 +1,7 @@
 //! What nodes, partners and tools say on an open link.
 
 use onecopy_net::{Inbox, LinkEvent, LinkId};
-use onecopy_os::clock;
+use onecopy_os::{clock, work};
 use onecopy_server_rules::ConnId;
 use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
@@ -132,6 +132,7 @@ impl EventLoop {
             status.refused_map = self.machine.net.map_link.refusal().map(|it| it.to_string());
             status.refused_copy = self.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
             status.cpu_micros = clock::cpu_used().as_micros() as u64;
+            status.work_micros = work::total().as_micros() as u64;
             status.device = self.machine.store.device_kind().to_owned();
             status.counters.disk_reads = self.machine.store.disk_reads();
             status.counters.bookkeeping_repairs = self.machine.store.bookkeeping_repairs();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_client::{
     Completion, Page, Placement, Queue, Request, Response, Result, Source, Volume,
 };
-use onecopy_os::{clock, spin};
+use onecopy_os::{clock, spin, work};
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashSet;
@@ -162,7 +162,10 @@ impl Run<'_, '_> {
         match judge.backlog() {
             0 if patience.is_zero() => _ = spin::give_way(clock::now()),
             0 => return queue.wait(patience),
-            backlog => judge.catch_up(backlog - 1, &mut self.tally.faults),
+            backlog => {
+                work::found();
+                judge.catch_up(backlog - 1, &mut self.tally.faults);
+            }
         }
         None
     }
@@ -183,6 +186,7 @@ impl Run<'_, '_> {
                 Next::Later => return Ok(Awaited::Feed),
                 Next::End => return Ok(Awaited::End),
             };
+            work::found();
             let read_storage = self.make(access, due)?;
             self.schedule.advance(read_storage);
             self.tally.accesses += 1;
@@ -219,6 +223,7 @@ impl Run<'_, '_> {
     }
 
     fn complete(&mut self, Completion { tag, result }: Completion) {
+        work::found();
         let pending = self.driver.requests.remove(tag as usize);
         let Pending { access, due, floor, write } = pending;
         let previous = self.driver.last_read.take().filter(|&(page, _)| page == access.page);

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
 use onecopy_client::{Client, ClusterFile, Placement, Volume};
-use onecopy_os::clock;
+use onecopy_os::{clock, work};
 use onecopy_wire::BLOCK_SIZE;
 
 use self::driver::Driver;
@@ -120,7 +120,7 @@ impl Node<'_> {
                 }
                 Order::Run(phase) => (&mut load, phase, Placement::Keep),
             };
-            let cpu_before = clock::cpu_used();
+            let (cpu_before, work_before) = (clock::cpu_used(), work::total());
             let mut run = driver.start(feed, phase, placement);
             let mut is_over = false;
             while !is_over {
@@ -137,7 +137,10 @@ impl Node<'_> {
                 }
                 send(out, &Reply::Progress(run.accesses()))?;
             }
-            let tally = Tally { cpu: clock::cpu_used() - cpu_before, ..run.finish() };
+            let tally = run.finish();
+            work::pause(clock::now());
+            let (cpu, work) = (clock::cpu_used() - cpu_before, work::total() - work_before);
+            let tally = Tally { cpu, work, ..tally };
             send(out, &Reply::Done(Box::new(tally)))?;
         }
         Ok(())

@@ -26,11 +26,15 @@ impl Report {
         let total_wait: f64 = classes.map(|class| class.mean * class.count as f64).sum();
         let populations = meter.count(|it| it.populations);
         let dropped_populations = meter.count(Counters::dropped_populations);
+        let (reads, checks) = (meter.count(Counters::reads), meter.count(|it| it.version_checks));
+        let us_per_read = |seconds: f64| 1e6 * seconds / reads.max(1) as f64;
         Self {
             seconds,
             accesses: tally.accesses,
             accesses_per_s: per_second(tally.accesses),
-            reads_per_s: per_second(meter.count(Counters::reads)),
+            reads_per_s: per_second(reads),
+            version_checks_per_s: per_second(checks),
+            version_check_share: share(checks, reads),
             writes_per_s: per_second(meter.count(|it| it.writes)),
             evictions_per_s: per_second(meter.count(|it| it.evictions)),
             wrong_answers: faults.wrong_answers,
@@ -59,8 +63,10 @@ impl Report {
             failovers: meter.count(|it| it.failovers),
             device: meter.devices(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
-            server_cpu_seconds: meter.cpu_seconds(),
+            server_cpu_seconds: meter.seconds(|it| it.cpu_seconds),
             node_cpu_seconds: tally.cpu.as_secs_f64(),
+            server_work_us_per_read: us_per_read(meter.seconds(|it| it.work_seconds)),
+            node_work_us_per_read: us_per_read(tally.work.as_secs_f64()),
             audit,
             settings,
         }

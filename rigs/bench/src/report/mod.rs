@@ -23,6 +23,10 @@ pub struct Report {
     pub accesses_per_s: f64,
     /// Reads a second, as the servers counted them.
     pub reads_per_s: f64,
+    /// Those of the reads that only asked for a block's version, and so moved no block.
+    pub version_checks_per_s: f64,
+    /// Their share of the reads.
+    pub version_check_share: f64,
     /// Writes a second, as the servers counted them.
     pub writes_per_s: f64,
     /// Evictions a second, as the servers counted them.
@@ -65,6 +69,10 @@ pub struct Report {
     pub server_cpu_seconds: f64,
     /// The CPU time of all nodes, with the making and checking of the load.
     pub node_cpu_seconds: f64,
+    /// The servers' time in turns that did work, so without idle polling, for each read.
+    pub server_work_us_per_read: f64,
+    /// The same for the nodes, with the making and checking of the load.
+    pub node_work_us_per_read: f64,
     /// Taken at the end, while the nodes held their caches.
     pub audit: Option<Audit>,
 }

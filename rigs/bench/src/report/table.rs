@@ -56,12 +56,19 @@ impl Report {
             format!("{} dropped ({})", self.dropped_populations, percent(self.dropped_share));
         let (populated, flash) = (HumanCount(self.populations), self.settings.flash_latency_us);
         let (servers, nodes) = (self.server_cpu_seconds, self.node_cpu_seconds);
+        let (checks, of_reads) =
+            (whole(self.version_checks_per_s), percent(self.version_check_share));
+        let (server_us, node_us) = (self.server_work_us_per_read, self.node_work_us_per_read);
+        let work =
+            format!("servers {server_us:.1} us, nodes {node_us:.1} us, without idle polling");
         let mut totals = vec![
             ("accesses", format!("{accesses}/s for {seconds:.1} s; {wait} us of wait per 1,000")),
             ("at storage", format!("{reads} reads/s, {evictions} evictions/s, {writes} writes/s")),
+            ("checks", format!("{checks}/s, {of_reads} of those reads, asked only for a version")),
             ("misses", format!("{in_ram} hit storage RAM; {index} index, {scans} scans")),
             ("populations", format!("{populated} made, {declined} declined, {dropped}")),
             ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
+            ("CPU a read", work),
             ("device", format!("{device}, with reads held to at least {flash} us")),
             ("checked", format!("{wrong_answers} wrong answers, {errors} errors")),
         ];

@@ -38,6 +38,7 @@ pub(super) enum Landing {
 pub(super) fn check(cx: &mut Cx<'_>, caller: Caller) {
     let version = cx.host.ram.find(caller.addr).map(|(_, it)| it.version);
     cx.host.counters.ram_hits += u64::from(version.is_some());
+    cx.host.counters.version_checks += u64::from(version.is_some());
     cx.host.counters.loans += u64::from(version.is_some());
     cx.reply(caller, None, Reply::Checked(version));
 }

@@ -26,6 +26,8 @@ pub struct ServerStatus {
     pub refused_map: Option<String>,
     /// The CPU time that its process has used.
     pub cpu_micros: u64,
+    /// The time that its loops have spent in turns that did work, so without idle polling.
+    pub work_micros: u64,
     /// What its data is on, such as `tmpfs` or `ext4`.
     pub device: String,
     /// Its disk has no room for new writes.
@@ -113,6 +115,8 @@ pub struct ResyncProgress {
 pub struct Counters {
     /// Reads answered from RAM.
     pub ram_hits: u64,
+    /// Those of the RAM hits that only asked for the version, and so moved no block.
+    pub version_checks: u64,
     /// Reads answered from another node's cache.
     pub peer_hits: u64,
     /// Reads answered from flash.

@@ -220,6 +220,7 @@ impl World {
             files_gone: None,
             refused_map: None,
             cpu_micros: 0,
+            work_micros: 0,
             device: "none".into(),
             disk_full: false,
             disk_hung: false,
