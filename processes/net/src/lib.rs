@@ -33,6 +33,6 @@ pub mod socket;
 mod strangers;
 
 pub use error::NetError;
-pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links};
+pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links, Released};
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

@@ -7,6 +7,7 @@
 mod budget;
 mod buffers;
 mod link;
+mod moves;
 mod open;
 mod receive;
 mod resolver;
@@ -15,6 +16,7 @@ mod send;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Shutdown, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use budget::Accounts;
@@ -22,6 +24,7 @@ pub use budget::FRAME_PATIENCE;
 pub use buffers::Inbox;
 use buffers::Spares;
 use link::{Link, Phase};
+pub use moves::Released;
 use onecopy_auth::{Credential, Pass};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::{Member, Time};
@@ -33,12 +36,26 @@ use crate::{NetError, Poller, Waker};
 /// How long a link may take from its dial or accept to the end of its handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Names a link. Never reused, and a later link has a higher one.
+/// Names a link. Never reused in a process, and a later link has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
 impl LinkId {
     const SLOT_BITS: u32 = 20;
+
+    fn next_serial() -> u64 {
+        static OPENED: AtomicU64 = AtomicU64::new(1);
+        OPENED.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn new(serial: u64, slot: usize) -> Self {
+        assert!(slot < 1 << Self::SLOT_BITS, "owners keep the number of links far lower");
+        Self(serial << Self::SLOT_BITS | slot as u64)
+    }
+
+    fn serial(self) -> u64 {
+        self.0 >> Self::SLOT_BITS
+    }
 
     fn slot(self) -> usize {
         (self.0 & ((1 << Self::SLOT_BITS) - 1)) as usize
@@ -67,7 +84,6 @@ pub struct Links<T> {
     next_check: Time,
     /// The links that wait for a turn in their handshake, in the order in which they came.
     handshake_turns: VecDeque<LinkId>,
-    opened: u64,
     waker: Waker,
     resolver: Resolver,
     spares: Spares,
@@ -112,7 +128,6 @@ impl<T: Copy> Links<T> {
             credential,
             next_check: Time::ZERO,
             handshake_turns: VecDeque::new(),
-            opened: 0,
             waker: poller.waker(),
             resolver: Resolver::new(),
             spares: Spares::default(),

@@ -69,9 +69,7 @@ impl<T: Copy> Links<T> {
 
     fn add(&mut self, tag: T, phase: Phase) -> LinkId {
         let entry = self.table.0.vacant_entry();
-        self.opened += 1;
-        let id = LinkId(self.opened << LinkId::SLOT_BITS | entry.key() as u64);
-        assert_eq!(id.slot(), entry.key(), "owners keep the number of links far lower");
+        let id = LinkId::new(LinkId::next_serial(), entry.key());
         entry.insert(Link::new(id, tag, phase));
         self.handshakes.push_back((clock::now() + HANDSHAKE_TIMEOUT, id));
         id

@@ -55,7 +55,13 @@ impl<T: Copy> Links<T> {
         loop {
             if let Some((id, _)) = inbox.turn {
                 match self.step(id, inbox) {
-                    Ok(Some((tag, Step::Handshake(event)))) => return Some((id, tag, event)),
+                    Ok(Some((tag, Step::Handshake(event)))) => {
+                        // The owner may move the link, so none of its bytes stay in the inbox.
+                        if let LinkEvent::Hello(_) = event {
+                            self.end_turn(id, inbox);
+                        }
+                        return Some((id, tag, event));
+                    }
                     Ok(Some((tag, Step::Frame(at)))) => {
                         return Some((id, tag, LinkEvent::Frame(inbox.body(at))));
                     }

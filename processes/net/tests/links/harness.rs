@@ -16,6 +16,7 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub enum Event {
+    Hello,
     Open,
     Frame(Vec<u8>),
     Closed(NetError),
@@ -32,6 +33,8 @@ pub struct Loop {
     pub seen: Vec<(LinkId, Event)>,
     /// What it answers to each frame.
     pub answer: Option<Vec<u8>>,
+    /// It leaves hellos for the test to answer.
+    pub holds_hellos: bool,
 }
 
 impl Loop {
@@ -59,6 +62,7 @@ impl Loop {
             admin,
             seen: Vec::new(),
             answer: None,
+            holds_hellos: false,
         }
     }
 
@@ -68,6 +72,7 @@ impl Loop {
         while let Some((link, (), event)) = self.links.next_event(&mut self.inbox) {
             let event = match event {
                 LinkEvent::Connected(_) => Event::Open,
+                LinkEvent::Hello(_) if self.holds_hellos => Event::Hello,
                 LinkEvent::Hello(_) => {
                     self.links.welcome(link, SERVER, ());
                     Event::Open

@@ -221,6 +221,33 @@ fn an_encrypted_link_carries_frames_of_every_size_both_ways() {
 }
 
 #[test]
+fn a_link_goes_on_in_another_threads_loop_with_its_keys_and_what_followed_its_hello() {
+    for encryption in [Encryption::Always, Encryption::Remote] {
+        let mut first = Loop::with(encryption);
+        first.holds_hellos = true;
+        let [dialled, accepted] = first.dial_self("127.0.0.1", SERVER.server);
+        first.links.send(dialled, &Some(vec![1u8]));
+        assert!(matches!(first.next(), (_, Event::Hello)));
+        let released = first.links.release(accepted).unwrap();
+        let second = std::thread::spawn(move || {
+            let mut second = Loop::new();
+            second.answer = Some(vec![9; 20_000]);
+            let link = second.links.adopt(released, ());
+            second.links.welcome(link, SERVER, ());
+            second.run_until(|this| this.seen.len() == 2);
+            assert_eq!(second.frames(), [[1], [2]]);
+            second
+        });
+        assert!(matches!(first.next(), (_, Event::Open)));
+        first.links.send(dialled, &Some(vec![2u8]));
+        first.run_until(|this| this.seen.len() == 2);
+        assert_eq!(first.frames(), [[9; 20_000]; 2]);
+        assert_eq!(first.links.tag(accepted), None);
+        second.join().unwrap();
+    }
+}
+
+#[test]
 fn an_open_link_ends_when_the_other_end_is_revoked() {
     let mut server = Loop::new();
     let (_socket, link) = server.caller();
