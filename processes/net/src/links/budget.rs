@@ -1,16 +1,20 @@
 //! Bounds what the callers with one credential's name can make a server hold, and for how long.
 //!
 //! Many nodes may share a credential and one slow network. So past a first limit their links only
-//! take smaller turns, and none is closed until a second that such nodes do not reach.
+//! take smaller turns, and none is closed until a second that such nodes do not reach. The
+//! limits are the process's, however many loops it has.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use onecopy_auth::Holder;
+use onecopy_os::sync::Mutex;
 
 use super::open::CHECK_GAP;
 use super::{LinkId, Links};
-use crate::{NetError, places};
+use crate::{NetError, Poller, places};
 
 /// With more than this in their buffers, a holder's links are throttled.
 const THROTTLE_BYTES: usize = 32 << 20;
@@ -27,34 +31,61 @@ const READER_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Account(usize);
 
-/// The bytes in each holder's buffers. Only the authority can add a name, so none is removed.
+/// The bytes in one holder's buffers.
+struct Balance {
+    /// In this loop.
+    own: usize,
+    /// In all loops.
+    total: Arc<AtomicUsize>,
+}
+
+/// Each holder's balance. Only the authority can add a name, so none is removed.
 #[derive(Default)]
 pub(super) struct Accounts {
     by_name: HashMap<String, Account>,
-    bytes: Vec<usize>,
+    balances: Vec<Balance>,
+    /// Shared by the loops. Each looks a name up once.
+    totals: Arc<Mutex<HashMap<String, Arc<AtomicUsize>>>>,
 }
 
 impl Accounts {
     pub fn of(&mut self, holder: &Holder) -> Account {
-        *self.by_name.entry(holder.to_string()).or_insert_with(|| {
-            self.bytes.push(0);
-            Account(self.bytes.len() - 1)
+        *self.by_name.entry(holder.to_string()).or_insert_with_key(|name| {
+            let total = Arc::clone(self.totals.lock().entry(name.clone()).or_default());
+            self.balances.push(Balance { own: 0, total });
+            Account(self.balances.len() - 1)
         })
     }
 
     pub fn is_throttled(&self, account: Account) -> bool {
-        self.bytes[account.0] > THROTTLE_BYTES
+        self.balances[account.0].total.load(Relaxed) > THROTTLE_BYTES
     }
 
-    /// Replaces what one link has been `charged`, and returns the account's total.
-    pub fn charge(&mut self, account: Account, charged: &mut usize, bytes: usize) -> usize {
-        let total = &mut self.bytes[account.0];
-        *total = *total - std::mem::replace(charged, bytes) + bytes;
-        *total
+    /// Replaces what one link has been `charged`. A link that keeps up writes nothing shared.
+    pub fn charge(&mut self, account: Account, charged: &mut usize, bytes: usize) {
+        let change = bytes.wrapping_sub(std::mem::replace(charged, bytes));
+        if change != 0 {
+            let balance = &mut self.balances[account.0];
+            balance.own = balance.own.wrapping_add(change);
+            balance.total.fetch_add(change, Relaxed);
+        }
+    }
+
+    /// Whether the total is over `limit`, and this loop has more than its share of what is kept.
+    fn is_over(&self, account: Account, limit: usize) -> bool {
+        let Balance { own, total } = &self.balances[account.0];
+        total.load(Relaxed) > limit && *own > KEPT_BYTES / Arc::strong_count(&self.totals)
     }
 }
 
 impl<T: Copy> Links<T> {
+    /// No links yet, for another loop of this process. The callers of both share their budgets.
+    pub fn sibling(&self, poller: &Poller) -> Self {
+        let totals = Arc::clone(&self.accounts.totals);
+        let accounts = Accounts { totals, ..Accounts::default() };
+        Self { accounts, ..Self::new(poller, self.credential.clone()) }
+    }
+
     /// When the links with `tag` have no place left, the one that gives way to the caller on `id`.
     pub fn gives_way(&self, id: LinkId, tag: T) -> Option<LinkId>
     where
@@ -69,7 +100,8 @@ impl<T: Copy> Links<T> {
     pub(super) fn charge(&mut self, id: LinkId) {
         let Some(link) = self.table.live(id) else { return };
         let (Some(account), bytes) = (link.account, link.buffer_bytes()) else { return };
-        if self.accounts.charge(account, &mut link.charged, bytes) > LIMIT_BYTES {
+        self.accounts.charge(account, &mut link.charged, bytes);
+        if self.accounts.is_over(account, LIMIT_BYTES) {
             self.cut_back(account);
         }
     }
@@ -84,7 +116,7 @@ impl<T: Copy> Links<T> {
             sizes.push((bytes, link.id));
         }
         sizes.sort_unstable();
-        while self.accounts.bytes[account.0] > KEPT_BYTES {
+        while self.accounts.is_over(account, KEPT_BYTES) {
             let (_, id) = sizes.pop().expect("the account is the sum of its links");
             self.fail(id, NetError::OverBudget(LIMIT_BYTES));
         }
@@ -93,6 +125,12 @@ impl<T: Copy> Links<T> {
     /// Ends the callers that have stopped in a frame, or have stopped reading. It counts its own
     /// calls and not the time, so a pause of this process is held against nobody.
     pub(super) fn expire_stalls(&mut self) {
+        // Another loop's links may have taken the total over its limit.
+        for account in (0..self.accounts.balances.len()).map(Account) {
+            if self.accounts.is_over(account, LIMIT_BYTES) {
+                self.cut_back(account);
+            }
+        }
         let mut stalled = Vec::new();
         for (_, link) in self.table.0.iter_mut().filter(|(_, link)| link.account.is_some()) {
             let wait = |waited: &mut Duration, goes_on: bool| {
@@ -107,5 +145,24 @@ impl<T: Copy> Links<T> {
             }
         }
         stalled.into_iter().for_each(|(id, error)| self.reject(id, error));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loops_share_a_total_and_only_one_with_more_than_its_share_cuts_back() {
+        let mut first = Accounts::default();
+        let mut second = Accounts { totals: Arc::clone(&first.totals), ..Accounts::default() };
+        let [large, small] = [&mut first, &mut second].map(|it| it.of(&Holder::first_admin()));
+        let mut charged = 0;
+        first.charge(large, &mut charged, LIMIT_BYTES);
+        assert!(second.is_throttled(small) && !first.is_over(large, LIMIT_BYTES));
+        second.charge(small, &mut 0, 1);
+        assert!(first.is_over(large, LIMIT_BYTES) && !second.is_over(small, LIMIT_BYTES));
+        first.charge(large, &mut charged, 0);
+        assert!(!second.is_throttled(small));
     }
 }

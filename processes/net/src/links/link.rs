@@ -61,6 +61,8 @@ pub(super) struct Link<T> {
     pub reader_wait: Duration,
     /// It was accepted, and has had no greeting yet.
     pub awaits_greeting: bool,
+    /// Its owner takes no more frames from it for now.
+    pub is_deferred: bool,
     pub turn_frames: usize,
     pub outbox: Outbox,
     /// Received, and left over from its last turn.
@@ -80,6 +82,7 @@ impl<T> Link<T> {
             id,
             tag,
             awaits_greeting: matches!(phase, Phase::AwaitingHello),
+            is_deferred: false,
             turn_frames: TURN_FRAMES,
             phase,
             socket: None,
@@ -141,7 +144,7 @@ impl<T> Link<T> {
 
     pub fn is_paused(&self) -> bool {
         let most = if self.is_throttled { THROTTLED_BYTES } else { PAUSE_BYTES };
-        self.is_caller && self.outbox.len() >= most
+        self.is_deferred || self.is_caller && self.outbox.len() >= most
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -174,6 +174,14 @@ impl<T: Copy> Links<T> {
         firsts.into_iter().flatten().fold(Time::NEVER, |soonest, &(due, _)| soonest.min(due))
     }
 
+    /// Takes no more frames from a link, or takes them again.
+    pub fn set_deferred(&mut self, id: LinkId, is_deferred: bool) {
+        if let Some(link) = self.table.live(id) {
+            link.is_deferred = is_deferred;
+            self.transmit(id);
+        }
+    }
+
     /// Sends what the socket takes at once, and closes the link. It reports nothing more.
     pub fn close(&mut self, id: LinkId) {
         self.transmit(id);

@@ -283,3 +283,15 @@ fn a_waker_ends_a_wait_that_has_no_deadline() {
         wakes.recv_timeout(PATIENCE).expect("no wake is lost");
     }
 }
+
+#[test]
+fn a_deferred_link_delivers_nothing_until_it_is_taken_up_again() {
+    let mut server = Loop::new();
+    let (mut socket, link) = server.caller();
+    server.links.set_deferred(link, true);
+    socket.write_all(&framed(&Some(vec![1u8])).repeat(3)).unwrap();
+    (0..20).for_each(|_| server.round());
+    assert!(server.seen.is_empty());
+    server.links.set_deferred(link, false);
+    server.run_until(|this| this.seen.len() == 3);
+}
