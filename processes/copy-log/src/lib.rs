@@ -2,7 +2,7 @@
 //!
 //! It is written through a shared mapping, so a killed process loses nothing. The file is a row of
 //! chunks, each holding records up to a zero byte. A record is a length byte, stored last, and that
-//! much postcard. The first record is the header.
+//! much postcard. The first record is the header. Each of a server's lanes has a file of its own.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -48,8 +48,13 @@ pub struct CopyLog {
 impl CopyLog {
     /// Starts a log in the directory that [`ENV_VAR`] names, if it is set.
     pub fn from_env(owner: Owner) -> io::Result<Option<Self>> {
+        Self::lane_from_env(owner, 0)
+    }
+
+    /// The same, for one of an owner's threads.
+    pub fn lane_from_env(owner: Owner, lane: usize) -> io::Result<Option<Self>> {
         let Some(dir) = env::var_os(ENV_VAR).map(PathBuf::from) else { return Ok(None) };
-        Self::create(&dir, owner).map(Some).map_err(|error| {
+        Self::create_for_lane(&dir, owner, lane).map(Some).map_err(|error| {
             let dir = dir.display();
             io::Error::new(error.kind(), format!("cannot write to {ENV_VAR}={dir}: {error}"))
         })
@@ -57,10 +62,16 @@ impl CopyLog {
 
     /// Starts a log in a new file of `dir`.
     pub fn create(dir: &Path, owner: Owner) -> io::Result<Self> {
+        Self::create_for_lane(dir, owner, 0)
+    }
+
+    /// The same, for one of an owner's threads.
+    pub fn create_for_lane(dir: &Path, owner: Owner, lane: usize) -> io::Result<Self> {
         let name = match owner {
             Owner::Server(member) => format!("server-{}-{}", member.server, member.incarnation),
             Owner::Node(node) => format!("node-{node}"),
         };
+        let name = if lane == 0 { name } else { format!("{name}-lane-{lane}") };
         fs::create_dir_all(dir)?;
         let file = File::create_new(dir.join(name).with_extension(EXTENSION))?;
         let mut log = Self { chunk: map_chunk(&file, 0)?, file, chunks: 1, used: 0 };
@@ -115,13 +126,21 @@ pub struct Recorded {
     pub events: Vec<(Time, CopyEvent)>,
 }
 
-/// Reads every log in `dir`. Their writers should have stopped.
+/// Reads every log in `dir`, with each owner's lanes as one. Their writers should have stopped.
 pub fn read_dir(dir: &Path) -> io::Result<Vec<Recorded>> {
-    let mut logs = Vec::new();
+    let mut logs = Vec::<Recorded>::new();
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == EXTENSION) {
-            logs.extend(read(&path)?);
+        if path.extension().is_some_and(|extension| extension == EXTENSION)
+            && let Some(log) = read(&path)?
+        {
+            match logs.iter_mut().find(|it| (it.owner, it.pid) == (log.owner, log.pid)) {
+                Some(whole) => {
+                    whole.events.extend(log.events);
+                    whole.events.sort_by_key(|&(time, _)| time);
+                }
+                None => logs.push(log),
+            }
         }
     }
     Ok(logs)

@@ -22,3 +22,16 @@ fn the_largest_events_come_back_in_order_from_a_log_that_was_never_closed() {
     assert!(recorded.events.is_sorted_by_key(|(time, _)| *time));
     assert!(recorded.events.iter().map(|(_, event)| *event).eq((0..100_000).map(event)));
 }
+
+#[test]
+fn the_lanes_of_one_owner_are_read_as_one_log_in_order_of_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let owner = Owner::Node(NodeId(1));
+    let event = |number| CopyEvent::Removed { addr: BlockAddr(number), token: Token(number) };
+    let mut lanes = [0, 1].map(|lane| CopyLog::create_for_lane(dir.path(), owner, lane).unwrap());
+    (0..100).for_each(|number| lanes[number as usize % 2].record(event(number)));
+
+    let [recorded] = &copy_log::read_dir(dir.path()).unwrap()[..] else { panic!("one log") };
+    assert!(recorded.events.is_sorted_by_key(|(time, _)| *time));
+    assert!((0..100).all(|number| recorded.events.iter().any(|it| it.1 == event(number))));
+}
