@@ -7,6 +7,7 @@ mod members;
 mod moves;
 mod orders;
 mod placement;
+mod refusal;
 mod servers;
 mod volumes;
 
@@ -19,8 +20,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
 use self::members::{admits, set_members};
-pub use self::orders::{Action, Order, Outcome, Refusal};
+pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
+pub use self::refusal::Refusal;
 pub use self::servers::NewServer;
 pub use self::volumes::{VolumeEdit, VolumeRef, check_volume_name};
 

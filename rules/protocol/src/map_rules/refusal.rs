@@ -1,0 +1,59 @@
+//! The reasons for which the map turns an order down.
+
+use onecopy_wire::ServerId;
+use serde::{Deserialize, Serialize};
+
+/// Why an order changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Refusal {
+    #[error("the map changed meanwhile; try again")]
+    Stale,
+    #[error("volume '{0}' already exists; choose another name, or delete it first")]
+    VolumeExists(String),
+    #[error("there is no volume '{0}'; `onecopy volume list` shows them all")]
+    NoSuchVolume(String),
+    #[error(
+        "volume '{0}' was deleted meanwhile, and any that has its name now is another; \
+         see `onecopy volume list`"
+    )]
+    VolumeDeleted(String),
+    #[error(
+        "the import of volume '{0}' has not finished; wait for it, or if it was interrupted, \
+         run it again or run `onecopy volume delete {0}`"
+    )]
+    Importing(String),
+    #[error(
+        "'{0}' cannot name a volume; use 1 to 64 letters, digits, '-', '_' or '.', \
+         starting with a letter or a digit"
+    )]
+    BadName(String),
+    #[error("a volume cannot have {0} blocks; choose a size from 8 KiB to 8 PiB")]
+    BadSize(u64),
+    #[error(
+        "volume '{0}' cannot grow until its last shrink has finished; \
+         resize it to its present size to finish that"
+    )]
+    StillShrinking(String),
+    #[error("the cluster has as many volumes as it can hold; delete some")]
+    TooManyVolumes,
+    #[error("every volume id has been used; copy the data to a new cluster")]
+    OutOfVolumeIds,
+    #[error("server {0} holds no shard of this cluster; `onecopy status` lists the servers")]
+    NoSuchServer(ServerId),
+    #[error(
+        "the cluster already has server {0}; only a drained one can be added again, in its own domain"
+    )]
+    ServerExists(ServerId),
+    #[error("server {0} has that address; give each server its own port")]
+    AddressTaken(ServerId),
+    #[error("either every server has a failure domain or none has; check --domain")]
+    DomainMismatch,
+    #[error("that would leave fewer than two failure domains; add a server first")]
+    TooFewDomains,
+    #[error(
+        "volume '{0}' is attached exclusively to a database engine; stop that engine, \
+         or if it has crashed for good, run `onecopy volume detach {0}`"
+    )]
+    Attached(String),
+}
