@@ -194,6 +194,8 @@ fn main() -> ExitCode {
     match run(command, &global) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            // Threads that still run may log nothing after the cause, which is looked for last.
+            std::mem::forget(io::stderr().lock());
             output::remark(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
