@@ -49,7 +49,17 @@ pub struct Directory {
     pub file: ClusterFile,
     pub is_reopened: bool,
     ports: Vec<Port>,
-    _lock: File,
+    _lock: Lock,
+}
+
+#[derive(Debug)]
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a child that another thread is starting has the file open too.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 impl Directory {
@@ -119,11 +129,11 @@ fn add_metrics_token(dir: &Path, file: &mut ClusterFile) -> Result<(), LaunchErr
     Ok(())
 }
 
-fn lock(dir: &Path) -> Result<File, LaunchError> {
+fn lock(dir: &Path) -> Result<Lock, LaunchError> {
     durable::create_dirs(dir, 0o777).map_err(LaunchError::at(dir))?;
     let lock = File::open(dir).map_err(LaunchError::at(dir))?;
     match lock.try_lock() {
-        Ok(()) => Ok(lock),
+        Ok(()) => Ok(Lock(lock)),
         Err(TryLockError::WouldBlock) => Err(LaunchError::InUse(dir.into())),
         Err(TryLockError::Error(cause)) => Err(LaunchError::at(dir)(cause)),
     }
