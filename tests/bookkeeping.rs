@@ -29,13 +29,15 @@ fn filled_pair(flash_cache: Option<u64>, scrub_period: Duration) -> (TestCluster
     cluster.onecopy("volume create db --size 16MiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, BLOCKS, 0, Placement::Uncached);
+    cluster.settle();
     (cluster, volume)
 }
 
 /// Kills both servers so that the map has both in sync, and does `meanwhile` to each directory.
 fn restart_both(cluster: &mut TestCluster, meanwhile: impl Fn(&Path)) {
+    cluster.settle();
     let processes = cluster.processes();
-    processes.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    cluster.freeze_together(cluster.processes()).unwrap();
     processes.iter().for_each(|&role| cluster.kill(role));
     [0, 1].iter().for_each(|&id| meanwhile(cluster.data_dir(server(id))));
     processes.iter().for_each(|&role| cluster.restart(role).unwrap());
@@ -79,7 +81,7 @@ fn the_scrub_mends_and_counts_the_bookkeeping_of_both_tiers() {
     let tiers = |id| ["", DISK_DIR].map(|tier| cluster.data_dir(server(id)).join(tier));
     let dirs: Vec<PathBuf> = [0, 1].into_iter().flat_map(tiers).collect();
     let paused = |work: &dyn Fn() -> bool| {
-        [0, 1].iter().for_each(|&id| cluster.freeze(server(id)).unwrap());
+        cluster.freeze_together([0, 1].map(server)).unwrap();
         let result = work();
         [0, 1].iter().for_each(|&id| cluster.thaw(server(id)).unwrap());
         result
@@ -215,7 +217,7 @@ fn a_store_without_heads_is_left_alone_and_its_advice_loses_nothing() {
     let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
     let dir = cluster.data_dir(server(0)).to_owned();
     let processes = cluster.processes();
-    processes.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    cluster.freeze_together(cluster.processes()).unwrap();
     processes.iter().for_each(|&role| cluster.kill(role));
     let file = File::options().write(true).open(dir.join("blocks")).unwrap();
     file.write_all_at(&vec![0; 3 << 20], 0).unwrap();
@@ -254,6 +256,7 @@ fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
     let path = cluster.data_dir(server(0)).join("blocks");
     let before = fs::read(&path).unwrap();
     write(4);
+    cluster.settle();
     cluster.terminate(server(0)).unwrap();
     let (file, mut lost) = (File::options().write(true).open(&path).unwrap(), 0);
     let is_page = |slot: &[u8]| crc32c(slot) == crc32c(&page_with_own_crc(0, 0));

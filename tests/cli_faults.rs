@@ -16,9 +16,10 @@ const BLOCKS: Range<u64> = 0..1024;
 
 /// Two servers, so that each stores every block, and a volume `db` written in round 0.
 fn filled_pair() -> TestCluster {
-    let cluster = TestCluster::start(2);
+    let mut cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 8MiB").ok();
     fill(&cluster, BLOCKS, 0);
+    cluster.settle();
     cluster
 }
 

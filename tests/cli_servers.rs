@@ -21,10 +21,11 @@ fn add(cluster: &TestCluster, flags: &str) -> (Process, Port) {
 }
 
 fn filled(servers: u32) -> (TestCluster, Volume) {
-    let cluster = TestCluster::start(servers);
+    let mut cluster = TestCluster::start(servers);
     cluster.onecopy("volume create db --size 1GiB").ok();
     let volume = cluster.client(1 << 20).volume("db").unwrap();
     fill(&volume, 0..BLOCKS, 0, Placement::Evict);
+    cluster.settle();
     (cluster, volume)
 }
 

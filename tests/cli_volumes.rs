@@ -108,8 +108,10 @@ fn a_volume_of_64_tib_is_thin_and_shrinks_at_once() {
     for block in spread {
         assert_eq!(cluster.onecopy(&format!("read vast {block}")).bytes(), pattern(block, 0));
     }
+    cluster.freeze_together(cluster.processes()).unwrap();
     let stored = common::files(cluster.dir()).into_iter().map(|it| it.metadata().unwrap().len());
     assert!(stored.sum::<u64>() < 1024 * MIB);
+    cluster.processes().into_iter().for_each(|role| cluster.thaw(role).unwrap());
     cluster.onecopy("volume resize vast --size 1MiB").ok();
     cluster.onecopy("volume resize vast --size 64TiB").ok();
     assert_eq!(cluster.onecopy(&format!("read vast {}", spread[3])).bytes(), ZERO_BLOCK);
@@ -138,7 +140,7 @@ fn an_interrupted_shrink_is_finished_and_leaves_no_old_block_in_any_cache() {
 #[test]
 #[cfg(debug_assertions)]
 fn a_shrink_that_slept_through_its_end_discards_nothing_written_since() {
-    use rustix::process::{Pid, Signal, kill_process};
+    use rustix::process::Signal;
 
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1GiB").ok();
@@ -162,7 +164,7 @@ fn a_shrink_that_slept_through_its_end_discards_nothing_written_since() {
     let before = busy();
     let mut sleeper = cluster.onecopy("volume resize db --size 1MiB").spawn();
     eventually("it is turned away", || busy() > before);
-    let signal = |signal| kill_process(Pid::from_child(&sleeper), signal).unwrap();
+    let signal = |signal| common::process::send_signal(&sleeper, signal);
     signal(Signal::STOP);
     std::fs::remove_file(fault).unwrap();
 

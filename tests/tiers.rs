@@ -9,6 +9,8 @@ use std::time::Duration;
 use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::{Placement, Volume};
 use onecopy_launch::Spec;
+use onecopy_store::{Target, offsets_of};
+use onecopy_wire::BlockAddr;
 
 /// Four times what flash holds.
 const ALL: Range<u64> = 0..2048;
@@ -16,7 +18,7 @@ const HOT: Range<u64> = 0..128;
 
 /// Two servers, so that each stores every block, and a node that caches nothing.
 fn tiered_pair() -> (TestCluster, Volume) {
-    let cluster = TestCluster::with(&Spec {
+    let mut cluster = TestCluster::with(&Spec {
         servers: Some(2),
         ram: Some(1 << 20),
         flash_latency: Some(Duration::from_micros(250)),
@@ -26,6 +28,7 @@ fn tiered_pair() -> (TestCluster, Volume) {
     cluster.onecopy("volume create db --size 16MiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, ALL, 0, Placement::Uncached);
+    cluster.settle();
     (cluster, volume)
 }
 
@@ -44,8 +47,12 @@ fn hot_blocks_come_up_to_flash_on_the_primary_and_on_its_mirror() {
     });
     assert!(disk_reads >= HOT.end, "they began on the disk");
 
-    // Hints are best effort, and nothing shows when they have been followed.
-    std::thread::sleep(Duration::from_secs(2));
+    let is_cold = |&block: &u64| {
+        let target = Target::Block(BlockAddr::new(volume.id(), block));
+        !offsets_of(cluster.data_dir(server(1)), target).is_ok_and(|found| !found.is_empty())
+    };
+    eventually("the hints are followed", || (HOT.filter(is_cold).count() as u64) < HOT.end / 16);
+    cluster.settle();
     let before = counter(&cluster, 1, "disk_reads");
     cluster.kill(server(0));
     assert_holds(&volume, HOT, 0);

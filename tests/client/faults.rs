@@ -99,7 +99,7 @@ fn without_servers_a_call_ends_at_its_timeout_or_when_the_client_closes() {
     let setup = Setup::new();
     let hurried = setup.node_with(Options { timeout: LEASE, ..Options::default() });
     let patient = setup.node_with(Options { timeout: Duration::MAX, ..Options::default() });
-    (0..3).for_each(|id| setup.cluster.freeze(server(id)).unwrap());
+    setup.cluster.freeze_together((0..3).map(server)).unwrap();
     thread::scope(|scope| {
         let waiting = [0, 1].map(|_| scope.spawn(|| patient.read(0)));
         let timed_out = hurried.read(0);

@@ -46,7 +46,7 @@ fn calls_in_flight_fail_in_the_child_and_end_well_in_the_parent() {
     let recorded = volume.recorded(&recording);
     let (page, mut queue) = (recorded.read(0).unwrap(), volume.client().queue(4).unwrap());
 
-    (0..3).for_each(|id| setup.cluster.freeze(server(id)).unwrap());
+    setup.cluster.freeze_together((0..3).map(server)).unwrap();
     queue.submit(&volume, 77, Request::Read(5)).unwrap();
     let mut write = Box::pin(volume.write_async(1, &bytes));
     let mut batch = Box::pin(volume.batch_async([0, 2, 3, 4].map(Request::Read)));

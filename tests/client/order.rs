@@ -32,7 +32,7 @@ impl Setup {
 
     /// Runs `work` while no server answers, and a read takes up all of the node's room.
     fn while_full<T>(&self, volume: &Volume, work: impl FnOnce() -> T) -> T {
-        (0..3).for_each(|id| self.cluster.freeze(server(id)).unwrap());
+        self.cluster.freeze_together((0..3).map(server)).unwrap();
         let _occupant = start(volume.scan_async(BLOCKS - 1));
         let result = work();
         (0..3).for_each(|id| self.cluster.thaw(server(id)).unwrap());

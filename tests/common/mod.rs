@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use onecopy_client::{Client, Options, Placement, Volume};
+use onecopy_cluster::{ClusterFile, HostNotes};
 use onecopy_inspect::{Tier, audit, locate};
 use onecopy_launch::{LocalCluster, Process, Role, Spec};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
@@ -39,6 +40,7 @@ impl TestCluster {
         let dir = scratch();
         let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), spec);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));
+        await_host_notes(cluster.file());
         Self { cluster, allowed_errors: Vec::new(), dir }
     }
 
@@ -127,6 +129,15 @@ impl Drop for TestCluster {
     }
 }
 
+/// A new process writes its identity and its host's notes beside its work. After that no file of
+/// its own comes or goes.
+pub fn await_host_notes(file: &ClusterFile) {
+    for role in file.roles() {
+        let last = if let Role::Coordinator(_) = role { "mark" } else { "ran" };
+        eventually("its host has its notes", || HostNotes::new(file, role).read(last).is_some());
+    }
+}
+
 /// Raises the flag when dropped, so that a thread that panics stops the others.
 pub struct StopOnDrop<'a>(pub &'a AtomicBool);
 
@@ -166,10 +177,16 @@ pub fn assert_holds(volume: &Volume, blocks: Range<u64>, round: u32) {
     }
 }
 
-/// Every file under `dir`.
+/// Every file under `dir`, in the order of their names.
 pub fn files(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let paths = entries(dir).into_iter();
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    paths
 }
 
 /// Waits until `condition` holds.
@@ -195,10 +212,8 @@ pub fn assert_no_errors_logged(dir: &Path, allowed: &[&str]) {
 
 /// Every line of every log in `dir`, each after its file's name.
 pub fn logs(dir: &Path) -> String {
-    let mut paths = Vec::from_iter(fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()));
-    paths.sort();
     let mut all = String::new();
-    for path in paths.iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
+    for path in entries(dir).iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
         let (name, text) = (path.file_stem().unwrap().display(), fs::read(path).unwrap());
         all.extend(String::from_utf8_lossy(&text).lines().map(|line| format!("{name} {line}\n")));
     }

@@ -17,7 +17,16 @@ pub fn this_test_as(role: &str, cluster_file: &Path) -> Command {
 
 #[track_caller]
 pub fn send_signal(child: &Child, signal: Signal) {
-    kill_process(Pid::from_child(child), signal).unwrap();
+    signal_process(Pid::from_child(child), signal);
+}
+
+/// SIGSTOP has taken effect when this returns.
+#[track_caller]
+pub fn signal_process(process: Pid, signal: Signal) {
+    match signal {
+        Signal::STOP => onecopy_launch::freeze(&[process]).unwrap(),
+        _ => kill_process(process, signal).unwrap(),
+    }
 }
 
 pub fn peak_memory_kib(pid: u32) -> u64 {

@@ -164,7 +164,7 @@ fn an_engine_waits_without_servers_and_goes_on_without_coordinators() {
     let mut setup = Setup::new();
     let engine = setup.open(Access::Exclusive).unwrap();
     let (grant, ..) = take(&engine, 0);
-    (0..3).for_each(|id| setup.cluster.freeze(server(id)).unwrap());
+    setup.cluster.freeze_together((0..3).map(server)).unwrap();
     eventually("its lease lapses", || engine.lease() == Lease::Lapsed);
     (0..3).for_each(|id| setup.cluster.thaw(server(id)).unwrap());
     eventually("its lease and its buffer are back", || is_live(&engine) && engine.holds(grant));
@@ -186,7 +186,7 @@ fn detaching_waits_for_the_writes_in_flight_and_is_refused_if_one_fails() {
         queue.submit(0, write).unwrap();
     };
     // A write past the end waits for the coordinators, so it is still in flight at the detach.
-    (0..3).for_each(|id| setup.cluster.freeze(Role::Coordinator(id)).unwrap());
+    setup.cluster.freeze_together((0..3).map(Role::Coordinator)).unwrap();
     submit(crate::BLOCKS, 0);
     assert!(matches!(engine.detach(), Err(Error::UnfinishedWrite)));
     (0..3).for_each(|id| setup.cluster.thaw(Role::Coordinator(id)).unwrap());

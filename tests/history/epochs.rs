@@ -23,7 +23,7 @@ const TRIAL: Duration = Duration::from_secs(3);
 /// A copy of the cluster at other addresses, which is not started yet.
 pub fn copy_of(cluster: &TestCluster) -> (LocalCluster, TempDir) {
     let dir = scratch();
-    cluster.processes().into_iter().for_each(|role| cluster.freeze(role).unwrap());
+    cluster.freeze_together(cluster.processes()).unwrap();
     copy(cluster.dir(), dir.path());
     cluster.processes().into_iter().for_each(|role| cluster.thaw(role).unwrap());
     let staging = LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
@@ -36,7 +36,7 @@ fn a_copys_leader_is_not_believed_while_the_original_coordinators_are_away() {
     let (mut staging, _dir) = copy_of(&cluster);
     staging.start_in_order().unwrap();
     Control::new(staging.file()).create_volume("staging", 1).unwrap();
-    COORDINATORS.into_iter().for_each(|role| cluster.freeze(role).unwrap());
+    cluster.freeze_together(COORDINATORS).unwrap();
 
     // Of the three addresses in each file, one leads to the copy.
     let crossed = |at: usize| {

@@ -98,7 +98,7 @@ fn a_last_copy_that_was_deleted_is_given_to_the_partner_before_its_server_stops(
 fn two_partners_that_both_lose_their_files_are_replaced_in_turn() {
     let mut cluster = filled(TestCluster::start(2));
     // Neither may get its shards to the other first.
-    COORDINATORS.into_iter().for_each(|role| cluster.freeze(role).unwrap());
+    cluster.freeze_together(COORDINATORS).unwrap();
     [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
     expect_warning(&cluster, "files-gone", "servers 0");
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());

@@ -33,6 +33,7 @@ fn filled(mut cluster: TestCluster) -> TestCluster {
     cluster.allow_error(" error: ");
     cluster.onecopy("volume create v --size 4MiB").ok();
     write(&cluster, "v", 1);
+    cluster.settle();
     cluster
 }
 

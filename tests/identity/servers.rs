@@ -23,11 +23,13 @@ struct Copy {
 impl Copy {
     fn of(cluster: &mut TestCluster, id: u32) -> Self {
         let (dir, port) = (scratch(), Port::claim_any(1).unwrap());
-        cluster.freeze(server(id)).unwrap();
+        // A partner that ran on would take over if the copying took long.
+        let servers = Vec::from_iter(cluster.file().servers.iter().map(|it| server(it.id.0)));
+        cluster.freeze_together(servers.clone()).unwrap();
         let mut copy = Command::new("cp");
         copy.arg("-a").arg(cluster.data_dir(server(id))).arg(dir.path().join("data"));
         assert!(copy.status().unwrap().success());
-        cluster.thaw(server(id)).unwrap();
+        servers.into_iter().for_each(|role| cluster.thaw(role).unwrap());
         let mut file = cluster.file().clone();
         let entry = &mut file.servers[id as usize];
         (entry.address, entry.metrics) = (port[0].address().to_string().parse().unwrap(), None);

@@ -103,7 +103,7 @@ fn writes_in_a_stalled_servers_socket_never_land_on_a_standbys() {
     let mut queue = standby.client().queue(BLOCKS.end as usize).unwrap();
     for round in 1..=5 {
         let writer = DoomedWriter::start(cluster.file_path());
-        (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+        cluster.freeze_together((0..2).map(server)).unwrap();
         writer.write_and_die(|| ());
         for block in BLOCKS.rev() {
             let (bytes, options) = (pattern(block, round), Placement::Uncached.into());

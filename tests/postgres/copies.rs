@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use onecopy_launch::freeze;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::eventually;
@@ -15,7 +16,7 @@ const OLDER: &str = "one of the two is an older copy";
 /// Copies a running instance as a snapshot would. Its agent is left frozen.
 fn snapshot(site: &Site, postgres: &Instance, name: &str) -> Pid {
     let agent = postgres.child("onecopy-postgres-agent");
-    kill_process(agent, Signal::STOP).unwrap();
+    freeze(&[agent]).unwrap();
     site.sh(&format!("cp -a data-{FIRST} {name}; rm {name}/postmaster.pid"));
     agent
 }
@@ -59,7 +60,7 @@ fn a_stranger_is_refused_and_the_frozen_instance_goes_on() {
     site.set(STRANGER + 1, "onecopy.volume = pg");
 
     let agent = production.child("onecopy-postgres-agent");
-    kill_process(agent, Signal::STOP).unwrap();
+    freeze(&[agent]).unwrap();
     await_silence();
     site.assert_refused(STRANGER, &["belongs to another data directory"]);
     site.assert_refused(STRANGER + 1, &["has used another volume"]);
@@ -85,7 +86,7 @@ fn a_copy_of_a_running_instance_is_refused_and_the_frozen_instance_goes_on() {
     // Now it is like a cloned machine that nothing tells from the original, but for its age.
     site.adopt(COPY);
     await_new_stamp(&site);
-    kill_process(agent, Signal::STOP).unwrap();
+    freeze(&[agent]).unwrap();
     await_silence();
     site.assert_refused(COPY, &[OLDER]);
     kill_process(agent, Signal::CONT).unwrap();

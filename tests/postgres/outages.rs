@@ -39,7 +39,7 @@ fn with_no_server_queries_wait_and_an_immediate_shutdown_does_not() {
     let outage = |site: &mut Site, meanwhile: &mut dyn FnMut()| {
         // The commit is left out, as its wait cannot be cancelled.
         assert_eq!(sql(site, query).unwrap(), SUM);
-        (0..3).for_each(|id| site.cluster.freeze(server(id)).unwrap());
+        site.cluster.freeze_together((0..3).map(server)).unwrap();
         eventually("the query waits", || sql(site, query).is_err_and(|it| it.contains("timeout")));
         meanwhile();
         (0..3).for_each(|id| site.cluster.thaw(server(id)).unwrap());

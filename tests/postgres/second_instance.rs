@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use onecopy_launch::freeze;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::eventually;
@@ -48,7 +49,7 @@ fn a_superseded_instance_answers_nothing_from_its_buffers_and_stops() {
     let sql = |port, statements| site.psql(port, "postgres", statements);
     ok(&mut sql(FIRST, "CREATE TABLE t TABLESPACE volume AS SELECT 1 AS n; TABLE t; CHECKPOINT"));
     let agent = first.child("onecopy-postgres-agent");
-    kill_process(agent, Signal::STOP).unwrap();
+    freeze(&[agent]).unwrap();
     copy_data_directory(&site);
     site.adopt(SECOND);
 

@@ -173,7 +173,7 @@ fn split_rot(rig: &Rig) {
 
 /// Lets `spoil` change each slot that holds a block, given its offset, while the server is paused.
 fn spoil_blocks(rig: &Rig, id: usize, mut spoil: impl FnMut(usize, &mut [u8])) {
-    rig.signal(Server(id), Signal::STOP);
+    rig.pause(Server(id));
     let mut spoiled = 0;
     for path in files_of(rig, id) {
         let (file, disk) =

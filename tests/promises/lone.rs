@@ -24,7 +24,7 @@ fn set_back(servers: usize) {
     rig.kill(&[Server(1)]);
     let volume = open(&rig.cli.file);
     (0..20).for_each(|_| caller.write_batch(&volume, &numbers));
-    rig.signal(lone, Signal::STOP);
+    rig.pause(lone);
     rig.save_disk(lone);
     rig.signal(lone, Signal::CONT);
     caller.write_batch(&volume, &numbers);

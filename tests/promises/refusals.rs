@@ -6,6 +6,8 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::callers::{block, bytes_of, decode};
 use crate::judge::Outcome;
 use crate::rig::Process::{Coordinator, Server};
@@ -158,7 +160,11 @@ fn coordinators_that_lost_the_map_erase_nothing() {
 fn a_restored_map_shows_no_lost_volume_through_a_new_one() {
     let (mut rig, coordinators) = (Rig::start(2), [0, 1, 2].map(Coordinator));
     let servers = [Server(0), Server(1)];
-    coordinators.iter().for_each(|&coordinator| rig.save_disk(coordinator));
+    for coordinator in coordinators {
+        rig.pause(coordinator);
+        rig.save_disk(coordinator);
+        rig.signal(coordinator, Signal::CONT);
+    }
     rig.cli.ok("volume create v --size 1MiB");
     write_all(&rig, 1);
     rig.kill(&[&coordinators[..], &servers].concat());

@@ -230,6 +230,11 @@ impl Rig {
         kill_process(self.pid(process), signal).unwrap();
     }
 
+    /// Returns once it no longer touches its files.
+    pub fn pause(&self, process: Process) {
+        onecopy_launch::freeze(&[self.pid(process)]).unwrap();
+    }
+
     /// Asks it to stop, and sees it do so in good order.
     pub fn stop(&mut self, process: Process) {
         self.signal(process, Signal::TERM);

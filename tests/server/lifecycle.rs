@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 
 use onecopy_cluster::ClusterFile;
-use onecopy_launch::{LocalCluster, Role, Spec};
+use onecopy_launch::{LocalCluster, Port, Role, Spec};
 use onecopy_server::run_until;
 use rustix::process::Signal;
 
@@ -75,15 +75,16 @@ fn a_signal_stops_it_cleanly_and_each_start_is_a_new_incarnation() {
 #[test]
 fn a_port_in_use_or_too_much_ram_is_named() {
     let dir = scratch();
-    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = taken.local_addr().unwrap();
+    let ports = Port::claim_any(2).unwrap();
+    let (address, free) = (ports[0].address(), ports[1].address());
+    let _taken = TcpListener::bind(address).unwrap();
     let mut file = ClusterFile::new([], [address.into()]).at(dir.path().join("cluster.toml"));
     file.create_credentials().unwrap();
     let (stop, _stopper) = UnixStream::pair().unwrap();
     let failure = |file: &_| run_until(file, FIRST, dir.path(), &stop).unwrap_err().to_string();
     assert!(failure(&file).contains(&format!("cannot listen on {address}")));
 
-    drop(taken);
+    file.servers[0].address = free.into();
     file.ram = 1 << 50;
     assert!(failure(&file).contains("lower `ram`"));
 }

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 
 use crate::common::BINARY;
+use crate::common::process::signal_process;
 
 pub fn library() -> String {
     Path::new(BINARY).with_file_name("libonecopy_sqlite").display().to_string()
@@ -70,5 +71,5 @@ impl Drop for Shell {
 }
 
 pub fn signal(pid: i32, signal: Signal) {
-    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    signal_process(Pid::from_raw(pid).unwrap(), signal);
 }

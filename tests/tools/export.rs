@@ -168,7 +168,7 @@ fn a_killed_export_leaves_no_file_and_no_stream_that_looks_whole() {
     cluster.onecopy("volume export db").arg(&good).ok();
     let before = fs::read(&good).unwrap();
     cluster.onecopy("volume export db").arg(&good).fails("exists");
-    (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+    cluster.freeze_together((0..2).map(server)).unwrap();
     for signal in [Signal::KILL, Signal::HUP, Signal::TERM] {
         let mut export = cluster.onecopy("volume export db").arg(&next).spawn();
         eventually("it has opened its file", || {

@@ -130,7 +130,7 @@ fn a_file_that_is_cut_while_it_is_read_makes_no_volume() {
     let cluster = TestCluster::start(2);
     let path = cluster.dir().join("image");
     fs::write(&path, image(WRITTEN, 0)).unwrap();
-    (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+    cluster.freeze_together((0..2).map(server)).unwrap();
     let import = cluster.onecopy("volume import db").arg(&path).spawn();
     eventually("it has begun", || cluster.onecopy("volume list").ok().contains("db"));
     File::options().write(true).open(&path).unwrap().set_len(8 << 20).unwrap();

@@ -13,7 +13,7 @@ mod streams;
 use std::ops::Range;
 use std::process::Output;
 
-use common::{TestCluster, fill, pattern};
+use common::{TestCluster, eventually, fill, pattern};
 use onecopy_client::{Placement, Volume};
 
 /// Several times what a command holds in its buffers, so that a pipe stops it halfway.
@@ -24,6 +24,7 @@ fn filled(cluster: &TestCluster) -> Volume {
     cluster.onecopy("volume create db --size 32MiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, WRITTEN, 0, Placement::Uncached);
+    eventually("both copies are in sync", || onecopy_inspect::status(cluster.file()).settled);
     volume
 }
 

@@ -68,7 +68,7 @@ fn a_command_that_waited_for_a_yes() {
 fn a_shrink_that_slept() {
     let cluster = TestCluster::start(2);
     filled(&cluster);
-    (0..2).for_each(|id| cluster.freeze(server(id)).unwrap());
+    cluster.freeze_together((0..2).map(server)).unwrap();
     let shrink = cluster.onecopy("volume resize db --size 1MiB").spawn();
     eventually("it has begun", || cluster.onecopy("volume list").ok().contains("shrinking"));
     send_signal(&shrink, Signal::STOP);

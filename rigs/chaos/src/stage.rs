@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use onecopy_check::record::{Entry, Recorder, Subject};
 use onecopy_cluster::{Control, Role};
 use onecopy_copy_log as copy_log;
-use onecopy_launch::{LocalCluster, Spec};
+use onecopy_launch::{LocalCluster, Spec, freeze};
 use onecopy_os::clock;
 use onecopy_wire::BLOCK_SIZE;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
 use crate::damage::Damage;
 use crate::kind::Kind;
@@ -144,10 +144,11 @@ impl Stage {
     }
 
     pub fn freeze(&self, parties: &[Party]) -> Result<()> {
-        parties.iter().try_for_each(|&party| match party {
-            Party::Cluster(role) => Ok(self.cluster.freeze(role)?),
-            Party::Node(index) => Ok(self.nodes[index].signal(Signal::STOP)?),
-        })
+        let pids = parties.iter().filter_map(|&party| match party {
+            Party::Cluster(role) => self.cluster.pid(role),
+            Party::Node(index) => Some(self.nodes[index].pid()),
+        });
+        Ok(freeze(&Vec::from_iter(pids.filter_map(|pid| Pid::from_raw(pid as i32))))?)
     }
 
     pub fn thaw(&self, parties: &[Party]) -> Result<()> {

@@ -7,7 +7,7 @@ use std::{fs, thread};
 
 use onecopy_cluster::{Address, ClusterFile, Control};
 use onecopy_inspect::Status;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
 use crate::child::Child;
 use crate::directory::Directory;
@@ -145,9 +145,18 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Pauses a process, which keeps its memory and its connections.
+    /// Pauses a process, which keeps its memory and its connections, and waits until it has stopped.
     pub fn freeze(&self, role: Role) -> Result<(), LaunchError> {
-        self.children[self.index(role)].signal(Signal::STOP)
+        self.freeze_together([role])
+    }
+
+    /// The same for several, so that none runs on for long enough to miss the others.
+    pub fn freeze_together(
+        &self,
+        roles: impl IntoIterator<Item = Role>,
+    ) -> Result<(), LaunchError> {
+        let pids = roles.into_iter().filter_map(|role| Pid::from_raw(self.pid(role)? as i32));
+        crate::freeze(&Vec::from_iter(pids)).map_err(LaunchError::Freeze)
     }
 
     /// Lets a frozen process go on.

@@ -7,6 +7,7 @@ mod child;
 mod cluster;
 pub mod cores;
 mod directory;
+mod freeze;
 mod ports;
 mod spawner;
 mod stop;
@@ -22,6 +23,7 @@ use onecopy_cluster::{DataDirError, FileError};
 
 pub use self::cluster::LocalCluster;
 pub use self::directory::Spec;
+pub use self::freeze::freeze;
 pub use self::ports::Port;
 pub use self::spawner::{Process, spawn_tied};
 pub use self::stop::Stop;
@@ -59,6 +61,8 @@ pub enum LaunchError {
     Ports(io::Error),
     #[error("cannot start or signal {role}: {cause}")]
     Process { role: Role, cause: io::Error },
+    #[error("cannot pause the processes: {0}")]
+    Freeze(io::Error),
     #[error("{role} stopped ({status}); the end of {log}:\n{last_words}")]
     Exited { role: Role, status: ExitStatus, log: PathBuf, last_words: String },
     #[error("the cluster was not ready after {waited:?}: {problems}")]
