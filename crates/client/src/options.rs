@@ -10,7 +10,7 @@ use crate::{Error, Result};
 
 const DAY: Duration = Duration::from_hours(24);
 const MAX_LABEL_BYTES: usize = 256;
-/// So many writes to one server still fit its link's buffer.
+/// A node looks at each operation in flight in every tick.
 const MAX_IN_FLIGHT: usize = 16_384;
 
 /// Which thread reads and writes the sockets.

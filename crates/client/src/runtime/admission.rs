@@ -15,6 +15,8 @@ use super::{Recipient, Runtime};
 
 /// A write with less than this share of its time left is not sent, as its outcome would be unknown.
 const LAST_SHARE: u32 = 8;
+/// The most operations of all queues that the node has at once. It looks at each in every tick.
+const MAX_OF_QUEUES: usize = 16_384;
 
 impl Runtime {
     /// Starts an operation, or queues it. Its request leaves with a later flush or turn.
@@ -23,7 +25,8 @@ impl Runtime {
         if self.world.closed {
             return self.turn_down(addr, &operation, recipient);
         }
-        if (!recipient.takes_room || self.has_room())
+        let has_room = if recipient.takes_room { self.has_room() } else { self.has_queue_room() };
+        if has_room
             && !self.waiting.has(addr)
             && !is_past_end(self.node.volumes(), addr, &operation)
         {
@@ -50,6 +53,10 @@ impl Runtime {
     /// Whether a call that came now would not have to wait for room.
     pub fn has_room(&self) -> bool {
         self.world.calls.taking_room < self.max_in_flight && !self.waiting.wants_room()
+    }
+
+    fn has_queue_room(&self) -> bool {
+        self.world.calls.of_queues() < MAX_OF_QUEUES
     }
 
     /// Whether some write has yet to end.
@@ -81,6 +88,7 @@ impl Runtime {
         let now = clock::now();
         let refill = (self.max_in_flight, now + self.timeout);
         while self.world.calls.taking_room < self.max_in_flight
+            && self.has_queue_room()
             && let Some((pending, deadline)) = self.waiting.pop(self.node.volumes(), refill)
         {
             let Pending { addr, operation, recipient } = pending;

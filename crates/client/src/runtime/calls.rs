@@ -43,6 +43,11 @@ impl Calls {
         OpId(self.open.insert(Call { block, is_write, recipient, grant: None }) as u64)
     }
 
+    /// How many of them are queues'.
+    pub fn of_queues(&self) -> usize {
+        self.open.len() - self.taking_room
+    }
+
     pub fn note_grant(&mut self, op: OpId, grant: Grant) {
         self.open[op.0 as usize].grant = Some(grant);
     }

@@ -134,9 +134,13 @@ fn a_node_cut_from_the_coordinators_keeps_a_deleted_volumes_frames_for_one_lease
 
 #[test]
 fn readers_are_pushed_back_while_the_disk_is_swamped_and_none_fails() -> Verdict {
-    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+    // One node's window holds too few reads for that.
+    const NODES: usize = 72;
+    let mut sim = Sim::healthy(Config { nodes: NODES, inspections: 0.0, ..config() })?;
     sim.inject(&[Fault::StallReads(0)])?;
-    (0..9000).try_for_each(|number| sim.call(0, block(number), Op::Scan).map(drop))?;
+    for number in 0..9000 {
+        sim.call(number as usize % NODES, block(number), Op::Scan)?;
+    }
     sim.run_for(ms(100))?;
     assert!(sim.counters(0).busy > 0);
     sim.finish()

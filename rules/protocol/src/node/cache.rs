@@ -32,6 +32,15 @@ impl<F: Frames + ?Sized> Node<F> {
         self.send_notice(io, frame, (reason, hits), page.as_deref());
     }
 
+    /// Gives a block's frame back without its bytes, unless it is an engine's or is hidden.
+    pub(super) fn drop_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if self.frames.get(addr).is_some_and(|(it, page)| page.is_some() && !self.is_hidden(it))
+            && let Some((frame, _, hits)) = self.revoke_frame(io, addr)
+        {
+            self.send_notice(io, frame, (Reason::Unwanted, hits), None);
+        }
+    }
+
     /// An engine has given a buffer up. Says whether its grant was still current.
     pub fn give_up(
         &mut self,

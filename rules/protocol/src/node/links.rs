@@ -7,6 +7,7 @@ use onecopy_wire::session::{Request, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
+use super::window::Window;
 use super::{Frames, Io, Node, NodeIo};
 use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
@@ -50,6 +51,7 @@ pub(super) struct Link {
     /// The server has been away, so an idle connection to it may be dead.
     pub is_in_doubt: bool,
     pub congestion: Congestion,
+    pub window: Window,
     is_hurried: bool,
     /// Its sessions need no look before this, unless the server speaks.
     calm_until: Time,
@@ -110,7 +112,7 @@ impl Link {
     /// Whether a tick can pass it by, as it does most links of a large cluster.
     fn is_calm(&self, now: Time) -> bool {
         let is_idle = self.silent_since.is_none() && self.requests == 0 && !self.is_in_doubt;
-        self.state == State::Up && is_idle && now < self.calm_until
+        self.state == State::Up && is_idle && now < self.calm_until && !self.window.is_limiting()
     }
 
     fn renew<P>(
@@ -220,6 +222,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 State::DownUntil(at) if io.now >= at => self.dial(io, server),
                 _ => {}
             }
+            self.send_deferred(io, server);
             if silence > UNREACHABLE {
                 self.complain(io, server);
             }

@@ -19,6 +19,7 @@ mod replies;
 mod requests;
 mod shard;
 mod traffic;
+mod window;
 
 use std::time::Duration;
 
@@ -67,6 +68,8 @@ pub struct Node<F: Frames + ?Sized> {
     links: FxHashMap<ServerId, Link>,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
+    /// Those that have turned a write away since their waiters were last sent.
+    busy_shards: Vec<ShardId>,
     reclaimer: Reclaimer,
     attaching: Option<Attaching>,
     stalls: Stalls,
@@ -93,6 +96,7 @@ impl<F: Frames + ?Sized> Node<F> {
             shards: map.shards.into_iter().map(Shard::new).collect(),
             links,
             queues: FxHashMap::default(),
+            busy_shards: Vec::new(),
             reclaimer: Reclaimer::default(),
             attaching: None,
             stalls: Stalls::default(),
@@ -129,6 +133,7 @@ impl<F: Frames + ?Sized> Node<F> {
             }
             ToNode::Renewed { asked, leases, .. } => {
                 self.link(server).answered = asked;
+                self.link(server).window.note_renewal(asked, io.now);
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {
                         self.extend_lease(io, shard, asked, lease);

@@ -5,6 +5,7 @@ use onecopy_wire::{Checksum, ServerId, Time, Version};
 use smallvec::SmallVec;
 
 use super::checks::Check;
+use super::window::Direction;
 use super::{OpId, Operation};
 
 pub(super) struct Waiter<P> {
@@ -51,16 +52,19 @@ pub(super) struct InFlight {
     /// How many of the first waiters it is for. Those behind them asked too late for its answer.
     pub covers: usize,
     pub is_reclaim: bool,
+    pub direction: Option<Direction>,
 }
 
 pub(super) struct Queue<P> {
     pub waiters: SmallVec<[Waiter<P>; 1]>,
     pub in_flight: Option<InFlight>,
+    /// Its request waits for room in its link's window.
+    pub is_deferred: bool,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Self {
-        Self { waiters: SmallVec::new(), in_flight: None }
+        Self { waiters: SmallVec::new(), in_flight: None, is_deferred: false }
     }
 }
 

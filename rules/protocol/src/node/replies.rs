@@ -5,6 +5,7 @@ use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, UNREAD, Version, ZERO
 
 use super::cache::release;
 use super::queue::{InFlight, Queue};
+use super::window::Direction;
 use super::{Frame, Frames, Io, Node, Operation, Outcome};
 use crate::guard::Guard;
 
@@ -38,9 +39,14 @@ impl<F: Frames + ?Sized> Node<F> {
         let mut queue = self.queues.remove(&addr).expect("it has a request in flight");
         queue.in_flight = None;
         self.retire(request);
+        let link = self.link(server);
         if let Reply::Block { source: Source::Ram, .. } = reply {
-            self.link(server).congestion.note_hit(request.sent, io.now);
+            link.congestion.note_hit(request.sent, io.now);
         }
+        if let Some(direction) = request.direction.filter(|_| reply != Reply::Busy) {
+            link.window.note_reply(direction, io.now - request.sent);
+        }
+        let is_limited = link.window.is_limiting();
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
         let mut answered = Answered { addr, request, queue, grant, is_installed: false };
@@ -62,6 +68,9 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         if request.is_reclaim {
             self.sweep_frames(io);
+        }
+        if is_limited {
+            self.send_deferred(io, server);
         }
     }
 
@@ -101,6 +110,12 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Failed(failure) => self.failed(io, it, failure),
             Reply::Busy => {
                 it.not_ordered();
+                let shard = self.shard_of(it.addr);
+                if it.request.direction == Some(Direction::Out)
+                    && !self.busy_shards.contains(&shard)
+                {
+                    self.busy_shards.push(shard);
+                }
                 return false;
             }
             Reply::NotPrimary(_) | Reply::Checked(_) => return false,

@@ -5,6 +5,7 @@ use onecopy_wire::session::{Action, Failure, Placement, Request, Source, Write};
 use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Time, checksum};
 
 use super::queue::{InFlight, Queue, SentWrite, Waiter};
+use super::window::Direction;
 use super::{Frames, Io, Node, OpId, Operation, Outcome};
 use crate::guard::Guard;
 use crate::known_map::is_deleted;
@@ -53,6 +54,7 @@ impl<F: Frames + ?Sized> Node<F> {
         mut queue: Queue<F::Page>,
     ) {
         assert!(queue.in_flight.is_none(), "a block has one request in flight");
+        queue.is_deferred = false;
         let readers = queue.readers();
         if readers > 0
             && let Some((version, page)) = self.frames.hit(addr, io.now)
@@ -66,7 +68,9 @@ impl<F: Frames + ?Sized> Node<F> {
         if queue.waiters.is_empty() {
             return;
         }
-        if let Some(server) = self.reach_primary(io, self.shard_of(addr)) {
+        if let Some(server) = self.reach_primary(io, self.shard_of(addr))
+            && !self.defer(io, server, addr, &mut queue)
+        {
             queue.in_flight = Some(match queue.readers() {
                 0 if matches!(queue.waiters[0].operation, Operation::Claim) => {
                     self.remove_frame(io, addr);
@@ -100,8 +104,11 @@ impl<F: Frames + ?Sized> Node<F> {
         chosen: impl Fn(&ShardEntry) -> bool,
     ) {
         let shards = &self.shards;
+        self.busy_shards.retain(|shard| !chosen(&shards[shard.0 as usize].entry));
         let waiting = self.queues.extract_if(|addr, queue| {
-            queue.in_flight.is_none() && chosen(&shards[addr.shard(shards.len()).0 as usize].entry)
+            queue.in_flight.is_none()
+                && !queue.is_deferred
+                && chosen(&shards[addr.shard(shards.len()).0 as usize].entry)
         });
         let mut waiting: Vec<_> = waiting.collect();
         waiting.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
@@ -122,9 +129,13 @@ impl<F: Frames + ?Sized> Node<F> {
         let link = self.link(server);
         link.asked(io.now);
         link.requests += 1;
+        let direction = Direction::of_action(&action);
+        if let Some(direction) = direction {
+            *link.window.in_flight(direction) += 1;
+        }
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.reclaimer.reclaims += usize::from(is_reclaim);
-        InFlight { id, server, sent: io.now, covers, is_reclaim }
+        InFlight { id, server, sent: io.now, covers, is_reclaim, direction }
     }
 
     /// Returns the id that the reply will have.
@@ -148,6 +159,9 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn retire(&mut self, request: InFlight) {
         let link = self.link(request.server);
         link.requests = link.requests.checked_sub(1).expect("a request ends once");
+        if let Some(direction) = request.direction {
+            *link.window.in_flight(direction) -= 1;
+        }
         self.reclaimer.reclaims = self.reclaimer.reclaims.strict_sub(request.is_reclaim.into());
     }
 
@@ -156,6 +170,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.queues.retain(|addr, queue| {
             if shards.contains(&addr.shard(self.shards.len())) {
                 abandoned.extend(queue.in_flight.take());
+                queue.is_deferred = false;
                 queue.waiters.iter_mut().for_each(|waiter| waiter.check = None);
             }
             !queue.is_idle()

@@ -1,0 +1,223 @@
+//! Bounds the blocks that are on their way to and from one server.
+//!
+//! Renewals, recalls and notices share a stream with the blocks. So the window follows how long
+//! renewals queue, which no disk has a part in. What does not fit waits here, unsent.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use onecopy_wire::session::{Action, Failure};
+use onecopy_wire::{BlockAddr, ServerId, Time};
+
+use super::queue::Queue;
+use super::{Frames, Io, Node, Operation, Outcome};
+
+/// Requests in flight each way.
+const FIRST_SIZE: usize = 128;
+const LEAST_SIZE: usize = 4;
+const MOST_SIZE: usize = 1024;
+/// With less queueing the window may grow, and with more than the second it shrinks.
+const PROMPT: Duration = Duration::from_millis(25);
+const QUEUED: Duration = Duration::from_millis(100);
+/// A write that had to wait is sent only with this many round trips left, or its outcome might
+/// stay unknown.
+const ROUND_TRIPS_NEEDED: u32 = 4;
+
+/// The way that a request's block travels.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Direction {
+    In,
+    Out,
+}
+
+impl Direction {
+    pub fn of_action(action: &Action<'_>) -> Option<Self> {
+        match action {
+            Action::Read | Action::Scan => Some(Self::In),
+            Action::Write(write) => write.content.map(|_| Self::Out),
+            _ => None,
+        }
+    }
+
+    fn of_operation<P>(operation: &Operation<P>) -> Option<Self> {
+        match operation {
+            Operation::Read | Operation::Scan => Some(Self::In),
+            Operation::Write { page, .. } => page.as_ref().map(|_| Self::Out),
+            Operation::Claim | Operation::Settle => None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Flow {
+    in_flight: usize,
+    /// Oldest first. An entry whose queue is no longer deferred counts for nothing.
+    deferred: VecDeque<BlockAddr>,
+}
+
+pub(super) struct Window {
+    size: usize,
+    flows: [Flow; 2],
+    /// The block whose turn has just come.
+    next: Option<BlockAddr>,
+    quickest: Duration,
+    /// A running mean.
+    write_round_trip: Duration,
+    shrunk: Time,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            size: FIRST_SIZE,
+            flows: Default::default(),
+            next: None,
+            quickest: Duration::MAX,
+            write_round_trip: Duration::ZERO,
+            shrunk: Time::ZERO,
+        }
+    }
+}
+
+impl Window {
+    pub fn in_flight(&mut self, direction: Direction) -> &mut usize {
+        &mut self.flows[direction as usize].in_flight
+    }
+
+    pub fn is_limiting(&self) -> bool {
+        self.flows.iter().any(|flow| !flow.deferred.is_empty())
+    }
+
+    pub fn note_reply(&mut self, direction: Direction, round_trip: Duration) {
+        if direction == Direction::Out {
+            self.write_round_trip = (self.write_round_trip * 7 + round_trip) / 8;
+        }
+        if self.queueing(round_trip) < PROMPT && self.is_limiting() {
+            self.size = (self.size + 1).min(MOST_SIZE);
+        }
+    }
+
+    pub fn note_renewal(&mut self, asked: Time, now: Time) {
+        let queueing = self.queueing(now - asked);
+        if queueing > QUEUED && asked >= self.shrunk {
+            let divisor = if queueing > 2 * QUEUED { 4 } else { 2 };
+            (self.size, self.shrunk) = ((self.size / divisor).max(LEAST_SIZE), now);
+        } else if queueing < PROMPT && self.is_limiting() {
+            self.size = (2 * self.size).min(MOST_SIZE);
+        }
+    }
+
+    fn queueing(&mut self, round_trip: Duration) -> Duration {
+        self.quickest = self.quickest.min(round_trip);
+        round_trip - self.quickest
+    }
+
+    /// Each reply is a chance to send more, so one request may always be in flight.
+    fn has_room(&self, direction: Direction, is_backed_up: impl FnOnce() -> bool) -> bool {
+        match self.flows[direction as usize].in_flight {
+            0 => true,
+            count => count < self.size && !(direction == Direction::Out && is_backed_up()),
+        }
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Whether the first waiter's request must wait for room. If so, it gets its place in line.
+    pub(super) fn defer(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> bool {
+        let Some(direction) = Direction::of_operation(&queue.waiters[0].operation) else {
+            return false;
+        };
+        let window = &mut self.link(server).window;
+        let is_next =
+            window.flows[direction as usize].deferred.is_empty() || window.next == Some(addr);
+        if is_next && window.has_room(direction, || io.net.is_backed_up(server)) {
+            return false;
+        }
+        window.flows[direction as usize].deferred.push_back(addr);
+        queue.is_deferred = true;
+        // Otherwise a hit could pass a write that waits.
+        self.drop_frame(io, addr);
+        true
+    }
+
+    /// Sends deferred requests while there is room.
+    pub(super) fn send_deferred(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+        for direction in [Direction::In, Direction::Out] {
+            while let window = &mut self.link(server).window
+                && !window.flows[direction as usize].deferred.is_empty()
+                && window.has_room(direction, || io.net.is_backed_up(server))
+            {
+                window.next = window.flows[direction as usize].deferred.pop_front();
+                if let Some(addr) = window.next {
+                    self.take_turn(io, server, addr, direction);
+                }
+                self.link(server).window.next = None;
+            }
+        }
+    }
+
+    fn take_turn(
+        &mut self,
+        io: &mut Io<'_, F>,
+        server: ServerId,
+        addr: BlockAddr,
+        direction: Direction,
+    ) {
+        let shard = self.shard_of(addr);
+        let Some(queue) = self.queues.get_mut(&addr).filter(|it| it.is_deferred) else { return };
+        queue.is_deferred = false;
+        let window = &self.links[&server].window;
+        // Its bytes would be sent in vain, so it waits with those that were turned away.
+        if direction == Direction::Out && self.busy_shards.contains(&shard) {
+            return;
+        }
+        let too_soon = io.now + ROUND_TRIPS_NEEDED * window.write_round_trip;
+        let mut queue = self.queues.remove(&addr).expect("it was just used");
+        while direction == Direction::Out
+            && queue.waiters.first().is_some_and(|it| {
+                it.deadline < too_soon
+                    && matches!(it.operation, Operation::Write { .. })
+                    && it.write.is_none_or(|write| write.open_attempts == 0)
+            })
+        {
+            let waiter = queue.pop_first();
+            if let Some(write) = waiter.write {
+                self.shard(shard).confirm(write.number);
+            }
+            io.net.complete(waiter.op, Outcome::Failed(Failure::Unavailable));
+        }
+        self.advance(io, addr, queue);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The size after a while on a full link that carries a block in `per_block`.
+    fn settled_size(idle_round_trip: Duration, per_block: Duration) -> usize {
+        let (mut window, mut now) = (Window::default(), Time::ZERO);
+        window.flows[0].deferred.push_back(BlockAddr(0));
+        window.note_reply(Direction::In, idle_round_trip);
+        for _ in 0..50 {
+            let asked = now;
+            now = now + idle_round_trip.max(per_block * window.size as u32);
+            window.note_renewal(asked, now);
+        }
+        window.size
+    }
+
+    #[test]
+    fn a_narrow_link_gets_a_small_window_and_a_long_one_does_not() {
+        let (near, far) = (Duration::from_micros(100), Duration::from_millis(300));
+        let (wide, narrow) = (Duration::from_micros(5), Duration::from_millis(8));
+        assert_eq!([near, far].map(|it| settled_size(it, wide)), [MOST_SIZE; 2]);
+        assert!(narrow * settled_size(near, narrow) as u32 <= QUEUED);
+    }
+}
