@@ -7,6 +7,8 @@ use std::{fs, thread};
 use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use onecopy_bench::stamp::Stamp;
+use onecopy_launch::cores::keep_to;
+use onecopy_os::clock::cpu_used;
 use onecopy_wire::{Block, BlockAddr, ZERO_BLOCK};
 use rand::seq::SliceRandom;
 
@@ -57,6 +59,30 @@ pub fn measure(callers: &mut [impl Cache], batch: usize, servers: &[u32]) -> Res
     })
 }
 
+/// Has each caller go round its blocks without a pause, on one of `cores`, for a cache that keeps
+/// them. Gives the number of reads, and the CPU time of the callers and of the process `server`.
+pub fn cycle(
+    callers: &mut [impl Cache],
+    cores: &[usize],
+    batch: usize,
+    duration: Duration,
+    server: u32,
+) -> Result<(usize, [Duration; 2])> {
+    let mut keys: Vec<u64> = (0..BLOCKS).collect();
+    keys.shuffle(&mut rand::rng());
+    share_out(callers, &keys, |cache, keys| store(cache, keys, 0))?;
+    keys.shuffle(&mut rand::rng());
+    let (before, end) = ([cpu_used(), cpu_time(&[server])?], Instant::now() + duration);
+    let reads = share_out(callers, &keys, |cache, keys| {
+        keep_to(cores)?;
+        let batches = keys.chunks(batch).cycle().take_while(|_| Instant::now() < end);
+        let fetch =
+            |keys| cache.fetch(keys, &|key, block| check(key, block, 0)).map(|_| keys.len());
+        batches.map(fetch).sum::<Result<usize>>()
+    })?;
+    Ok((reads.iter().sum(), [cpu_used() - before[0], cpu_time(&[server])? - before[1]]))
+}
+
 fn share_out<C: Cache, T: Send>(
     callers: &mut [C],
     keys: &[u64],
@@ -82,16 +108,17 @@ fn store(cache: &mut impl Cache, keys: &[u64], lap: u64) -> Result<()> {
 }
 
 fn fetch(cache: &mut impl Cache, keys: &[u64], batch: usize, lap: u64) -> Result<Vec<Duration>> {
-    let check = |key, block: &Block| {
-        let stamp = Stamp::verify(block, BlockAddr(key))?;
-        (stamp.write == lap).then_some(()).with_context(|| format!("block {key} is stale"))
-    };
     let timed = |keys| {
         let start = Instant::now();
-        Ok(cache.fetch(keys, &check)? - start)
+        Ok(cache.fetch(keys, &|key, block| check(key, block, lap))? - start)
     };
     let end = Instant::now() + MEASURED;
     keys.chunks_exact(batch).take_while(|_| Instant::now() < end).map(timed).collect()
+}
+
+fn check(key: u64, block: &Block, lap: u64) -> Result<()> {
+    let stamp = Stamp::verify(block, BlockAddr(key))?;
+    (stamp.write == lap).then_some(()).with_context(|| format!("block {key} is stale"))
 }
 
 /// Of all their threads, to the nanosecond.

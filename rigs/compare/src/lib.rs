@@ -38,10 +38,16 @@ pub fn bench(binary: &Path, cluster_file: &Path, flags: &str) -> Command {
 /// What a run of `onecopy bench` measured. It is kept as JSON, as the binary may be another release.
 pub struct Report(Value);
 
+impl From<Value> for Report {
+    fn from(fields: Value) -> Self {
+        Self(fields)
+    }
+}
+
 impl Report {
     /// Fails if the run did.
     pub fn of(run: Output) -> Result<Self> {
-        ensure!(run.status.success(), "`bench` failed: {}", String::from_utf8_lossy(&run.stderr));
+        ensure!(run.status.success(), "the run failed: {}", String::from_utf8_lossy(&run.stderr));
         Ok(Self(serde_json::from_slice(&run.stdout)?))
     }
 
@@ -49,6 +55,16 @@ impl Report {
     pub fn figure(&self, pointer: &str) -> Result<f64> {
         let figure = self.0.pointer(pointer).and_then(Value::as_f64);
         figure.with_context(|| format!("the report has no {pointer}"))
+    }
+
+    /// Adds a figure that was measured beside the run.
+    pub fn add(&mut self, name: &str, figure: f64) {
+        self.0[name] = figure.into();
+    }
+
+    /// How many cores the nodes kept busy.
+    pub fn node_cores(&self) -> Result<f64> {
+        Ok(self.figure("/node_cpu_seconds")? / self.figure("/seconds")?)
     }
 
     /// How many cores the servers kept busy.

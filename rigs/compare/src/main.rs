@@ -2,12 +2,16 @@
 //!
 //! ```text
 //! cargo run --release -p onecopy-compare
+//! target/release/onecopy-compare goal peak OLD/onecopy target/release/onecopy
 //! ```
 //!
 //! The caches all get the same load from the same code, and every answer is checked. The systems
 //! take turns, so that a noisy minute does not fall on one of them. Every run is kept.
 
+mod bare;
+mod goals;
 mod laps;
+mod onecopy;
 mod peers;
 mod plots;
 mod programs;
@@ -16,14 +20,17 @@ mod suite;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use clap::{Parser, ValueEnum};
+use clap::{Parser, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
 
 use crate::programs::Programs;
 
 /// Needs `memcached` and `valkey-server` on the PATH. The load test wants 32 cores and 24 GiB.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Options {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// Where runs.csv and the plots go
     #[arg(long, default_value = "docs/performance")]
     out: PathBuf,
@@ -36,6 +43,14 @@ struct Options {
     /// Measure nothing, and draw the runs.csv that is there
     #[arg(long)]
     redraw: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Time one speed goal, scaled down to the cores that this may use
+    Goal(goals::Options),
+    /// Send the messages of the Larkspur load over TCP with no protocol, and print JSON
+    Bare(bare::Options),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -66,7 +81,15 @@ struct Run(Test, String, Figures);
 const HEADER: [&str; 6] = ["test", "system", "reads_per_s", "p50_us", "p99_us", "server_cpu"];
 
 fn main() -> Result<()> {
-    let Options { out, runs, tests, redraw } = Options::parse();
+    let options = Options::parse();
+    match options.command {
+        Some(Command::Goal(options)) => goals::run(options),
+        Some(Command::Bare(options)) => bare::run(options).map(|report| println!("{report:#}")),
+        None => compare_and_draw(options),
+    }
+}
+
+fn compare_and_draw(Options { out, runs, tests, redraw, .. }: Options) -> Result<()> {
     let path = out.join("runs.csv");
     if !redraw {
         let programs = Programs::build()?;

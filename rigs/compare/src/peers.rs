@@ -37,6 +37,8 @@ impl Cache for Volume {
 pub enum Dialect {
     /// One `get` for a whole batch.
     Memcached,
+    /// The same, after an unanswered `set` of each block of the batch before, as an eviction is.
+    MemcachedSettingBack,
     /// A pipeline of `GETDEL`.
     Valkey,
 }
@@ -48,6 +50,8 @@ pub struct Peer {
     out: Vec<u8>,
     line: String,
     answers: Vec<Block>,
+    /// The keys of the answers, if they are to be set back.
+    taken: Vec<u64>,
 }
 
 /// Waits by polling, if it is set not to block.
@@ -77,7 +81,8 @@ impl Peer {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(polls)?;
         let socket = BufReader::with_capacity(32 * BLOCK_SIZE, Socket(socket));
-        Ok(Self { dialect, socket, out: Vec::new(), line: String::new(), answers: Vec::new() })
+        let (out, answers, taken) = Default::default();
+        Ok(Self { dialect, socket, out, line: String::new(), answers, taken })
     }
 
     fn send(&mut self) -> io::Result<()> {
@@ -101,7 +106,9 @@ impl Cache for Peer {
     fn store(&mut self, blocks: &[(u64, Block)]) -> Result<()> {
         for (key, block) in blocks {
             match self.dialect {
-                Dialect::Memcached => write!(self.out, "set {key:08} 0 0 {BLOCK_SIZE}\r\n")?,
+                Dialect::Memcached | Dialect::MemcachedSettingBack => {
+                    write!(self.out, "set {key:08} 0 0 {BLOCK_SIZE}\r\n")?
+                }
                 Dialect::Valkey => {
                     write!(self.out, "*3\r\n$3\r\nSET\r\n$8\r\n{key:08}\r\n${BLOCK_SIZE}\r\n")?;
                 }
@@ -109,15 +116,25 @@ impl Cache for Peer {
             self.out.extend(block.iter().chain(b"\r\n"));
         }
         self.send()?;
-        let done = if matches!(self.dialect, Dialect::Memcached) { "STORED" } else { "+OK" };
+        let done = if matches!(self.dialect, Dialect::Valkey) { "+OK" } else { "STORED" };
         blocks.iter().try_for_each(|_| self.expect_line(done))
     }
 
     fn fetch(&mut self, keys: &[u64], show: Show<'_>) -> Result<Instant> {
         let (opening, each, closing, header) = match self.dialect {
-            Dialect::Memcached => ("get", [" ", ""], "\r\n", "VALUE"),
+            Dialect::Memcached | Dialect::MemcachedSettingBack => {
+                ("get", [" ", ""], "\r\n", "VALUE")
+            }
             Dialect::Valkey => ("", ["*2\r\n$6\r\nGETDEL\r\n$8\r\n", "\r\n"], "", "$8192"),
         };
+        for (key, block) in self.taken.drain(..).zip(&self.answers) {
+            write!(self.out, "set {key:08} 0 0 {BLOCK_SIZE} noreply\r\n")?;
+            self.out.extend_from_slice(block);
+            self.out.extend_from_slice(b"\r\n");
+        }
+        if matches!(self.dialect, Dialect::MemcachedSettingBack) {
+            self.taken.extend(keys);
+        }
         self.out.extend(opening.bytes());
         keys.iter().try_for_each(|key| write!(self.out, "{}{key:08}{}", each[0], each[1]))?;
         self.out.extend(closing.bytes());
@@ -128,7 +145,7 @@ impl Cache for Peer {
             self.socket.read_exact(&mut self.answers[at])?;
             self.expect_line("\r\n")?;
         }
-        if matches!(self.dialect, Dialect::Memcached) {
+        if !matches!(self.dialect, Dialect::Valkey) {
             self.expect_line("END")?;
         }
         let arrived = Instant::now();

@@ -1,18 +1,17 @@
 //! Starts the programs that are compared, and reads what they print. None outlives its handle.
 
-use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_compare::{Report, bench};
+use onecopy_compare::Report;
 use onecopy_launch::{Port, Process, spawn_tied};
-use tempfile::TempDir;
 
 use crate::Figures;
+use crate::onecopy::{Build, Cluster, Layout};
 use crate::peers::Dialect;
 
 const START_CHECKS: u32 = 500;
@@ -20,13 +19,6 @@ const START_CHECK_GAP: Duration = Duration::from_millis(20);
 
 /// The directory that holds this workspace's release build.
 pub struct Programs(PathBuf);
-
-/// A cluster that `onecopy up` runs on tmpfs.
-pub struct Cluster {
-    pub file: PathBuf,
-    _up: Process,
-    _dir: TempDir,
-}
 
 impl Programs {
     pub fn build() -> Result<Self> {
@@ -37,20 +29,12 @@ impl Programs {
     }
 
     pub fn up(&self, flags: &str) -> Result<Cluster> {
-        let dir = TempDir::with_prefix_in("onecopy-compare-", "/dev/shm")?;
-        let mut up = command(self.0.join("onecopy"), &format!("up {flags}"));
-        up.arg("--dir").arg(dir.path());
-        let (mut up, mut line) = (Process(spawn_tied(up)?), String::new());
-        BufReader::new(up.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        ensure!(line.starts_with("ready"), "`onecopy up {flags}` failed");
-        Ok(Cluster { file: dir.path().join("cluster.toml"), _up: up, _dir: dir })
+        Build::at(self.0.join("onecopy")).up(&Layout { flags: flags.into(), ..Layout::default() })
     }
 
     /// The waits are those of RAM hits.
     pub fn bench(&self, cluster: &Cluster, flags: &str) -> Result<Figures> {
-        let mut run = bench(&self.0.join("onecopy"), &cluster.file, flags);
-        run.stdout(Stdio::piped());
-        let report = Report::of(spawn_tied(run)?.wait_with_output()?)?;
+        let report = cluster.bench(flags)?;
         Ok(Figures {
             reads_per_s: report.figure("/reads_per_s")? as u32,
             p50_us: report.figure("/latency_us/ram_hit/p50")?.round() as u32,
@@ -73,14 +57,23 @@ impl Programs {
     }
 }
 
-/// Starts memcached or Valkey on loopback, with one serving thread.
-pub fn peer(dialect: Dialect) -> Result<(Process, SocketAddr)> {
+/// Runs the bare messages.
+pub fn bare(flags: &str) -> Result<Report> {
+    let run = command(env::current_exe()?, &format!("bare {flags}"));
+    Report::of(spawn_tied(run)?.wait_with_output()?)
+}
+
+/// Starts memcached or Valkey on loopback. Valkey always has one serving thread.
+pub fn peer(dialect: Dialect, threads: usize, cores: &[usize]) -> Result<(Process, SocketAddr)> {
     let address = Port::claim_any(1)?[0].address();
     let (program, flags) = match dialect {
-        Dialect::Memcached => ("memcached", "-u nobody -t 1 -m 1024 -l 127.0.0.1 -p"),
+        Dialect::Memcached | Dialect::MemcachedSettingBack => {
+            ("memcached", &format!("-u nobody -t {threads} -m 1024 -l 127.0.0.1 -p")[..])
+        }
         Dialect::Valkey => ("valkey-server", "--save  --loglevel nothing --bind 127.0.0.1 --port"),
     };
-    let process = spawn_tied(command(program, &format!("{flags} {}", address.port())));
+    let process =
+        spawn_tied(command_on(cores, Path::new(program), &format!("{flags} {}", address.port())));
     let process = Process(process.with_context(|| format!("cannot start {program}; install it"))?);
     for _ in 0..START_CHECKS {
         if TcpStream::connect(address).is_ok() {
@@ -88,17 +81,28 @@ pub fn peer(dialect: Dialect) -> Result<(Process, SocketAddr)> {
         }
         thread::sleep(START_CHECK_GAP);
     }
-    bail!("{program} does not listen on {address}")
+    bail!("{program} does not listen on {address}; is it installed?")
 }
 
 /// Two spaces in a row make an empty argument.
-fn command(program: impl Into<PathBuf>, arguments: &str) -> Command {
+pub fn command(program: impl Into<PathBuf>, arguments: &str) -> Command {
     let mut command = Command::new(program.into());
     command.args(arguments.trim().split(' ')).stdin(Stdio::null()).stdout(Stdio::piped());
     command
 }
 
-fn output(command: Command) -> Result<String> {
+/// As [`command`], kept to `cores` unless there are none.
+pub fn command_on(cores: &[usize], program: &Path, arguments: &str) -> Command {
+    if cores.is_empty() {
+        return command(program, arguments);
+    }
+    let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+    let mut taskset = command("taskset", &format!("-c {cores}"));
+    taskset.arg(program).args(arguments.trim().split(' '));
+    taskset
+}
+
+pub fn output(command: Command) -> Result<String> {
     let line = format!("{command:?}");
     let output = spawn_tied(command)?.wait_with_output()?;
     ensure!(output.status.success(), "{line} failed");

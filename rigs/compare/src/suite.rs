@@ -6,8 +6,9 @@ use onecopy_cluster::Control;
 use onecopy_wire::BLOCK_SIZE;
 
 use crate::laps::{self, BLOCKS};
+use crate::onecopy::Cluster;
 use crate::peers::{Dialect, Peer};
-use crate::programs::{self, Cluster, Programs};
+use crate::programs::{self, Programs};
 use crate::{Figures, Test};
 
 /// The fewest servers that a cluster can have.
@@ -82,7 +83,7 @@ fn onecopy(cluster: &Cluster, callers: usize, batch: usize) -> Result<Figures> {
 }
 
 fn peer(dialect: Dialect, polls: bool, callers: usize, batch: usize) -> Result<Figures> {
-    let (server, address) = programs::peer(dialect)?;
+    let (server, address) = programs::peer(dialect, 1, &[])?;
     let connect = |_| Peer::connect(dialect, address, polls);
     let mut peers = (0..callers).map(connect).collect::<Result<Vec<_>, _>>()?;
     laps::measure(&mut peers, batch, &[server.0.id()])
