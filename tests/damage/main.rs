@@ -1,6 +1,5 @@
 //! Damaged disks under real servers: no move, resync or restart costs a block's good copy.
 
-mod adoption;
 #[path = "../common/mod.rs"]
 mod common;
 #[path = "../common/detour.rs"]
@@ -9,6 +8,7 @@ mod detour;
 mod failing_reads;
 mod moves;
 mod recover;
+mod replaced;
 mod rereading;
 mod upgrade;
 

@@ -53,6 +53,7 @@ impl Bench {
         let record = Record::Write { addr, version, id, content };
         let ticket = self.store.stage(addr.shard(SHARDS), &record);
         self.store.publish(ticket);
+        self.store.note_committed(addr.shard(SHARDS), Version::ZERO..=version);
     }
 
     fn writes(&mut self, name: &str, depth: usize, blocks: impl Iterator<Item = u64>) -> Result {

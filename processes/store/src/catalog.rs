@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::device::Slot;
 use crate::format::{Entry, Place, STRIPE, Stamp, StampKind};
 use crate::index::{Cursor, Index, addresses};
+use crate::replaced::Replaced;
 
 /// A block that is staged but not published.
 #[derive(Clone, Copy)]
@@ -19,6 +20,8 @@ pub struct Staged {
     pub place: Place,
     /// Its slot, unless that is still the one of the version before.
     pub own_slot: Option<Slot>,
+    /// The slot of the version before, if that is kept.
+    pub kept_slot: Option<Slot>,
     /// The commit that makes it durable.
     pub commit: u64,
 }
@@ -26,6 +29,8 @@ pub struct Staged {
 #[derive(Default)]
 pub struct Catalog {
     pub index: Index,
+    /// As of the last staged record, like the journal.
+    pub replaced: Replaced,
     pub states: BTreeMap<ShardId, ShardState>,
     pub stamps: BTreeMap<StampKind, Stamp>,
     /// See [`Entry::Salvaged`].
@@ -42,8 +47,9 @@ impl Catalog {
     /// The writes in `unreadable` are noted as torn.
     pub fn replay(&mut self, entry: Entry, unreadable: &[(BlockAddr, Version)]) {
         match entry {
-            Entry::Block { shard, addr, place, write } => {
+            Entry::Block { shard, addr, place, write, replaced } => {
                 let (shard, addr, version) = (shard.id(), BlockAddr(addr), place.version);
+                self.replaced.note_block((shard, addr), place, replaced, drop);
                 let replaced = self.index.replace(shard, addr, place).version;
                 if let Some(write) = write {
                     self.states.entry(shard).or_default().note_write(write.into(), version);
@@ -58,11 +64,18 @@ impl Catalog {
             }
             Entry::Dropped { volume } => {
                 self.index.drop_volume(VolumeId(volume));
+                self.replaced.drop_volume(VolumeId(volume), drop);
                 while self.index.reap().is_some() {}
             }
             Entry::Stamp(kind, stamp) => drop(self.stamps.insert(kind, stamp)),
             Entry::Salvaged(is_salvaged) => self.is_salvaged = is_salvaged,
             Entry::Rereading(is_needed) => self.needs_rereading = is_needed,
+            Entry::Committed { shard, from, to } => {
+                self.replaced.release(shard.id(), Version(from)..=Version(to), drop);
+            }
+            Entry::Replaced { shard, addr, place, until } => {
+                self.replaced.keep(shard.id(), BlockAddr(addr), place, until.map(Version));
+            }
             Entry::Torn { shard, addr, version, replaced } => {
                 let (version, replaced) = (Version(version), Version(replaced));
                 self.torn.push((shard.id(), Torn { addr: BlockAddr(addr), version, replaced }));
@@ -110,12 +123,17 @@ impl Catalog {
         self.index.volumes().chain(self.staged.values().map(|block| block.addr.volume())).collect()
     }
 
-    /// Returns the slots of the volume's blocks that were only staged.
-    pub fn drop_volume(&mut self, volume: VolumeId) -> impl Iterator<Item = Slot> {
+    /// Returns the slots of the volume that the index does not have.
+    pub fn drop_volume(&mut self, volume: VolumeId) -> BTreeSet<Slot> {
         self.index.drop_volume(volume);
         self.last_staged.retain(|(_, addr), _| addr.volume() != volume);
-        let dropped = self.staged.extract_if(move |_, block| block.addr.volume() == volume);
-        dropped.filter_map(|(_, block)| block.own_slot)
+        let mut slots = BTreeSet::new();
+        self.replaced.drop_volume(volume, |slot| _ = slots.insert(slot));
+        let dropped = Vec::from_iter(self.staged.extract_if(|_, it| it.addr.volume() == volume));
+        // What an unpublished block replaces is still the index's, or an earlier such block's.
+        dropped.iter().filter_map(|(_, it)| it.kept_slot).for_each(|slot| _ = slots.remove(&slot));
+        slots.extend(dropped.iter().filter_map(|(_, it)| it.own_slot));
+        slots
     }
 
     /// The entries that repeat all that [`Self::repeat_stripes`] may miss.
@@ -133,7 +151,8 @@ impl Catalog {
         });
         let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
         let rereading = self.needs_rereading.then_some(Entry::Rereading(true));
-        salvaged.into_iter().chain(rereading).chain(stamps).chain(states).chain(staged)
+        let flags = salvaged.into_iter().chain(rereading);
+        flags.chain(stamps).chain(states).chain(staged).chain(self.replaced.entries())
     }
 
     /// The entries that repeat the index's stripes, from the one at `from` on.

@@ -6,6 +6,7 @@
 //! - Nothing that a restart may need is overwritten, so a torn commit leaves the one before it whole.
 //! - Only a commit that is not known to be durable can be taken for torn. Any other damage to a block
 //!   makes it read as damaged.
+//! - A block's version stays readable until the write that replaced it is known to have committed.
 //! - Every head and journal page has two copies. A store that has lost both opens with what is left,
 //!   and none of its shards is complete.
 //! - After [`Store::open`], the caller's thread never waits for a device, and no call does work
@@ -25,6 +26,7 @@ mod index;
 mod journal;
 mod reads;
 mod recovery;
+mod replaced;
 mod scrub;
 mod slot_set;
 mod space;

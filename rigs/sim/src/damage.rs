@@ -1,6 +1,7 @@
 //! The ways in which a disk spoils what it holds.
 
-use onecopy_wire::{BlockAddr, ShardId};
+use onecopy_wire::block::mix;
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::Sim;
 use crate::model::image::{Cell, Harm};
@@ -98,6 +99,12 @@ impl Sim {
     }
 
     fn harm_some(&mut self, at: usize, chance: f64, harm: Harm) {
+        // Without the dice, so that how long a disk keeps versions does not change a seed's faults.
+        let salt = self.now().0;
+        let is_chosen = |version: Version| ((mix(version.0 ^ salt) % 100) as f64) < chance * 100.0;
+        for (addr, version) in self.servers[at].disk.harm_replaced(harm, is_chosen) {
+            self.note_harm(addr, version);
+        }
         for (_, addr, _) in self.stored(at) {
             if self.world.dice.chance(chance) {
                 self.harm(at, addr, harm);

@@ -194,12 +194,10 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: it takes no write that an earlier loss gave up.
     GivenUpStaysLost,
-    /// 54: a resync commits the last primary's later write of a block that nobody can read.
-    LastWriteAdopted,
-    /// 54: it does not once a caller may have learnt the block's version in this term.
-    AdoptsOnlyUnanswered,
-    /// 54: a block's requests wait until its adopted write has committed.
-    AdoptionHoldsRequests,
+    /// 54: a version that an uncommitted write has replaced still repairs other copies.
+    ReplacedIsSupplied,
+    /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
+    NewcomerKeepsReplaced,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

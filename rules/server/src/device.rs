@@ -46,6 +46,11 @@ pub(crate) enum Purpose {
         to: ServerId,
         is_confirmed: bool,
     },
+    /// Of a replaced version, for a server that owes it, which may be this one.
+    SupplyReplaced {
+        to: ServerId,
+        is_confirmed: bool,
+    },
     /// It is owed, and no other server has supplied it.
     Retry,
     /// To see whether the disk fails every read.
@@ -60,7 +65,7 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
     pub addr: BlockAddr,
-    /// The version that was published when it began.
+    /// The version that was published when it began, unless it is of a replaced one.
     pub version: Version,
     pub term: Term,
     pub purpose: Purpose,
@@ -228,7 +233,12 @@ impl Cx<'_> {
 
     pub fn load(&mut self, shard: ShardId, load: Load) {
         let tag = self.note_load(load);
-        self.disk.read(shard, load.addr, tag);
+        match load.purpose {
+            Purpose::SupplyReplaced { .. } => {
+                self.disk.read_replaced(shard, load.addr, load.version, tag)
+            }
+            _ => self.disk.read(shard, load.addr, tag),
+        }
     }
 
     pub fn probe(&mut self) {

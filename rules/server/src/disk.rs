@@ -1,5 +1,7 @@
 //! What a storage server needs from its durable store.
 
+use std::ops::RangeInclusive;
+
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
@@ -163,6 +165,19 @@ pub trait Disk {
     /// Starts to read the version that is published now, whatever is published later and even if it
     /// is not durable yet. The result comes back with `tag`.
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64);
+
+    /// Notes that the published writes with these versions have committed, as have all before them.
+    ///
+    /// A write or a copy of a later version keeps what it replaces, across crashes too, until such
+    /// a call names it. So does a repair. Any other copy ends all that is kept of its block. What
+    /// is kept of a hole stays, and then waits for the version that replaces the hole.
+    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>);
+
+    /// The condition of a replaced version, if it is kept and no flaw bars it.
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition>;
+
+    /// Starts to read a version that [`Self::replaced`] shows. The result comes back with `tag`.
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64);
 
     /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
     /// says only whether it is [`Loaded::Unreadable`].

@@ -2,7 +2,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
-use onecopy_wire::peer::Supply;
+use onecopy_wire::peer::{PeerMessage, Supply};
 
 use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Flaw, Loaded};
@@ -10,16 +10,27 @@ use crate::host::Cx;
 use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;
+use crate::supply::supply_of;
 
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
         if load.purpose == Purpose::Probe {
             return cx.count_read(matches!(loaded, Loaded::Unreadable));
         }
-        if let Purpose::Supply { to, is_confirmed } = load.purpose {
-            cx.supply(to, is_confirmed, load, loaded);
+        let Load { addr, version, purpose, .. } = load;
+        if let Purpose::Supply { to, is_confirmed } | Purpose::SupplyReplaced { to, is_confirmed } =
+            purpose
+        {
+            let supply = supply_of(loaded, is_confirmed);
+            if to != cx.host.me.server {
+                cx.tell_partner(to, &PeerMessage::Supply(addr, version, supply));
+            } else if let Some(shard) = self.of(addr) {
+                shard.on_supply(cx, to, (addr, version), supply);
+            }
         }
-        if let Some(shard) = self.of(load.addr) {
+        if let Some(shard) = self.of(addr)
+            && !matches!(purpose, Purpose::SupplyReplaced { .. })
+        {
             shard.note_read(cx, load, loaded);
             shard.on_loaded(cx, load, loaded);
         }
@@ -39,9 +50,6 @@ impl Shards {
 
 impl Shard {
     pub fn on_supply(&mut self, cx: &mut Cx<'_>, from: ServerId, wanted: Wanted, it: Supply<'_>) {
-        if let Some(primary) = self.primary_mut() {
-            primary.on_supply(cx, wanted, it);
-        }
         let is_current = self.is_current(cx, wanted);
         let ended = self.repairs.on_supply(cx, &self.entry, (from, it), wanted, is_current);
         self.end_search(cx, ended);
@@ -79,7 +87,8 @@ impl Shard {
     fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
-            (Purpose::Supply { .. } | Purpose::Trial | Purpose::Probe, _) => {}
+            (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
+            (Purpose::Trial | Purpose::Probe, _) => {}
             (Purpose::Reread, _) => self.reread(cx),
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
@@ -134,6 +143,7 @@ impl Shard {
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),
             Purpose::Compare(_)
             | Purpose::Supply { .. }
+            | Purpose::SupplyReplaced { .. }
             | Purpose::Retry
             | Purpose::Trial
             | Purpose::Probe

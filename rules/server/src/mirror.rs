@@ -33,6 +33,11 @@ pub(crate) struct Mirror {
     pub shard: ShardId,
     pub term: Term,
     primary: ServerId,
+    /// Only this term has versions from here on.
+    start: Version,
+    /// Once this has committed, the disk has no write of an earlier term that may yet be undone.
+    /// `None` until a resync has compared every block.
+    agrees_from: Option<Version>,
     previous_term: PreviousTerm,
     acks: VecDeque<(Ticket, Ack)>,
     durable: Option<Version>,
@@ -49,6 +54,8 @@ impl Mirror {
             shard: entry.shard,
             term: entry.term,
             primary,
+            start: entry.start,
+            agrees_from: Some(entry.start),
             previous_term,
             acks: VecDeque::new(),
             durable: None,
@@ -86,10 +93,10 @@ impl Mirror {
     }
 
     /// Takes in the primary's heartbeat. Says whether it gets a lease.
-    pub fn on_reported_role(&mut self, cx: &Cx<'_>, reported_role: ReportedRole) -> bool {
+    pub fn on_reported_role(&mut self, cx: &mut Cx<'_>, reported_role: ReportedRole) -> bool {
         match reported_role {
             ReportedRole::Leading { committed } => {
-                self.previous_term.note_committed(committed);
+                self.note_committed(cx, committed);
                 self.previous_term.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
                 return true;
             }
@@ -104,7 +111,7 @@ impl Mirror {
     pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
         match message {
             ToMirror::Append { after, committed, record } => {
-                self.previous_term.note_committed(committed);
+                self.note_committed(cx, committed);
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {
@@ -115,7 +122,9 @@ impl Mirror {
                 addrs.into_iter().for_each(|it| cx.disk.favour(self.shard, it))
             }
             ToMirror::SyncBegin { attempt, position, receipts, .. } => {
-                self.attempt = attempt;
+                (self.attempt, self.agrees_from) = (attempt, None);
+                // Only an open term resyncs, so its copies of earlier versions need keep nothing.
+                self.release_replaced(cx, self.start);
                 let (term, receipts) = (self.term, Some(receipts));
                 cx.stage(self.shard, &Record::Mark { position, term, complete: false, receipts });
                 self.tell_of_sync(cx, SyncReply::Digests(cx.disk.digests(self.shard)));
@@ -143,6 +152,7 @@ impl Mirror {
             }
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
+                self.agrees_from = Some(cx.disk.state(self.shard).position);
                 self.acks.push_back((cx.mark_complete(self.shard), Ack::Complete));
             }
         }
@@ -182,6 +192,19 @@ impl Mirror {
         if let Some(position) = self.durable {
             self.tell(cx, ToPrimary::Durable(position));
         }
+    }
+
+    fn note_committed(&mut self, cx: &mut Cx<'_>, committed: Version) {
+        self.previous_term.note_committed(committed);
+        self.release_replaced(cx, committed);
+    }
+
+    /// A newcomer's write of an earlier term lies below `committed` even if it is about to be undone.
+    fn release_replaced(&self, cx: &mut Cx<'_>, committed: Version) {
+        let agrees = self.agrees_from.is_some_and(|from| from <= committed)
+            || !Guard::NewcomerKeepsReplaced.holds();
+        let first = if agrees { Version::ZERO } else { self.start };
+        cx.disk.note_committed(self.shard, first..=committed);
     }
 
     fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {

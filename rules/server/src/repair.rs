@@ -164,7 +164,9 @@ impl Repairs {
         let bytes = match supply {
             Supply::Confirmed(content) => Some(content),
             Supply::Unconfirmed(_) if condition.is_disputed() => {
-                cx.tell_partner(sender, &PeerMessage::Supply(addr, version, Supply::Disputed));
+                if sender != cx.host.me.server {
+                    cx.tell_partner(sender, &PeerMessage::Supply(addr, version, Supply::Disputed));
+                }
                 None
             }
             Supply::Unconfirmed(content) => Some(Some(content)),
@@ -271,6 +273,13 @@ impl Search {
         (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + PATIENCE));
         for &source in &self.asked {
             cx.tell_partner(source, &PeerMessage::Want(wanted.0, wanted.1));
+        }
+        // Its own disk may have the version from before an undone write. If only a CRC vouches for
+        // that, the others' copies come first.
+        if cx.replaced(entry, wanted).is_some_and(|it| !it.is_unconfirmed || self.rounds == ROUNDS)
+        {
+            self.asked.push(cx.host.me.server);
+            cx.on_want(entry, cx.host.me.server, wanted.0, wanted.1);
         }
         if self.asked.is_empty() {
             self.read_again(cx, entry, wanted);

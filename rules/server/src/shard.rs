@@ -138,9 +138,8 @@ impl Shard {
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
-        let was_mirror = matches!(old_role, Role::Mirror(_)) && old.mirror == me;
         let (previous_term, warm) = match old_role {
-            Role::Mirror(mirror) if was_mirror => mirror.into_previous_term(),
+            Role::Mirror(mirror) if old.mirror == me => mirror.into_previous_term(),
             Role::Primary(primary) => (primary.step_down(cx, entry), Vec::new()),
             // The first primary of a shard has nobody to wait out.
             _ if entry.term == Term(1) && entry.primary == me => {
@@ -149,11 +148,7 @@ impl Shard {
             _ => (PreviousTerm::unknown(cx.now, None), Vec::new()),
         };
         if entry.primary == me {
-            let mut primary = Primary::new(cx, entry, previous_term, warm);
-            if was_mirror {
-                primary.note_takeover(old, entry);
-            }
-            self.role = Role::Primary(Box::new(primary));
+            self.role = Role::Primary(Box::new(Primary::new(cx, entry, previous_term, warm)));
         } else if entry.mirror == me {
             self.role = Role::Mirror(Mirror::new(entry, self.partner(), previous_term));
         }

@@ -19,22 +19,6 @@ pub struct WriteId {
     pub fingerprint: Fingerprint,
 }
 
-impl WriteId {
-    /// Stands for the unknown writer of an adopted write.
-    const ADOPTER: NodeId = NodeId(u64::MAX - 1);
-
-    /// For a write that a primary orders itself, with the bytes that an earlier term gave `version`.
-    pub fn adopting(version: Version) -> Self {
-        let fingerprint = Fingerprint::default();
-        Self { node: Self::ADOPTER, number: version.0, confirmed_below: 0, fingerprint }
-    }
-
-    /// Whether it came from [`Self::adopting`].
-    pub fn is_adopted(self) -> bool {
-        self.node == Self::ADOPTER
-    }
-}
-
 /// A 64-bit hash of what a write does, and when it was first sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 8]);
@@ -113,11 +97,8 @@ impl Receipts {
         Self { writers, forgotten }
     }
 
-    /// Records that `id` was ordered at `version`. An adopted write's receipt counts as forgotten.
+    /// Records that `id` was ordered at `version`.
     pub fn record(&mut self, id: WriteId, version: Version) {
-        if id.is_adopted() {
-            return self.forget(Version(id.number).min(version));
-        }
         let writer = self.writers.entry(id.node).or_default();
         writer.confirmed_below = writer.confirmed_below.max(id.confirmed_below);
         writer.unconfirmed.retain(|receipt| receipt.number >= id.confirmed_below);

@@ -51,6 +51,8 @@ pub enum Entry {
         addr: u64,
         place: Place,
         write: Option<StoredWrite>,
+        /// What the block was, if that is kept until this version has committed.
+        replaced: Option<Place>,
     },
     /// A shard's whole state.
     State {
@@ -79,6 +81,20 @@ pub enum Entry {
     },
     /// Whether the server has met damage, and has yet to read all its blocks.
     Rereading(bool),
+    /// The writes with these versions have committed, so what they replaced is forgotten.
+    Committed {
+        shard: ShardKey,
+        from: u64,
+        to: u64,
+    },
+    /// Repeats a replaced version. It is kept until that one has committed, or else while the block
+    /// is a hole.
+    Replaced {
+        shard: ShardKey,
+        addr: u64,
+        place: Place,
+        until: Option<u64>,
+    },
 }
 
 impl Entry {
@@ -87,6 +103,8 @@ impl Entry {
             Self::Block { shard, .. }
             | Self::State { shard, .. }
             | Self::Stripe { shard, .. }
+            | Self::Committed { shard, .. }
+            | Self::Replaced { shard, .. }
             | Self::Torn { shard, .. } => Some(shard),
             Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) | Self::Rereading(_) => None,
         }

@@ -59,7 +59,7 @@ impl From<Entry> for format::Entry {
         match entry {
             Entry::Block { shard, addr, place, id } => {
                 let write = id.map(|_| Default::default());
-                Self::Block { shard: key(shard), addr, place: place.into(), write }
+                Self::Block { shard: key(shard), addr, place: place.into(), write, replaced: None }
             }
             Entry::State { shard: REACHED, position, .. } => stamp(StampKind::Reached, position),
             Entry::State { shard: ROUND, position, .. } => stamp(StampKind::Round, position),

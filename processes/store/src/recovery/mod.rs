@@ -101,8 +101,8 @@ impl Recovered {
     /// `None` if a slot has two uses, or the file is too short for them.
     fn used_slots(&self, device: &dyn Device) -> io::Result<Option<Used>> {
         let (size, mut used) = (device.slots()?, Used::heads());
-        let mut written =
-            self.catalog.index.slots().chain(self.pages.iter().flat_map(|it| it.slots));
+        let blocks = self.catalog.index.slots().chain(self.catalog.replaced.slots());
+        let mut written = blocks.chain(self.pages.iter().flat_map(|it| it.slots));
         let is_near = |slot: Slot| slot.saturating_sub(size) < PAST_THE_END;
         let is_sound = size >= SMALLEST_FILE
             && written.all(|slot| slot < size && used.insert(slot))

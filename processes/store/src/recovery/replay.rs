@@ -107,6 +107,7 @@ impl Replay<'_, '_> {
         for mut part in self.parts.into_values().map(Part::finish) {
             self.whole.states.append(&mut part.states);
             self.whole.torn.append(&mut part.torn);
+            self.whole.replaced.absorb(part.replaced);
             self.whole.index.absorb(part.index);
         }
         Ok(self.whole)

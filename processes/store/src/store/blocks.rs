@@ -68,19 +68,33 @@ impl Store {
         self.catalog.index.get(shard, addr)
     }
 
+    /// Whether what a record of the server's replaces may be needed again.
+    pub(super) fn may_be_undone(&self, shard: ShardId, addr: BlockAddr, version: Version) -> bool {
+        // A repair says nothing of whether its version will stay.
+        let is_repair = || {
+            let old = self.last_place(shard, addr);
+            version != Version::ZERO && old.version == version && !old.is_hole()
+        };
+        !self.releases.is_committed(shard, version) || is_repair()
+    }
+
+    fn last_place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+        self.catalog.staged_place(shard, addr).unwrap_or_else(|| self.place(shard, addr))
+    }
+
     pub(crate) fn stage_block(
         &mut self,
         shard: ShardId,
         (addr, version): (BlockAddr, Version),
         filling: Filling<'_>,
         id: Option<WriteId>,
+        may_be_undone: bool,
     ) -> Ticket {
         let place = match filling {
             Filling::Nothing => Place::sound(version, Body::Empty),
             Filling::Erased => Place::ERASED,
             Filling::Hole { is_lost } => {
-                let last = self.catalog.staged_place(shard, addr);
-                let hole = Place::hole(version, last.unwrap_or(self.place(shard, addr)).location());
+                let hole = Place::hole(version, self.last_place(shard, addr).location());
                 Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }
             }
             Filling::Bytes(bytes, sum) => {
@@ -90,11 +104,25 @@ impl Store {
             }
         };
         let own_slot = place.slot().filter(|_| !place.is_hole());
-        let staged = Staged { shard, addr, place, own_slot, commit: self.journal.open_commit() };
+        let replaced = (may_be_undone && !place.is_hole()).then(|| self.last_place(shard, addr));
+        let (kept_slot, commit) = (replaced.and_then(Place::slot), self.journal.open_commit());
+        let is_published = self.catalog.staged_place(shard, addr).is_none();
+        let free = |slot| {
+            assert!(is_published, "a copy does not undo a write that is still to be published");
+            self.space.retire(slot, commit);
+        };
+        self.catalog.replaced.note_block((shard, addr), place, replaced, free);
+        let staged = Staged { shard, addr, place, own_slot, kept_slot, commit };
         // A compaction's step may follow the entry at once, and must find the block staged.
         self.catalog.stage(Ticket(self.staged.0 + 1), staged);
         let write = id.map(Into::into);
-        self.stage_entry(&Entry::Block { shard: shard.into(), addr: addr.0, place, write })
+        self.stage_entry(&Entry::Block {
+            shard: shard.into(),
+            addr: addr.0,
+            place,
+            write,
+            replaced,
+        })
     }
 
     /// Sets a block at once.
@@ -104,7 +132,7 @@ impl Store {
         block: (BlockAddr, Version),
         filling: Filling<'_>,
     ) {
-        let ticket = self.stage_block(shard, block, filling, None);
+        let ticket = self.stage_block(shard, block, filling, None, false);
         self.publish(ticket);
     }
 
@@ -128,8 +156,21 @@ impl Store {
     }
 
     pub(crate) fn read_for(&mut self, owner: Owner, shard: ShardId, addr: BlockAddr, tag: u64) {
-        let place = self.place(shard, addr);
-        let request = Request { owner, shard, addr, place };
+        self.start_read(Request { owner, shard, addr, place: self.place(shard, addr) }, tag);
+    }
+
+    /// Whether the block's version may still be undone, or it is a hole over such a one.
+    pub(crate) fn is_undecided(&self, shard: ShardId, addr: BlockAddr) -> bool {
+        self.catalog.replaced.has_block(shard, addr)
+    }
+
+    /// No more blocks than this are undecided.
+    pub(crate) fn replaced_count(&self) -> usize {
+        self.catalog.replaced.len()
+    }
+
+    pub(super) fn start_read(&mut self, request: Request, tag: u64) {
+        let Request { owner, place, .. } = request;
         let slot = place.slot().filter(|_| owner == Owner::Operator || !place.is_barred());
         match (slot, slot.and_then(|slot| self.journal.unwritten(slot))) {
             (Some(slot), None) => {

@@ -1,5 +1,7 @@
 //! The store as the protocol sees it. These calls only touch memory.
 
+use std::ops::RangeInclusive;
+
 use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
@@ -36,10 +38,14 @@ impl Disk for Store {
         state.note(record);
         match *record {
             Record::Write { addr, version, id, content } => {
-                self.stage_block(shard, (addr, version), Filling::of(version, content), Some(id))
+                let (filling, keeps) =
+                    (Filling::of(version, content), self.may_be_undone(shard, addr, version));
+                self.stage_block(shard, (addr, version), filling, Some(id), keeps)
             }
             Record::Copy { addr, version, content } => {
-                self.stage_block(shard, (addr, version), Filling::of(version, content), None)
+                let (filling, keeps) =
+                    (Filling::of(version, content), self.may_be_undone(shard, addr, version));
+                self.stage_block(shard, (addr, version), filling, None, keeps)
             }
             Record::Mark { .. } => {
                 let state = Box::new((&*state).into());
@@ -52,7 +58,7 @@ impl Disk for Store {
         if let Some(block) = self.catalog.unstage(ticket)
             && let Some(old) =
                 self.catalog.index.replace(block.shard, block.addr, block.place).slot()
-            && block.place.slot() != Some(old)
+            && ![block.place.slot(), block.kept_slot].contains(&Some(old))
         {
             self.space.retire(old, block.commit);
         }
@@ -60,6 +66,19 @@ impl Disk for Store {
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         self.read_for(Owner::Caller, shard, addr, tag);
+    }
+
+    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
+        self.plan_release(shard, versions);
+    }
+
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+        self.catalog.replaced.find(shard, addr, version).map(Place::condition)
+    }
+
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        let place = self.catalog.replaced.find(shard, addr, version).expect("it is kept");
+        self.start_read(Request { owner: Owner::Caller, shard, addr, place }, tag);
     }
 
     fn probe(&mut self, tag: u64) {
@@ -87,7 +106,7 @@ impl Disk for Store {
     }
 
     fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None)
+        self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None, false)
     }
 
     fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {

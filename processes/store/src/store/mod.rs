@@ -3,6 +3,7 @@
 mod blocks;
 mod disk;
 mod pairing;
+mod releases;
 mod turn;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ pub use disk::listed;
 use onecopy_os::random;
 use onecopy_server_rules::disk::{ShardState, Ticket};
 use onecopy_wire::{ShardId, Time, VolumeId};
+use releases::Releases;
 use turn::Growth;
 pub use turn::SEAL_DELAY;
 
@@ -64,6 +66,7 @@ pub struct Store {
     compaction: Compaction,
     scrub: Scrub,
     space: Space,
+    releases: Releases,
     reads: Reads,
     workers: Workers,
     /// The state of a shard that has no record.
@@ -128,6 +131,7 @@ impl Store {
             compaction: Compaction::default(),
             scrub: Scrub::new(options.scrub_period, options.head_grace, mended),
             space,
+            releases: Releases::default(),
             reads: Reads::new(options.read_latency, options.queue_depth),
             workers: Workers::start(device, options.poll)?,
             blank: ShardState::default(),
@@ -201,6 +205,7 @@ impl Store {
 
     /// Makes all that is staged durable. Blocks.
     pub fn close(mut self) -> Result<(), StoreError> {
+        self.release_replaced();
         self.close_group();
         if self.unsealed {
             self.close_group();

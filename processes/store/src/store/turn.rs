@@ -54,6 +54,7 @@ impl Store {
         self.reclaim();
         // With a whole reserve nothing asks for space again, so an old refusal would never end.
         self.growth.refused &= self.space.is_short() || now < self.growth.retry_at;
+        self.release_if_overdue(now);
         if self.close_deadline().is_some_and(|deadline| deadline <= now) {
             self.close_group();
         }
@@ -78,7 +79,8 @@ impl Store {
         let work = can_work.then_some(Time::ZERO);
         let resize = self.grow_deadline().or(self.give_back_deadline());
         let (reads, scrub) = (self.reads.deadline(), self.scrub.deadline());
-        let deadlines = [work, reads, self.close_deadline(), resize, scrub];
+        let deadlines =
+            [work, reads, self.release_deadline(), self.close_deadline(), resize, scrub];
         deadlines.into_iter().flatten().min()
     }
 
@@ -95,6 +97,9 @@ impl Store {
 
     pub(super) fn close_group(&mut self) {
         self.unsealed = self.journal.open_bytes() > 0;
+        if self.unsealed {
+            self.release_replaced();
+        }
         self.compaction.step(&self.catalog, &mut self.journal, &mut self.space);
         self.journal.close_group(self.staged, &mut self.space);
     }

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::directories;
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
-use super::model::{Change, SHARDS, bytes, shards};
+use super::model::{Change, SHARDS, bytes, commit_all, shards};
 use super::tier_rig::{DISK, options};
 use crate::{Target, TierOptions, Tiers};
 
@@ -128,6 +128,7 @@ fn a_hole_keeps_the_bytes_under_it_until_a_block_replaces_it() {
     churn(&mut store, 1);
     store.close().unwrap();
     let mut store = medium.open().unwrap();
+    commit_all(&mut store);
     churn(&mut store, 1);
     assert!(is_kept());
     churn(&mut store, 0);

@@ -10,7 +10,7 @@ use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::Rng;
 
 use super::medium::Medium;
-use super::model::{Change, Model, SHARDS, bytes};
+use super::model::{Change, Model, SHARDS, bytes, commit_all};
 use crate::{Store, StoreOptions};
 
 pub fn block(number: u64) -> BlockAddr {
@@ -33,7 +33,9 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(store: Store, model: Model) -> Self {
+    /// Every write counts as committed from the start.
+    pub fn new(mut store: Store, model: Model) -> Self {
+        commit_all(&mut store);
         let (in_doubt, unpublished, reads, staged, now) = Default::default();
         let (durable, counter) = (model.clone(), 0);
         Self { store, now, model, durable, in_doubt, unpublished, reads, staged, counter }

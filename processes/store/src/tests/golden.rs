@@ -8,7 +8,9 @@ use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::{Change, SHARDS, bytes};
 use crate::device::Buffer;
-use crate::format::{EARLIER, Entry, Head, Lead, PageRef, Position, Stamp, StampKind, Sum};
+use crate::format::{
+    Body, EARLIER, Entry, Head, Lead, PageRef, Place, Position, Stamp, StampKind, Sum,
+};
 use crate::store::Filling;
 
 /// With every kind of entry and of place, and several pages.
@@ -33,9 +35,17 @@ fn a_known_history_gives_known_bytes() {
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";
-    assert_eq!(checksum(&image).0, 0x7243db5441bcd888, "{hint}");
+    assert_eq!(checksum(&image).0, 0x31ec3c3f9aa6e8fc, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
+    let (shard, place) = (ShardId(2).into(), Place::sound(Version(5), Body::Empty));
+    let committed = Entry::Committed { shard, from: 3, to: 4 };
+    assert_eq!(postcard::to_stdvec(&committed).unwrap(), [8, 2, 0, 3, 4]);
+    let replaced = Entry::Replaced { shard, addr: 3, place, until: Some(6) };
+    assert_eq!(postcard::to_stdvec(&replaced).unwrap(), [9, 2, 0, 3, 2, 5, 1, 6]);
+    let write =
+        Entry::Block { shard, addr: 3, place: Place::ERASED, write: None, replaced: Some(place) };
+    assert_eq!(postcard::to_stdvec(&write).unwrap(), [0, 2, 0, 3, 1, 0, 1, 2, 5]);
 }
 
 #[test]

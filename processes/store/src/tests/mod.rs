@@ -15,6 +15,7 @@ mod golden;
 mod migration;
 mod power;
 mod random;
+mod replaced;
 mod salvage;
 mod scrub;
 mod slow_tier;

@@ -16,6 +16,11 @@ pub fn shards() -> impl Iterator<Item = ShardId> {
     (0..SHARDS as u32).map(ShardId)
 }
 
+/// From now on no write keeps what it replaces.
+pub fn commit_all(disk: &mut dyn Disk) {
+    shards().for_each(|shard| disk.note_committed(shard, Version::ZERO..=Version(u64::MAX)));
+}
+
 /// Added to a seed whose bytes do not end in their CRC.
 pub const PLAIN: u64 = 1 << 60;
 

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::driver::block;
-use super::model::{Change, Model, SHARDS, bytes, shards};
+use super::model::{Change, Model, SHARDS, bytes, commit_all, shards};
 use crate::{StoreOptions, TierOptions, Tiers};
 
 pub const FLASH_BLOCKS: usize = 32;
@@ -39,7 +39,8 @@ impl Rig {
         Self::of(Tiers::open(dir, options()).unwrap(), model, counter)
     }
 
-    pub fn of(tiers: Tiers, model: Model, counter: u64) -> Self {
+    pub fn of(mut tiers: Tiers, model: Model, counter: u64) -> Self {
+        commit_all(&mut tiers);
         let (in_doubt, unpublished, reads) = Default::default();
         let (now, durable) = (Time(counter << 32), model.clone());
         Self { tiers, now, model, durable, in_doubt, unpublished, reads, counter }

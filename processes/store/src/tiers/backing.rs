@@ -57,6 +57,13 @@ pub struct Backing {
     pub credit: usize,
 }
 
+impl Resident {
+    /// Whether the disk's version of the block must stay, as it may be needed again.
+    pub fn is_undecided(&self, flash: &Store, addr: BlockAddr) -> bool {
+        self.unpublished > 0 || flash.is_undecided(self.shard, addr)
+    }
+}
+
 impl Backing {
     pub fn new(flash: &Store, disk: Store, capacity: usize, scrub_period: Duration) -> Self {
         let mut backing = Self {
@@ -108,6 +115,11 @@ impl Backing {
         self.shadows.change(shard, addr, before, after);
     }
 
+    /// Whether a caller's record has yet to be reported durable.
+    pub fn is_awaited(&self) -> bool {
+        !self.unacknowledged.is_empty()
+    }
+
     pub fn is_over_limit(&self) -> bool {
         self.residents.len() > self.capacity
     }
@@ -127,7 +139,7 @@ impl Backing {
     pub fn stage(&mut self, flash: &mut Store, shard: ShardId, record: &Record<'_>) -> Ticket {
         let ticket = match *record {
             Record::Copy { addr, version: Version::ZERO, .. } => {
-                flash.stage_block(shard, (addr, Version::ZERO), Filling::Erased, None)
+                flash.stage_block(shard, (addr, Version::ZERO), Filling::Erased, None, false)
             }
             _ => flash.stage(shard, record),
         };
@@ -178,6 +190,7 @@ impl Backing {
         self.period = Period::MIN.saturating_add((periods % 255) as u8);
         self.read_favoured();
         self.disk.poll(now)?;
+        self.purge.may_find_discards |= flash.take_has_released();
         self.purge_some(flash);
         self.demote(flash, now);
         while self.may_acknowledge(flash) {

@@ -49,6 +49,8 @@ impl Backing {
     pub fn can_demote(&self, flash: &Store) -> bool {
         match self.round.as_ref().map(|round| round.step) {
             None if self.disk.is_full() => self.is_discard_next(flash),
+            // A round that may find nothing to move is only of use to a record that waits for one.
+            None if self.residents.len() <= flash.replaced_count() && !self.is_awaited() => false,
             None => self.excess() > 0,
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads)) => reads == 0,
@@ -112,7 +114,7 @@ impl Backing {
 
     pub fn is_discard(&self, flash: &Store, addr: BlockAddr) -> bool {
         let resident = &self.residents[&addr];
-        resident.unpublished == 0 && flash.place(resident.shard, addr).slot().is_none()
+        !resident.is_undecided(flash, addr) && flash.place(resident.shard, addr).slot().is_none()
     }
 
     fn take_next(&mut self) -> Option<BlockAddr> {
@@ -153,7 +155,7 @@ impl Backing {
             let Some(addr) = *victim else { continue };
             let resident = self.residents.get_mut(&addr).expect("a victim is resident");
             let place = flash.place(resident.shard, addr);
-            if resident.unpublished > 0 {
+            if resident.is_undecided(flash, addr) {
                 self.clock.extend(victim.take());
             } else if place.flaw.is_some() && place.slot().is_some() {
                 *victim = None;

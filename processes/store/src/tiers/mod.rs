@@ -10,6 +10,7 @@ mod promotion;
 mod purge;
 mod view;
 
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
@@ -174,6 +175,30 @@ impl Disk for Tiers {
         match &mut self.backing {
             Some(backing) => backing.read(&mut self.flash, shard, addr, tag),
             None => self.flash.read(shard, addr, tag),
+        }
+    }
+
+    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
+        self.flash.note_committed(shard, versions);
+    }
+
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+        let below = || {
+            let place = self.backing.as_ref()?.disk.place(shard, addr);
+            let is_shadowed = !self.flash.place(shard, addr).is_unwritten();
+            let is_kept =
+                version != Version::ZERO && place.version == version && !place.is_barred();
+            (is_shadowed && is_kept).then(|| place.condition())
+        };
+        self.flash.replaced(shard, addr, version).or_else(below)
+    }
+
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        match &mut self.backing {
+            Some(backing) if self.flash.replaced(shard, addr, version).is_none() => {
+                backing.read_shadowed(shard, addr, tag);
+            }
+            _ => self.flash.read_replaced(shard, addr, version, tag),
         }
     }
 

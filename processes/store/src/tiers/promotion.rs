@@ -56,6 +56,12 @@ impl Backing {
         self.promotions.note_favoured(addr);
     }
 
+    /// Reads the disk's version of a block that flash shadows.
+    pub fn read_shadowed(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        let read = DiskRead { above: Place::default(), tag: Some(tag) };
+        assert!(self.read_disk(shard, addr, read), "the disk has the version");
+    }
+
     /// Passes a caller's read that flash has failed on to the disk, if that has the same bytes.
     pub fn falls_through(&mut self, read: &FinishedRead) -> bool {
         let Request { shard, addr, place: above, .. } = read.request;

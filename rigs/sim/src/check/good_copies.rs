@@ -117,8 +117,10 @@ impl Sim {
 
     fn good_copies(&self, addr: BlockAddr, version: Version) -> impl Iterator<Item = ServerId> {
         (0..self.servers.len() as u32).map(ServerId).filter(move |&id| {
-            let cell = self.cell_on(id, addr);
-            cell.version == version && cell.is_good()
+            let image =
+                self.servers[id.0 as usize].disk.durable.shard(self.map().locate(addr).shard);
+            let mut cells = image.replaced(addr, version).chain([image.cell(addr)]);
+            cells.any(|cell| cell.version == version && cell.is_good())
         })
     }
 

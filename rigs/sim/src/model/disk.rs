@@ -2,8 +2,10 @@
 //! server which breaks its side of that contract.
 
 mod harm;
+mod replaced;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
@@ -22,6 +24,10 @@ struct Staged {
     /// The record without its bytes.
     record: Record<'static>,
     block: Option<(BlockAddr, Cell)>,
+    /// Whether what the block was is kept.
+    may_be_undone: bool,
+    /// Commits that were noted after it, and become durable with it.
+    releases: Vec<(ShardId, RangeInclusive<Version>)>,
     /// Conditions that were noted after it, and become durable with it.
     notes: Vec<(ShardId, BlockAddr, Condition)>,
 }
@@ -46,6 +52,8 @@ pub struct SimDisk {
     unsynced: VecDeque<Staged>,
     unpublished: BTreeMap<Ticket, (ShardId, BlockAddr, Cell)>,
     last_ticket: Ticket,
+    /// As the server last said.
+    committed: FxHashMap<ShardId, Version>,
     reads: FxHashMap<u64, (BlockAddr, Cell)>,
     /// The tags of reads that the host has yet to schedule.
     pub new_reads: Vec<u64>,
@@ -84,11 +92,14 @@ impl SimDisk {
         let count = (ticket.0 - self.ticket_after(0).0) as usize;
         let mut changed = Vec::new();
         self.last_write = self.last_write.filter(|_| count == 0);
-        for Staged { shard, record, block, notes } in self.unsynced.drain(..count) {
+        for staged in Vec::from_iter(self.unsynced.drain(..count)) {
+            let Staged { shard, record, block, may_be_undone, releases, notes } = staged;
             let image = self.durable.shard_mut(shard);
             image.state.note(&record);
             if let Some((addr, cell)) = block {
                 let old = image.set(addr, cell);
+                let ended = image.note_replaced(addr, cell, may_be_undone.then_some(old));
+                self.give_up(ended);
                 if old.is_good() && old.stamp.is_some() && cell.version <= old.version {
                     self.given_up.push((addr, old.version));
                 }
@@ -96,6 +107,9 @@ impl SimDisk {
                 let has_bytes = matches!(record, Record::Write { .. }) && cell.stamp.is_some();
                 self.last_write = has_bytes.then_some((shard, torn));
                 changed.push(addr);
+            }
+            for (shard, versions) in releases {
+                self.release_durably(shard, &versions);
             }
             for (shard, addr, condition) in notes {
                 self.durable.shard_mut(shard).update(addr, |cell| cell.condition = condition);
@@ -143,6 +157,7 @@ impl SimDisk {
         block: Option<(BlockAddr, Cell)>,
     ) -> Ticket {
         self.last_ticket.0 += 1;
+        let may_be_undone = block.is_some_and(|(addr, cell)| self.keep_replaced(shard, addr, cell));
         if let Some((addr, cell)) = block {
             // A write that is undone may be applied again.
             let old = self.visible.shard(shard).cell(addr);
@@ -151,7 +166,8 @@ impl SimDisk {
             }
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
         }
-        self.unsynced.push_back(Staged { shard, record, block, notes: Vec::new() });
+        let (releases, notes) = Default::default();
+        self.unsynced.push_back(Staged { shard, record, block, may_be_undone, releases, notes });
         self.last_ticket
     }
 
@@ -166,6 +182,12 @@ impl SimDisk {
             Some(last) => last.notes.push((shard, addr, condition)),
             None => self.durable.shard_mut(shard).update(addr, |cell| cell.condition = condition),
         }
+    }
+
+    fn start_read(&mut self, addr: BlockAddr, cell: Cell, tag: u64) {
+        let fresh = self.reads.insert(tag, (addr, cell)).is_none();
+        self.judge(ensure(fresh, Promise::Contract, || format!("two reads have the tag {tag}")));
+        self.new_reads.push(tag);
     }
 
     fn judge(&mut self, verdict: Verdict) {
@@ -227,9 +249,19 @@ impl Disk for SimDisk {
     }
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        let fresh = self.reads.insert(tag, (addr, self.visible.shard(shard).cell(addr))).is_none();
-        self.judge(ensure(fresh, Promise::Contract, || format!("two reads have the tag {tag}")));
-        self.new_reads.push(tag);
+        self.start_read(addr, self.visible.shard(shard).cell(addr), tag);
+    }
+
+    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
+        self.release(shard, versions);
+    }
+
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+        self.find_replaced(shard, addr, version).map(|cell| cell.condition)
+    }
+
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        self.start_read(addr, self.find_replaced(shard, addr, version).expect("it is kept"), tag);
     }
 
     fn probe(&mut self, tag: u64) {
@@ -309,6 +341,7 @@ impl Disk for SimDisk {
         for (shard, addr, _) in self.visible.cells() {
             if is_deleted(addr.volume()) {
                 self.visible.shard_mut(shard).set(addr, Cell::default());
+                self.visible.shard_mut(shard).replaced.retain(|it| it.addr != addr);
             }
         }
     }

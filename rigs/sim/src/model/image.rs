@@ -1,6 +1,7 @@
 //! What a simulated disk holds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{Cause, Condition, Flaw, ShardState};
 use onecopy_wire::inspect::Damage;
@@ -46,6 +47,10 @@ impl Cell {
         self.stamp.is_none() && self.condition.flaw.is_none()
     }
 
+    pub fn is_hole(self) -> bool {
+        self.condition.flaw.is_some_and(|flaw| flaw.cause == Cause::Missing)
+    }
+
     /// Whether its flaw keeps any read from the bytes.
     pub fn is_barred(self) -> bool {
         self.condition.flaw.is_some_and(|flaw| flaw.cause != Cause::Unreadable)
@@ -76,10 +81,20 @@ impl Cell {
     }
 }
 
+/// What a block was before a write that may still be undone.
+#[derive(Clone, Copy, Debug)]
+pub struct Replaced {
+    pub addr: BlockAddr,
+    pub cell: Cell,
+    /// The version whose commit ends it. `None` while the block is a hole.
+    until: Option<Version>,
+}
+
 /// One shard on the medium.
 #[derive(Clone, Debug, Default)]
 pub struct ShardImage {
     pub state: ShardState,
+    pub replaced: Vec<Replaced>,
     blocks: BTreeMap<BlockAddr, Cell>,
     owed: BTreeSet<BlockAddr>,
     unconfirmed: u64,
@@ -120,6 +135,38 @@ impl ShardImage {
         old
     }
 
+    /// The replaced copies of a version.
+    pub fn replaced(&self, addr: BlockAddr, version: Version) -> impl Iterator<Item = Cell> {
+        let of_block = self.replaced.iter().filter(move |it| it.addr == addr);
+        of_block.map(|it| it.cell).filter(move |it| it.version == version && !it.is_barred())
+    }
+
+    /// `new` replaces the block, which keeps `old` if given. Returns what is no longer kept.
+    pub fn note_replaced(
+        &mut self,
+        addr: BlockAddr,
+        new: Cell,
+        old: Option<Cell>,
+    ) -> Vec<Replaced> {
+        let of_block = self.replaced.iter_mut().filter(|it| it.addr == addr);
+        if let Some(cell) = old {
+            let until = Some(new.version);
+            of_block.for_each(|it| it.until = it.until.or(until));
+            self.replaced.push(Replaced { addr, cell, until });
+        } else if new.is_hole() {
+            of_block.for_each(|it| it.until = None);
+        } else {
+            return self.replaced.extract_if(.., |it| it.addr == addr).collect();
+        }
+        Vec::new()
+    }
+
+    /// Returns what is no longer kept.
+    pub fn release(&mut self, committed: &RangeInclusive<Version>) -> Vec<Replaced> {
+        let has_ended = |it: &mut Replaced| it.until.is_some_and(|it| committed.contains(&it));
+        self.replaced.extract_if(.., has_ended).collect()
+    }
+
     pub fn update(&mut self, addr: BlockAddr, change: impl FnOnce(&mut Cell)) {
         let mut cell = self.cell(addr);
         change(&mut cell);
@@ -142,6 +189,11 @@ impl Image {
 
     pub fn shard_mut(&mut self, shard: ShardId) -> &mut ShardImage {
         self.shards.entry(shard).or_default()
+    }
+
+    /// Every replaced version that it keeps.
+    pub fn replaced_mut(&mut self) -> impl Iterator<Item = &mut Replaced> {
+        self.shards.values_mut().flat_map(|shard| &mut shard.replaced)
     }
 
     /// Every block that has a version.

@@ -1,6 +1,6 @@
 //! Damaged disks on every path that copies, frees or overwrites a block.
 
-mod adoption;
+mod replaced;
 mod unconfirmed;
 
 use onecopy_protocol::guard::Guard;

@@ -34,6 +34,9 @@ impl Primary {
             self.log.note_examined(write.version);
             self.commit_block(cx, addr);
         }
+        if self.phase == Phase::Open {
+            cx.disk.note_committed(self.shard, Version::ZERO..=self.log.committed());
+        }
     }
 
     /// Commits the block's writes in order, as far as they can.
@@ -112,12 +115,7 @@ impl Primary {
                 _ => {}
             }
         }
-        if write.id.is_adopted() {
-            self.adoptions.note_commit(addr);
-            cx.resume(self.shard);
-        } else {
-            cx.reply(caller, grant, Reply::Written(version));
-        }
+        cx.reply(caller, grant, Reply::Written(version));
         for loser in write.conflicts {
             cx.reply(loser, None, Reply::Conflict(version));
         }

@@ -5,7 +5,6 @@
 //! inherited, and opens for writes. It caches nothing until the old term's leases have run out.
 
 mod absence;
-mod adoption;
 mod arrivals;
 mod attached;
 mod challenges;
@@ -36,7 +35,6 @@ use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Term, Time, Version};
 use rustc_hash::FxHashMap;
 
 use self::absence::Absences;
-use self::adoption::Adoptions;
 use self::arrivals::Arrivals;
 use self::challenges::HeldWrites;
 use self::check::Check;
@@ -89,7 +87,6 @@ pub(super) struct Primary {
     /// The partner, the newcomer, both or neither.
     followers: Vec<Follower>,
     absences: Absences,
-    adoptions: Adoptions,
     next_resync: Time,
     /// The partner may lack a discard that would free space on its disk.
     may_relieve: bool,
@@ -133,7 +130,6 @@ impl Primary {
             vouched: 0,
             followers: Vec::from_iter(entry.mirror.map(mirror)),
             absences: Absences::default(),
-            adoptions: Adoptions::default(),
             next_resync: Time::ZERO,
             may_relieve: true,
             sessions: FxHashMap::default(),
@@ -187,7 +183,6 @@ impl Primary {
         self.tend_witnesses(cx);
         self.log.examine_again();
         self.commit_durable(cx);
-        self.tend_adoptions(cx);
         self.pump_resyncs(cx);
         self.pump_check(cx);
         self.scrub(cx);
@@ -229,9 +224,6 @@ impl Primary {
             self.phase = Phase::Marking(cx.stage(self.shard, &mark));
             self.append(cx, self.inherited, mark);
         }
-        if entry.mirror.is_some() {
-            self.adoptions.end();
-        }
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, reported_roles);
         self.review_followers(cx)
@@ -256,7 +248,7 @@ impl Primary {
         for write in self.log.into_pending() {
             // A resync undoes it, unless the new primary holds it too.
             cx.publish(write.ticket, write.caller.addr);
-            callers.extend((!write.id.is_adopted()).then_some(write.caller));
+            callers.push(write.caller);
             callers.extend(write.conflicts);
         }
         for caller in callers {

@@ -121,7 +121,6 @@ impl Primary {
         if !self.may_cache(cx.now) || !self.hand_over.allows_grants() {
             return cx.turn_away(caller, Reply::Busy);
         }
-        self.adoptions.note_answer(caller.addr);
         let is_current =
             self.is_current(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
         let may_have = is_current && self.is_absent(cx, caller.addr);
@@ -141,7 +140,6 @@ impl Primary {
             cx.host.ram.remove(cx.net, slot);
         }
         let version = cx.disk.version(self.shard, addr);
-        self.adoptions.note_answer(addr);
         let grant = self.grant(cx, caller, (version, UNREAD));
         cx.reply(caller, grant, Reply::Claimed(version));
     }
@@ -165,7 +163,6 @@ impl Primary {
             Err(failure) => return self.fail_readers(cx, addr, version, failure),
         };
         // Any later copy in RAM or in a node stems from here, a reclaim, a claim or a write.
-        self.adoptions.note_answer(addr);
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
         let is_current = self.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
         let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();

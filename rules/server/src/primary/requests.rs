@@ -32,7 +32,7 @@ impl Primary {
         if let Phase::Behind(_) = self.phase {
             return cx.reply(caller, None, Reply::Failed(Failure::DiskBehind));
         }
-        if !self.may_answer(cx.now, caller.sender) || self.adoptions.is_uncommitted(caller.addr) {
+        if !self.may_answer(cx.now, caller.sender) {
             return cx.turn_away(caller, Reply::Busy);
         }
         let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
@@ -43,10 +43,7 @@ impl Primary {
                 self.write(cx, caller, (&request, write), held, refusal)
             }
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
-            (Action::Settle, None) => {
-                self.adoptions.note_answer(caller.addr);
-                self.settle(cx, caller)
-            }
+            (Action::Settle, None) => self.settle(cx, caller),
             (Action::Read | Action::Scan | Action::Claim, None)
                 if self.awaits_old_write(caller) =>
             {

@@ -163,11 +163,8 @@ impl Primary {
     pub fn on_copy_loaded(&mut self, cx: &mut Cx<'_>, attempt: u64, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         let is_current = self.is_current(cx, addr, version) || !Guard::CopyYieldsToWrite.holds();
-        let Some(to) = self.resync(attempt).map(|it| it.progress.server) else { return };
-        if is_current && bytes.is_err() && self.begin_adoption(cx, (attempt, to), load) {
-            return;
-        }
-        let resync = self.resync(attempt).expect("it was just found");
+        let Some(resync) = self.resync(attempt) else { return };
+        let to = resync.progress.server;
         if is_current {
             resync.progress.blocks_copied += 1;
             match bytes {
@@ -196,11 +193,7 @@ impl Primary {
     /// Compares the newcomer's next page of the current region with the primary's own.
     fn compare_page(&mut self, cx: &mut Cx<'_>, attempt: u64, theirs: Vec<(BlockAddr, Version)>) {
         let shard = self.shard;
-        let Some(newcomer) = self.resync(attempt).map(|it| it.progress.server) else { return };
-        for &(addr, version) in &theirs {
-            self.adoptions.note_listed(newcomer, addr, version);
-        }
-        let resync = self.resync(attempt).expect("it was just found");
+        let Some(resync) = self.resync(attempt) else { return };
         let Some(region) = resync.regions.pop() else { return };
         let mine = cx.disk.list(shard, region.number.into(), region.from, PAGE);
         cx.host.resync_budget.spend((mine.len() + theirs.len()) as f64 / LISTED_PER_COPY);

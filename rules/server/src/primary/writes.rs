@@ -35,7 +35,6 @@ impl Primary {
         if self.phase != Phase::Open || !self.hand_over.allows_writes() || cx.host.is_fileless {
             return cx.turn_away(caller, Reply::Busy);
         }
-        self.adoptions.note_answer(caller.addr);
         let id = id_of(caller, &write);
         let reply = match self.earlier_attempt(cx, id, write.retry_after) {
             Attempt::None => refusal.or_else(|| {
@@ -94,7 +93,7 @@ impl Primary {
             _ if self.log.is_full() => return Some(Reply::Busy),
             _ => {}
         }
-        let pending = Pending {
+        let mut pending = Pending {
             version: self.log.next_version(),
             id,
             arrival,
@@ -104,13 +103,6 @@ impl Primary {
             caller,
             conflicts: Vec::new(),
         };
-        self.start_write(cx, pending);
-        None
-    }
-
-    /// Sends the next write to the disks, and recalls its block.
-    pub(super) fn start_write(&mut self, cx: &mut Cx<'_>, mut pending: Pending) {
-        let addr = pending.caller.addr;
         self.append(cx, pending.after(), pending.record());
         pending.ticket = cx.stage(self.shard, &pending.record());
         let writes = &mut self.transits.begin(addr).writes;
@@ -118,6 +110,7 @@ impl Primary {
         writes.push(pending.version);
         self.log.push(pending);
         self.recall(cx, addr, Demand::Drop);
+        None
     }
 
     /// That of the block's last ordered write, committed or not.
@@ -131,7 +124,7 @@ impl Primary {
         self.log.pending().any(|write| chosen(write.caller.addr))
     }
 
-    pub(super) fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
+    fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
         cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx))
     }
 }

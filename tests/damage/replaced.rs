@@ -45,26 +45,47 @@ fn after_a_takeover() -> (TestCluster, [u32; 2]) {
     eventually("the mirror leads", || {
         control.map().is_ok_and(|map| map.locate(addr).primary.unwrap().server.0 == mirror)
     });
+    // Until it learns that it leads, it would still take the write.
+    cluster.client(0).volume("db").unwrap().scan(6).unwrap();
     detour.release();
     (cluster, [primary, mirror])
 }
 
-#[test]
-fn the_old_primarys_write_replaces_a_version_that_has_rotted() {
-    let (mut cluster, [primary, mirror]) = after_a_takeover();
-    assert_eq!(rot(&cluster, mirror, [7]), 1);
-    cluster.restart(server(primary)).unwrap();
+/// Reads round 0 of block 7 with both servers, and then with the old primary gone.
+fn assert_undone(cluster: &mut TestCluster, primary: u32) {
     cluster.settle();
-    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 0));
+    eventually("no copy is damaged", || {
+        onecopy_inspect::status(cluster.file()).damage.damaged_copies == 0
+    });
     cluster.kill(server(primary));
-    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+    crate::assert_whole(cluster);
 }
 
 #[test]
-fn once_the_older_version_has_been_read_only_recover_brings_the_write_back() {
+fn the_old_primary_supplies_the_version_that_its_write_replaced() {
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
+    assert_eq!(rot(&cluster, mirror, [7]), 1);
+    cluster.restart(server(primary)).unwrap();
+    assert_undone(&mut cluster, primary);
+}
+
+#[test]
+fn it_does_so_after_that_version_was_read_and_both_servers_have_restarted() {
     let (mut cluster, [primary, mirror]) = after_a_takeover();
     assert!(cluster.client(0).volume("db").unwrap().scan(7).unwrap()[..] == pattern(7, 0));
+    cluster.kill(server(mirror));
     assert_eq!(rot(&cluster, mirror, [7]), 1);
+    cluster.restart(server(primary)).unwrap();
+    cluster.kill(server(primary));
+    [primary, mirror].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
+    assert_undone(&mut cluster, primary);
+}
+
+#[test]
+fn with_that_version_rotten_on_both_disks_recover_brings_the_write_back() {
+    let (mut cluster, [primary, mirror]) = after_a_takeover();
+    assert_eq!([primary, mirror].map(|id| rot(&cluster, id, [7])), [1, 1]);
     cluster.restart(server(primary)).unwrap();
     eventually("it is lost", || {
         let status = onecopy_inspect::status(cluster.file());

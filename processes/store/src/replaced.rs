@@ -1,0 +1,130 @@
+//! The versions that blocks had before writes which may still be undone.
+//!
+//! A start rebuilds the list from the journal, so each change to it goes with an entry.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+
+use crate::device::Slot;
+use crate::format::{Entry, Place};
+use crate::index::Index;
+
+/// A repair leaves one version in two slots for a while.
+type Key = (ShardId, BlockAddr, Version, Option<Slot>);
+
+struct Kept {
+    place: Place,
+    /// The version whose commit ends it. `None` while the block is a hole.
+    until: Option<Version>,
+}
+
+/// Each method that forgets versions gives their slots to `free`.
+#[derive(Default)]
+pub struct Replaced(BTreeMap<Key, Kept>);
+
+fn keys(shard: ShardId, blocks: RangeInclusive<BlockAddr>) -> RangeInclusive<Key> {
+    let last = (shard, *blocks.end(), Version(u64::MAX), Some(Slot::MAX));
+    (shard, *blocks.start(), Version::ZERO, None)..=last
+}
+
+const ALL: RangeInclusive<BlockAddr> = BlockAddr(0)..=BlockAddr(u64::MAX);
+
+impl Replaced {
+    /// The effect of an [`Entry::Block`].
+    pub fn note_block(
+        &mut self,
+        (shard, addr): (ShardId, BlockAddr),
+        new: Place,
+        replaced: Option<Place>,
+        free: impl FnMut(Slot),
+    ) {
+        let of_block = keys(shard, addr..=addr);
+        match replaced {
+            Some(old) => {
+                if old.is_hole() {
+                    let waiting = self.0.range_mut(of_block);
+                    waiting.for_each(|(_, it)| it.until = Some(new.version));
+                }
+                self.keep(shard, addr, old, Some(new.version));
+            }
+            None if new.is_hole() => self.0.range_mut(of_block).for_each(|(_, it)| it.until = None),
+            None => self.0.extract_if(of_block, |_, _| true).filter_map(slot).for_each(free),
+        }
+    }
+
+    pub fn keep(&mut self, shard: ShardId, addr: BlockAddr, place: Place, until: Option<Version>) {
+        self.0.insert((shard, addr, place.version, place.slot()), Kept { place, until });
+    }
+
+    /// The effect of an [`Entry::Committed`]. Says whether it had any.
+    pub fn release(
+        &mut self,
+        shard: ShardId,
+        committed: RangeInclusive<Version>,
+        free: impl FnMut(Slot),
+    ) -> bool {
+        let before = self.0.len();
+        let has_ended = |_: &_, it: &mut Kept| it.until.is_some_and(|it| committed.contains(&it));
+        self.0.extract_if(keys(shard, ALL), has_ended).filter_map(slot).for_each(free);
+        self.0.len() < before
+    }
+
+    pub fn drop_volume(&mut self, volume: VolumeId, free: impl FnMut(Slot)) {
+        self.0.extract_if(.., |key, _| key.1.volume() == volume).filter_map(slot).for_each(free);
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(Place) -> bool) {
+        self.0.retain(|_, it| is_kept(it.place));
+    }
+
+    /// For when the entries that replaced some holes were lost.
+    pub fn end_holes(&mut self, index: &Index) {
+        for (&(shard, addr, ..), kept) in &mut self.0 {
+            let place = index.get(shard, addr);
+            kept.until = kept.until.or((!place.is_hole()).then_some(place.version));
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn absorb(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
+    /// Where that version can be read. Of two copies, one that has not failed is preferred.
+    pub fn find(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Place> {
+        let places = self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place);
+        let readable = places.filter(|it| it.version == version && !it.is_barred());
+        readable.filter(|_| version != Version::ZERO).min_by_key(|it| it.flaw.is_some())
+    }
+
+    pub fn has_block(&self, shard: ShardId, addr: BlockAddr) -> bool {
+        self.0.range(keys(shard, addr..=addr)).next().is_some()
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.0.range(keys(shard, ALL)).next().is_some()
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.keys().filter_map(|key| key.3)
+    }
+
+    /// The entries that repeat the list.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.0.iter().map(|(&(shard, addr, ..), it)| Entry::Replaced {
+            shard: shard.into(),
+            addr: addr.0,
+            place: it.place,
+            until: it.until.map(|version| version.0),
+        })
+    }
+}
+
+fn slot((_, kept): (Key, Kept)) -> Option<Slot> {
+    kept.place.slot()
+}
