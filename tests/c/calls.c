@@ -71,6 +71,27 @@ static void use_queue(OnecopyQueue *queue) {
     onecopy_queue_free(queue);
 }
 
+/* With no time, only a hit succeeds, and a write is surely not sent. */
+static void use_timeouts(OnecopyVolume *volume) {
+    OnecopyRequest write = {.operation = ONECOPY_WRITE, .block = 20, .bytes = bytes};
+    OnecopyVolume *hurried;
+    OnecopyQueue *queue;
+    OnecopyPage *page;
+
+    OK(onecopy_volume_with_timeout(volume, 0, &hurried));
+    FAILS(onecopy_write(hurried, 20, bytes, NULL, NULL), UNAVAILABLE, "in time");
+    OK(onecopy_volume_queue(hurried, 1, &queue));
+    onecopy_volume_free(hurried);
+    OK(onecopy_queue_submit(queue, &write));
+    FAILS(next(queue).status, UNAVAILABLE, "in time");
+    OK(onecopy_scan(volume, 20, &page, NULL));
+    assert(!strcmp(onecopy_page_bytes(page), ""));
+    onecopy_page_release(page);
+    OK(onecopy_queue_submit_within(queue, &write, UINT64_MAX));
+    OK(next(queue).status);
+    onecopy_queue_free(queue);
+}
+
 static void use_pool(OnecopyVolume *volume) {
     OnecopyWriteOptions if_new = {.conditional = true};
     OnecopyAnswer written, read;
@@ -97,11 +118,14 @@ static void use_pool(OnecopyVolume *volume) {
 static void share(const char *cluster, const char *name, OnecopyVolume *volume) {
     sem_t told;
     OnecopyEngineOptions options = {.access = ONECOPY_SHARED, .on_recall = on_recall, .context = &told};
-    OnecopyEngine *engine;
+    OnecopyEngine *engine, *hurried;
     OnecopyAnswer answer;
 
     sem_init(&told, 0, 0);
     OK(onecopy_engine_open(cluster, name, &options, &engine));
+    OK(onecopy_engine_with_timeout(engine, 0, &hurried));
+    FAILS(onecopy_engine_claim(hurried, 1, NULL), UNAVAILABLE, "in time");
+    onecopy_engine_free(hurried);
     do OK(onecopy_engine_claim(engine, 1, &answer));
     while (!onecopy_engine_holds(engine, answer.grant));
     OK(onecopy_write(volume, 1, bytes, NULL, NULL));
@@ -145,6 +169,7 @@ int main(int argc, char **argv) {
     OK(onecopy_volume_open(client, argv[2], &volume));
     onecopy_client_free(client);
     use_pool(volume);
+    use_timeouts(volume);
     share(argv[1], argv[2], volume);
     attach(argv[1], argv[2]);
     FAILS(onecopy_discard(volume, 0, 1), ATTACHED, "attached");

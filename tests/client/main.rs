@@ -8,7 +8,10 @@ mod allocations;
 mod allocator;
 mod bad_input;
 mod calls;
+mod deadlines;
 mod deletion;
+#[path = "../common/detour.rs"]
+mod detour;
 mod faults;
 mod forks;
 mod futures;

@@ -228,6 +228,11 @@ enum OnecopyStatus onecopy_engine_open(OnecopyText cluster_file,
                                        const struct OnecopyEngineOptions *options,
                                        struct OnecopyEngine **engine);
 
+// As `onecopy_volume_with_timeout`. The engine ends once all its handles and queues are freed.
+enum OnecopyStatus onecopy_engine_with_timeout(const struct OnecopyEngine *engine,
+                                               uint64_t timeout_us,
+                                               struct OnecopyEngine **handle);
+
 // Closes the engine, and opens the volume to other nodes. Every dirty buffer must be written.
 enum OnecopyStatus onecopy_engine_detach(const struct OnecopyEngine *engine);
 
@@ -299,6 +304,12 @@ enum OnecopyStatus onecopy_volume_open(const struct OnecopyClient *client,
                                        OnecopyText name,
                                        struct OnecopyVolume **volume);
 
+// Makes another handle of the volume, to be freed as any is. Each call through it, and each request
+// to a queue that is made from it, has `timeout_us` in place of the node's timeout.
+enum OnecopyStatus onecopy_volume_with_timeout(const struct OnecopyVolume *volume,
+                                               uint64_t timeout_us,
+                                               struct OnecopyVolume **handle);
+
 // Frees a volume.
 void onecopy_volume_free(struct OnecopyVolume *volume);
 
@@ -352,6 +363,11 @@ void onecopy_queue_free(struct OnecopyQueue *queue);
 // Starts a request. It is sent, together with others, by the next `onecopy_queue_next`.
 enum OnecopyStatus onecopy_queue_submit(const struct OnecopyQueue *queue,
                                         const struct OnecopyRequest *request);
+
+// The same, with a timeout of its own.
+enum OnecopyStatus onecopy_queue_submit_within(const struct OnecopyQueue *queue,
+                                               const struct OnecopyRequest *request,
+                                               uint64_t timeout_us);
 
 // Collects a completion, waiting for up to `timeout_us`, or gives `ONECOPY_STATUS_EMPTY`.
 enum OnecopyStatus onecopy_queue_next(const struct OnecopyQueue *queue,

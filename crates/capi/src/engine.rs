@@ -2,6 +2,7 @@
 
 use std::mem::MaybeUninit;
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use onecopy_client::{
     Access, Answer, EngineOptions, EngineVolume, Eviction, Grant, Lease, OnRecall,
@@ -74,6 +75,20 @@ pub extern "C" fn onecopy_engine_open(
             volume.get("volume")?,
             options,
         )?)));
+        Ok(())
+    })
+}
+
+/// As `onecopy_volume_with_timeout`. The engine ends once all its handles and queues are freed.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_engine_with_timeout(
+    engine: Option<&OnecopyEngine>,
+    timeout_us: u64,
+    handle: Option<&mut MaybeUninit<Box<OnecopyEngine>>>,
+) -> OnecopyStatus {
+    status_of(|| {
+        let timed = required(engine, "engine")?.0.with_timeout(Duration::from_micros(timeout_us));
+        required(handle, "handle")?.write(Box::new(OnecopyEngine(timed)));
         Ok(())
     })
 }

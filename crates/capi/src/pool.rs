@@ -1,6 +1,7 @@
 //! The mode in which the library keeps the buffers.
 
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 use onecopy_client::{Client, Error, Page, Response, Result, Volume};
 
@@ -46,6 +47,21 @@ pub extern "C" fn onecopy_volume_open(
     status_of(|| {
         let opened = required(client, "client")?.0.volume(name.get("name")?)?;
         required(volume, "volume")?.write(Box::new(OnecopyVolume(opened)));
+        Ok(())
+    })
+}
+
+/// Makes another handle of the volume, to be freed as any is. Each call through it, and each request
+/// to a queue that is made from it, has `timeout_us` in place of the node's timeout.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_volume_with_timeout(
+    volume: Option<&OnecopyVolume>,
+    timeout_us: u64,
+    handle: Option<&mut MaybeUninit<Box<OnecopyVolume>>>,
+) -> OnecopyStatus {
+    status_of(|| {
+        let timed = required(volume, "volume")?.0.with_timeout(Duration::from_micros(timeout_us));
+        required(handle, "handle")?.write(Box::new(OnecopyVolume(timed)));
         Ok(())
     })
 }

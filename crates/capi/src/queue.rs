@@ -110,6 +110,24 @@ pub extern "C" fn onecopy_queue_submit(
     queue: Option<&OnecopyQueue>,
     request: Option<&OnecopyRequest>,
 ) -> OnecopyStatus {
+    submit(queue, request, None)
+}
+
+/// The same, with a timeout of its own.
+#[unsafe(no_mangle)]
+pub extern "C" fn onecopy_queue_submit_within(
+    queue: Option<&OnecopyQueue>,
+    request: Option<&OnecopyRequest>,
+    timeout_us: u64,
+) -> OnecopyStatus {
+    submit(queue, request, Some(Duration::from_micros(timeout_us)))
+}
+
+fn submit(
+    queue: Option<&OnecopyQueue>,
+    request: Option<&OnecopyRequest>,
+    timeout: Option<Duration>,
+) -> OnecopyStatus {
     status_of(|| {
         let &OnecopyRequest { tag, operation, block, ref bytes, ref options } =
             required(request, "request")?;
@@ -123,9 +141,13 @@ pub extern "C" fn onecopy_queue_submit(
             ONECOPY_CLAIM => EngineRequest::Claim(block),
             other => return Err(Fault::invalid(format!("{other} is not an operation"))),
         };
-        Ok(match &mut *enter(queue)? {
-            Mode::Pool(queue, volume) => queue.submit(volume, tag, for_pool(request)?),
-            Mode::Engine(queue) => queue.submit(tag, request),
+        Ok(match (&mut *enter(queue)?, timeout) {
+            (Mode::Pool(queue, volume), None) => queue.submit(volume, tag, for_pool(request)?),
+            (Mode::Pool(queue, volume), Some(timeout)) => {
+                queue.submit(&volume.with_timeout(timeout), tag, for_pool(request)?)
+            }
+            (Mode::Engine(queue), None) => queue.submit(tag, request),
+            (Mode::Engine(queue), Some(timeout)) => queue.submit_within(tag, request, timeout),
         }?)
     })
 }

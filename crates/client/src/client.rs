@@ -27,7 +27,7 @@ use crate::{Counters, Error, Options, Queue, Result};
 /// How many changes to the map may wait for the background thread.
 const MAP_BACKLOG: usize = 256;
 /// How long to wait for the coordinators to confirm what the node knows of a volume.
-const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the last handle's drop waits for writes that nobody observes. It covers a failover.
 const LAST_WRITES: Duration = Duration::from_secs(5);
 
@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     id: NodeId,
     pub credential: Credential,
     pub control: Control,
+    pub connect_timeout: Duration,
     threads: Mutex<Option<(Thread, MapLink)>>,
 }
 
@@ -91,10 +92,11 @@ impl Client {
             shards,
             id,
             control: link.control().with_timeout(options.connect_timeout),
+            connect_timeout: options.connect_timeout,
             credential,
             threads: Mutex::new(None),
         };
-        let control = client.brief_control();
+        let control = client.control.clone().with_timeout(CONFIRM_TIMEOUT);
         client.spawn("onecopy-sizes", move |hub| {
             background::confirm_sizes(hub, &control, sizes_wanted)
         })?;
@@ -172,10 +174,6 @@ impl Shared {
         let hub = Arc::clone(&self.hub);
         let thread = thread::spawn(name, move || work(&hub));
         thread.map_err(Error::system("start a thread"))
-    }
-
-    pub fn brief_control(&self) -> Control {
-        self.control.clone().with_timeout(CONFIRM_TIMEOUT)
     }
 
     fn close(&self) {

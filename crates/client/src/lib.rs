@@ -24,6 +24,7 @@ mod counters;
 mod engine_mode;
 mod error;
 mod hub;
+mod limit;
 mod mailbox;
 mod open;
 mod options;

@@ -7,6 +7,7 @@ use onecopy_os::clock;
 use onecopy_wire::map::{self, MapUpdate, Volumes};
 use onecopy_wire::{Time, VolumeId};
 
+use crate::client::CONFIRM_TIMEOUT;
 use crate::{Client, Error, Result, Volume};
 
 const PRIMARIES_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,11 +46,14 @@ impl Client {
             return Err(Error::Closed);
         }
         let began = clock::now();
-        let answer = match self.0.brief_control().volumes() {
+        let give_up = began + self.0.connect_timeout;
+        // A short timeout must leave the primaries their turn.
+        let first_try = self.0.connect_timeout.div_f32(2.0).min(CONFIRM_TIMEOUT);
+        let answer = match self.0.control.clone().with_timeout(first_try).volumes() {
             Ok(volumes) => Some(volumes),
-            Err(_) if self.hears_from_primaries(began) && known().is_some() => None,
+            Err(_) if self.hears_from_primaries(began, give_up) && known().is_some() => None,
             // They may only have been slow, and only they can say that there is no such volume.
-            Err(_) => Some(self.0.control.volumes()?),
+            Err(_) => Some(self.0.control.clone().with_timeout(give_up - clock::now()).volumes()?),
         };
         hub.with_runtime(|runtime| {
             runtime.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
@@ -59,8 +63,8 @@ impl Client {
     }
 
     /// Whether every primary has told it, since then, of the deletions that it knows of.
-    fn hears_from_primaries(&self, since: Time) -> bool {
-        let (hub, give_up) = (&self.0.hub, clock::now() + PRIMARIES_TIMEOUT);
+    fn hears_from_primaries(&self, since: Time, by: Time) -> bool {
+        let (hub, give_up) = (&self.0.hub, by.min(clock::now() + PRIMARIES_TIMEOUT));
         loop {
             let has_heard =
                 hub.with_runtime(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));

@@ -8,6 +8,7 @@ use std::{fmt, io, mem};
 
 use onecopy_os::{Bell, clock};
 use onecopy_protocol::node::Operation;
+use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -55,16 +56,17 @@ impl Queue {
     ///
     /// It fails only with [`Error::QueueFull`], [`Error::ForeignVolume`] or [`Error::Inherited`].
     /// Otherwise there will be one completion with this `tag`, also for a hit or for bad input.
+    /// A timeout of `volume`'s counts from now.
     pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
         self.check_client(volume)?;
-        self.start(tag, || volume.prepare(request))
+        self.start(tag, volume.deadline(), || volume.prepare(request))
     }
 
     /// As [`Volume::settle`], for the one shard that stores `block`. It is submitted as a request
     /// is, and completes with [`crate::Response::Written`] and that block's version.
     pub fn settle(&mut self, volume: &Volume, tag: u64, block: u64) -> Result<()> {
         self.check_client(volume)?;
-        self.start(tag, || volume.prepare_settle(block))
+        self.start(tag, volume.deadline(), || volume.prepare_settle(block))
     }
 
     /// For a gateway: later writes are made on behalf of the client at the other end of `socket`.
@@ -86,6 +88,7 @@ impl Queue {
     pub(crate) fn start<'a>(
         &mut self,
         tag: u64,
+        deadline: Option<Time>,
         prepare: impl FnOnce() -> Prepared<'a>,
     ) -> Result<()> {
         self.hub().check_origin()?;
@@ -102,7 +105,7 @@ impl Queue {
             Prepared::ForRuntime(addr, operation) => {
                 let is_write = matches!(operation, Operation::Write { .. });
                 let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
-                let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to);
+                let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to).by(deadline);
                 self.hub().with_runtime(|runtime| runtime.submit(addr, operation, recipient));
                 self.unsent = true;
             }

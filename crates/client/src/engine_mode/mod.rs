@@ -10,6 +10,7 @@ mod types;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use onecopy_pool::Checker;
 pub use onecopy_protocol::node::Grant;
@@ -37,6 +38,16 @@ pub struct EngineVolume {
 }
 
 impl EngineVolume {
+    /// The same engine, for calls and queues with a timeout of their own. See [`Volume::with_timeout`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { volume: self.volume.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// See [`Volume::with_deadline`].
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { volume: self.volume.with_deadline(deadline), ..self.clone() }
+    }
+
     /// Reads a block into a buffer that the engine will keep, and takes it out of storage RAM.
     pub fn take(&self, block: u64, buffer: &mut Block) -> Result<Answer> {
         self.fetch(EngineRequest::Take(block), buffer)

@@ -4,6 +4,7 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use super::{EngineCompletion, EngineRequest, EngineVolume};
+use crate::limit::Limit;
 use crate::{Queue, Result};
 
 /// Takes requests without blocking, and gives their completions in the order that they end. Its
@@ -17,7 +18,17 @@ pub struct EngineQueue {
 impl EngineQueue {
     /// Starts a request. It fails only with [`crate::Error::QueueFull`], or in a forked child.
     pub fn submit(&mut self, tag: u64, request: EngineRequest<'_>) -> Result<()> {
-        self.queue.start(tag, || self.engine.prepare(request))
+        self.queue.start(tag, self.engine.volume.deadline(), || self.engine.prepare(request))
+    }
+
+    /// The same, with a timeout of its own.
+    pub fn submit_within(
+        &mut self,
+        tag: u64,
+        request: EngineRequest<'_>,
+        timeout: Duration,
+    ) -> Result<()> {
+        self.queue.start(tag, Limit::Timeout(timeout).deadline(), || self.engine.prepare(request))
     }
 
     /// Sends what was submitted.

@@ -2,12 +2,14 @@
 //! recalls whenever no caller happens to, and says goodbye to the servers at the end.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use onecopy_cluster::Control;
 use onecopy_net::Poller;
 use onecopy_os::clock;
+use onecopy_wire::Time;
 use onecopy_wire::map::MapUpdate;
 
 use super::Hub;
@@ -27,18 +29,20 @@ pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
 fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
     loop {
         let next_look = hub.attendance.look_in(clock::now(), hub.deadline());
-        let arrived = !poller.wait(next_look)?.is_empty();
+        let alarm = Time(hub.alarm.load(Relaxed));
+        let arrived = !poller.wait(next_look.min(alarm))?.is_empty();
         for update in updates.try_iter() {
             hub.with_runtime(|runtime| runtime.on_map(update));
         }
         let summoned = hub.attendance.take_summons();
-        if arrived || summoned || clock::now() >= hub.deadline() {
+        if arrived || summoned || clock::now() >= hub.deadline().min(alarm) {
             let mut runtime = hub.lock();
             if runtime.is_closed() {
                 hub.unlock(runtime);
                 return Ok(());
             }
             runtime.turn();
+            hub.alarm.store(runtime.next_expiry().0, Relaxed);
             if hub.unlock(runtime) || summoned {
                 poller.stay_awake(clock::now());
             }

@@ -37,6 +37,9 @@ pub(crate) struct Hub {
     contenders: AtomicUsize,
     /// [`Runtime::deadline`], as of its last unlock.
     deadline: AtomicU64,
+    /// The background thread wakes by then, for an operation's deadline.
+    alarm: AtomicU64,
+    background: Waker,
     /// [`Runtime::trusted_until`], as of its last unlock. [`Time::NEVER`] stands for `None`.
     trusted_until: AtomicU64,
     pub lease_clock: Arc<LeaseClock>,
@@ -69,6 +72,8 @@ impl Hub {
             submissions: Submissions::default(),
             contenders: 0.into(),
             deadline: 0.into(),
+            alarm: Time::NEVER.0.into(),
+            background: background.clone(),
             trusted_until: 0.into(),
             max_in_flight: options.max_in_flight,
             attendance: Attendance::new(background, sockets.clone())?,
@@ -215,7 +220,12 @@ impl Hub {
     fn unlock_once(&self, mut runtime: MutexGuard<'_, Runtime>) -> bool {
         self.submissions.run(&mut runtime);
         let wakers = runtime.take_wakers();
-        self.deadline.store(runtime.deadline().0, Relaxed);
+        let expiry = runtime.next_expiry();
+        self.deadline.store(runtime.deadline().min(expiry).0, Relaxed);
+        if expiry.0 < self.alarm.load(Relaxed) {
+            self.alarm.store(expiry.0, Relaxed);
+            self.background.wake();
+        }
         self.trusted_until.store(runtime.trusted_until().unwrap_or(Time::NEVER).0, Release);
         runtime.note_published();
         drop(runtime);

@@ -22,7 +22,7 @@ impl Runtime {
     /// Starts an operation, or queues it. Its request leaves with a later flush or turn.
     pub fn submit(&mut self, addr: BlockAddr, operation: Operation<&Block>, recipient: Recipient) {
         self.heed_clock();
-        if self.world.closed {
+        if self.world.closed || recipient.deadline.is_some_and(|it| it <= clock::now()) {
             return self.turn_down(addr, &operation, recipient);
         }
         let has_room = if recipient.takes_room { self.has_room() } else { self.has_queue_room() };
@@ -30,7 +30,8 @@ impl Runtime {
             && !self.waiting.has(addr)
             && !is_past_end(self.node.volumes(), addr, &operation)
         {
-            return self.start(addr, operation, recipient, None);
+            let deadline = recipient.deadline;
+            return self.start(addr, operation, recipient, deadline);
         }
         // Otherwise a hit would pass the write.
         if is_write(&operation)
@@ -92,7 +93,8 @@ impl Runtime {
             && let Some((pending, deadline)) = self.waiting.pop(self.node.volumes(), refill)
         {
             let Pending { addr, operation, recipient } = pending;
-            if is_write(&operation) && deadline - now < self.timeout / LAST_SHARE {
+            let is_risky = is_write(&operation) && recipient.deadline.is_none();
+            if deadline <= now || is_risky && deadline - now < self.timeout / LAST_SHARE {
                 self.turn_down(addr, &operation, recipient);
             } else {
                 self.start(addr, operation, recipient, Some(deadline));

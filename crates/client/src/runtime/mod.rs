@@ -32,10 +32,8 @@ use waiting::Waiting;
 pub(crate) use world::Identity;
 use world::World;
 
+use crate::limit::LONGEST_TIMEOUT;
 use crate::{Counters, Error, Options};
-
-/// As good as for ever, and still a deadline that can be counted from.
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The library's pool, or the register of a database engine's own buffers.
 pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
@@ -93,6 +91,11 @@ impl Runtime {
         self.next_tick.min(self.world.links.deadline())
     }
 
+    /// When a turn is due to end an operation.
+    pub fn next_expiry(&mut self) -> Time {
+        self.node.next_deadline().min(self.waiting.next_deadline())
+    }
+
     /// Gives the node an event, unless it is closed.
     pub fn drive<R>(
         &mut self,
@@ -140,6 +143,10 @@ impl Runtime {
             }
         }
         let now = clock::now();
+        if now >= self.next_expiry() {
+            self.drive(Node::expire);
+            self.fail_waiting(now);
+        }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.tick();
@@ -174,7 +181,6 @@ impl Runtime {
                 self.node.on_disconnected(&mut self.world.io(), server);
             }
             self.node.tick(&mut self.world.io());
-            self.fail_waiting(clock::now());
             if self.world.is_shut_out(clock::now()) {
                 self.node.fail_all(&mut self.world.io());
                 self.fail_waiting(Time::NEVER);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use onecopy_os::sync::Mutex;
-use onecopy_wire::Version;
+use onecopy_wire::{Time, Version};
 
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Error, Grant, Response, Result};
@@ -18,6 +18,8 @@ pub(crate) struct Recipient {
     pub(super) takes_room: bool,
     /// The socket of the client on whose behalf it writes.
     pub(super) tied_to: Option<Arc<OwnedFd>>,
+    /// The caller's own, in place of the node's timeout.
+    pub(super) deadline: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -29,9 +31,17 @@ pub(super) enum Destination {
 }
 
 impl Recipient {
+    fn new(to: Destination, tag: u64) -> Self {
+        Self { to, tag, takes_room: true, tied_to: None, deadline: None }
+    }
+
+    pub fn by(self, deadline: Option<Time>) -> Self {
+        Self { deadline, ..self }
+    }
+
     /// For a blocking or async call.
     pub fn of(mailbox: &Mailbox, tag: u64) -> Self {
-        Self { to: Destination::Mailbox(mailbox.clone()), tag, takes_room: true, tied_to: None }
+        Self::new(Destination::Mailbox(mailbox.clone()), tag)
     }
 
     pub fn of_queue(mailbox: &Mailbox, tag: u64, tied_to: Option<Arc<OwnedFd>>) -> Self {
@@ -40,11 +50,11 @@ impl Recipient {
 
     pub fn of_range(mailbox: &Mailbox) -> Self {
         let range = Arc::new((mailbox.clone(), Mutex::new(None)));
-        Self { to: Destination::Range(range), tag: 0, takes_room: true, tied_to: None }
+        Self::new(Destination::Range(range), 0)
     }
 
     pub fn of_prefetch() -> Self {
-        Self { to: Destination::Nobody, tag: 0, takes_room: true, tied_to: None }
+        Self::new(Destination::Nobody, 0)
     }
 
     /// Whether its future was dropped.

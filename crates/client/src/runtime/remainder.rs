@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::Placement;
-use onecopy_wire::{Block, BlockAddr, VolumeId};
+use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
 use super::Recipient;
 use super::waiting::Pending;
@@ -56,6 +56,10 @@ impl Remainder {
 
     pub(super) fn is_empty(&self) -> bool {
         self.first().is_none()
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.recipient.deadline
     }
 
     pub(super) fn is_unwanted(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! An operation waits for room among those in flight, for the coordinators to confirm that it is
 //! past its volume's end, or behind an earlier one on its block. It owns its bytes, so it goes on
-//! whether or not its caller is polled. The queue is in order of arrival, and so of deadline.
+//! whether or not its caller is polled. The queue is in order of arrival.
 //!
 //! It holds what living callers wait for, and at most as much again that they have dropped.
 
@@ -37,6 +37,7 @@ pub(super) struct Waiting {
     /// By number, with their deadlines.
     entries: BTreeMap<u64, (Time, Entry)>,
     by_block: BTreeSet<(BlockAddr, u64)>,
+    by_deadline: BTreeSet<(Time, u64)>,
     /// By number, so in the order that their calls started.
     remainders: BTreeMap<u64, Remainder>,
     next_number: u64,
@@ -130,9 +131,13 @@ impl Waiting {
         (self.confirmed_below, self.scan_from) = (below, 0);
     }
 
+    pub fn next_deadline(&self) -> Time {
+        self.by_deadline.first().map_or(Time::NEVER, |&(deadline, _)| deadline)
+    }
+
     /// Fails every entry whose deadline is `by` or earlier.
     pub fn expire(&mut self, by: Time) {
-        while let Some((&number, _)) = self.entries.first_key_value().filter(|it| it.1.0 <= by) {
+        while let Some(&(_, number)) = self.by_deadline.first().filter(|it| it.0 <= by) {
             self.scan_from = 0;
             match self.remove(number).1 {
                 Entry::One(pending) => self.failed.push(pending),
@@ -148,7 +153,14 @@ impl Waiting {
         self.by_block.range((addr, 0)..=(addr, u64::MAX)).next().map(|&(_, number)| number)
     }
 
-    fn append(&mut self, entry: Entry, deadline: Time) {
+    /// `usual` is the deadline of a call that has none of its own.
+    fn append(&mut self, entry: Entry, usual: Time) {
+        let own = match &entry {
+            Entry::One(pending) => pending.recipient.deadline,
+            Entry::More(remainder) => self.remainders[remainder].deadline(),
+        };
+        let deadline = own.unwrap_or(usual);
+        self.by_deadline.insert((deadline, self.next_number));
         if let Entry::One(pending) = &entry {
             self.by_block.insert((pending.addr, self.next_number));
         }
@@ -158,6 +170,7 @@ impl Waiting {
 
     fn remove(&mut self, number: u64) -> (Time, Entry) {
         let removed = self.entries.remove(&number).expect("it was just seen");
+        self.by_deadline.remove(&(removed.0, number));
         if let Entry::One(pending) = &removed.1 {
             self.by_block.remove(&(pending.addr, number));
         }
@@ -203,6 +216,7 @@ impl Waiting {
             Entry::More(remainder) => self.remainders.contains_key(remainder),
         });
         self.by_block.retain(|(_, number)| self.entries.contains_key(number));
+        self.by_deadline.retain(|(_, number)| self.entries.contains_key(number));
         (self.purge_at, self.scan_from) = (2 * self.entries.len(), 0);
     }
 }

@@ -69,7 +69,7 @@ impl Volume {
         prepare: impl Fn(R) -> Prepared<'a>,
         mut finish: impl FnMut(Delivery),
     ) {
-        let hub = self.hub();
+        let (hub, deadline) = (self.hub(), self.deadline());
         let (mut outstanding, mut rest) = (Outstanding::new(hub), Vec::new());
         for (tag, request) in (0..).zip(requests) {
             let is_full = outstanding.count == hub.max_in_flight;
@@ -85,13 +85,14 @@ impl Volume {
                         outstanding.count -= outstanding.mailbox().drain(&mut finish);
                     }
                     outstanding.count += 1;
-                    hub.submit(addr, operation, Recipient::of(outstanding.mailbox(), tag));
+                    let recipient = Recipient::of(outstanding.mailbox(), tag).by(deadline);
+                    hub.submit(addr, operation, recipient);
                 }
             }
         }
         if !rest.is_empty() {
             outstanding.count += rest.len();
-            let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0), rest);
+            let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0).by(deadline), rest);
             hub.with_own_runtime(|runtime| runtime.submit_remainder(rest));
         }
         if outstanding.count > 0 {
@@ -163,8 +164,8 @@ impl Volume {
         }
         let mut outstanding = Outstanding::new(self.hub());
         outstanding.count = 1;
-        let range =
-            Remainder::discards(Recipient::of_range(outstanding.mailbox()), self.id, blocks);
+        let recipient = Recipient::of_range(outstanding.mailbox()).by(self.deadline());
+        let range = Remainder::discards(recipient, self.id, blocks);
         self.hub().with_own_runtime(|runtime| runtime.submit_remainder(range));
         self.hub().send();
         outstanding.next().await.completion.result.map(drop)

@@ -8,12 +8,14 @@ mod settle;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::{Duration, Instant};
 
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
-use onecopy_wire::{Block, BlockAddr, VolumeId};
+use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
 use crate::hub::Hub;
+use crate::limit::Limit;
 use crate::runtime::{Recipient, Runtime};
 use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOptions};
 
@@ -27,6 +29,7 @@ pub struct Volume {
     name: Arc<str>,
     is_deleted: Arc<AtomicBool>,
     recording: Option<Recording>,
+    limit: Limit,
 }
 
 /// A request after the steps that need no lock.
@@ -39,12 +42,28 @@ pub(crate) enum Prepared<'a> {
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
         let is_deleted = client.0.hub.with_runtime(|runtime| runtime.watch_deletion(id));
-        Self { client, id, name: name.into(), is_deleted, recording: None }
+        Self { client, id, name: name.into(), is_deleted, recording: None, limit: Limit::default() }
     }
 
     /// The same volume, with every read, scan and write through it added to a trace, hits too.
     pub fn recorded(&self, recording: &Recording) -> Self {
         Self { recording: Some(recording.clone()), ..self.clone() }
+    }
+
+    /// The same volume, with `timeout` for each call through it, in place of the node's. It counts
+    /// from the call's start, and covers all of a batch or a range.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { limit: Limit::Timeout(timeout), ..self.clone() }
+    }
+
+    /// The same volume, with one deadline for all calls through it. After that only hits succeed.
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { limit: Limit::Deadline(deadline), ..self.clone() }
+    }
+
+    /// That of a call which starts now, if it has one of its own.
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        self.limit.deadline()
     }
 
     /// Its id. A later volume of the same name has another.
@@ -98,12 +117,10 @@ impl Volume {
     /// wait for room among the operations in flight. Errors are left for the real read to meet.
     pub fn prefetch(&self, blocks: impl IntoIterator<Item = u64>) -> usize {
         let hub = self.hub();
-        let mut taken = 0;
+        let (mut taken, recipient) = (0, Recipient::of_prefetch().by(self.deadline()));
         for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
             let read = |runtime: &mut Runtime| {
-                runtime
-                    .has_room()
-                    .then(|| runtime.submit(addr, Operation::Read, Recipient::of_prefetch()))
+                runtime.has_room().then(|| runtime.submit(addr, Operation::Read, recipient.clone()))
             };
             if hub.with_own_runtime(read).flatten().is_none() {
                 break;

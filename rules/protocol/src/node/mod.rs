@@ -10,6 +10,7 @@ mod challenges;
 mod checks;
 mod clock_jump;
 mod congestion;
+mod deadlines;
 mod frames;
 mod io;
 mod links;
@@ -32,6 +33,7 @@ use onecopy_wire::{Block, BlockAddr, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use self::attachment::Attaching;
+use self::deadlines::Deadlines;
 use self::links::Link;
 use self::queue::Queue;
 use self::reclaim::Reclaimer;
@@ -70,6 +72,7 @@ pub struct Node<F: Frames + ?Sized> {
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Those that have turned a write away since their waiters were last sent.
     busy_shards: Vec<ShardId>,
+    deadlines: Deadlines,
     reclaimer: Reclaimer,
     attaching: Option<Attaching>,
     stalls: Stalls,
@@ -97,6 +100,7 @@ impl<F: Frames + ?Sized> Node<F> {
             links,
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),
+            deadlines: Deadlines::default(),
             reclaimer: Reclaimer::default(),
             attaching: None,
             stalls: Stalls::default(),

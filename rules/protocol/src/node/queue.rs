@@ -74,16 +74,16 @@ impl<P> Queue<P> {
         self.waiters.iter().take_while(|waiter| waiter.is_reader()).count()
     }
 
-    /// Removes the first waiter if its time is up. Its request stays in flight.
-    pub fn pop_expired(&mut self, now: Time) -> Option<Waiter<P>> {
-        (self.waiters.first()?.deadline <= now).then(|| self.pop_first())
+    pub fn pop_first(&mut self) -> Waiter<P> {
+        self.remove(0)
     }
 
-    pub fn pop_first(&mut self) -> Waiter<P> {
-        if let Some(request) = &mut self.in_flight {
-            request.covers = request.covers.saturating_sub(1);
+    /// Its request stays in flight.
+    pub fn remove(&mut self, at: usize) -> Waiter<P> {
+        if let Some(request) = self.in_flight.as_mut().filter(|it| at < it.covers) {
+            request.covers -= 1;
         }
-        self.waiters.remove(0)
+        self.waiters.remove(at)
     }
 
     pub fn is_idle(&self) -> bool {

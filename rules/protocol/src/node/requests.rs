@@ -22,7 +22,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.submit_by(io, op, addr, operation, io.now + self.settings.timeout);
     }
 
-    /// The same, for one that has used up some of its time. A block's deadlines must not fall.
+    /// The same, with a deadline of its own. See [`Self::next_deadline`].
     pub fn submit_by(
         &mut self,
         io: &mut Io<'_, F>,
@@ -34,6 +34,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if is_deleted(&self.volumes, addr) {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
+        self.deadlines.note(io.now, deadline, addr);
         let waiter = Waiter { op, operation, deadline, write: None, check: None };
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
         let is_next = queue.is_idle()
@@ -178,21 +179,6 @@ impl<F: Frames + ?Sized> Node<F> {
         for request in abandoned {
             self.retire(request);
         }
-    }
-
-    /// Fails every operation whose deadline is `by` or earlier.
-    pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
-        let shards = &mut self.shards;
-        self.queues.retain(|addr, queue| {
-            while let Some(waiter) = queue.pop_expired(by) {
-                if let Some(write) = waiter.write {
-                    let shard = addr.shard(shards.len());
-                    shards[shard.0 as usize].confirm(write.number);
-                }
-                io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
-            }
-            !queue.is_idle()
-        });
     }
 
     fn send_read(

@@ -1,0 +1,82 @@
+//! Ends each operation at its deadline, wherever it stands among its block's callers.
+//!
+//! A tick looks at every waiter. Only the deadlines that may come before the next tick are kept in
+//! order, so an operation with a long one costs nothing here.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onecopy_wire::session::Failure;
+use onecopy_wire::{BlockAddr, Time};
+
+use super::queue::Queue;
+use super::shard::Shard;
+use super::{Frames, Io, Node, NodeIo, Outcome};
+use crate::timing::TICK;
+
+/// A tick may be a little late.
+const SOON: Duration = TICK.saturating_mul(2);
+
+/// The deadlines that are near. Their operations may have ended.
+#[derive(Default)]
+pub(super) struct Deadlines(BTreeSet<(Time, BlockAddr)>);
+
+impl Deadlines {
+    pub fn note(&mut self, now: Time, deadline: Time, addr: BlockAddr) {
+        if deadline <= now + SOON {
+            self.0.insert((deadline, addr));
+        }
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// When to call [`Self::expire`], unless a tick comes first.
+    pub fn next_deadline(&mut self) -> Time {
+        while let Some(&(deadline, addr)) = self.deadlines.0.first() {
+            let mut waiters = self.queues.get(&addr).into_iter().flat_map(|it| &it.waiters);
+            if waiters.any(|waiter| waiter.deadline == deadline) {
+                return deadline;
+            }
+            self.deadlines.0.pop_first();
+        }
+        Time::NEVER
+    }
+
+    /// Fails the operations whose deadlines have come since the last tick.
+    pub fn expire(&mut self, io: &mut Io<'_, F>) {
+        while let Some(&(_, addr)) = self.deadlines.0.first().filter(|it| it.0 <= io.now) {
+            self.deadlines.0.pop_first();
+            let Some(mut queue) = self.queues.remove(&addr) else { continue };
+            let shard = self.shard(self.shard_of(addr));
+            fail_expired(io, shard, &mut queue, io.now);
+            if queue.in_flight.is_none() && !queue.awaits_checks() && !queue.is_deferred {
+                self.advance(io, addr, queue);
+            } else if !queue.is_idle() {
+                self.queues.insert(addr, queue);
+            }
+        }
+    }
+
+    /// Fails every operation whose deadline is `by` or earlier.
+    pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
+        let (shards, deadlines) = (&mut self.shards, &mut self.deadlines);
+        deadlines.0.clear();
+        self.queues.retain(|&addr, queue| {
+            let shard = addr.shard(shards.len());
+            fail_expired(io, &mut shards[shard.0 as usize], queue, by);
+            queue.waiters.iter().for_each(|it| deadlines.note(io.now, it.deadline, addr));
+            !queue.is_idle()
+        });
+    }
+}
+
+/// Their request stays in flight, so the block's next write cannot pass one that was given up.
+fn fail_expired<P>(io: &mut NodeIo<'_, P>, shard: &mut Shard, queue: &mut Queue<P>, by: Time) {
+    while let Some(at) = queue.waiters.iter().position(|waiter| waiter.deadline <= by) {
+        let waiter = queue.remove(at);
+        if let Some(write) = waiter.write {
+            shard.confirm(write.number);
+        }
+        io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
+    }
+}
