@@ -81,6 +81,7 @@ impl Mirror {
         primary_reported_role: Option<ReportedRole>,
     ) -> Option<Change> {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
+        assert_eq!(entry.term, self.term, "a mirror lasts one term");
         let has_failed =
             cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
         (has_failed || primary_reported_role == Some(ReportedRole::Yielded)).then(|| {
@@ -115,7 +116,7 @@ impl Mirror {
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {
-                let room = cx.host.ram.capacity() - self.warm.len();
+                let room = cx.host.ram.capacity().saturating_sub(self.warm.len());
                 self.warm.extend(addrs.into_iter().take(room));
             }
             ToMirror::Favour(addrs) => {
@@ -140,10 +141,10 @@ impl Mirror {
                 self.tell(cx, ToPrimary::Diverged);
             }
             ToMirror::SyncCopy(record) => {
-                self.acks.push_back((cx.apply(self.shard, &record), Ack::Copy));
+                self.acknowledge(cx.apply(self.shard, &record), Ack::Copy);
             }
             ToMirror::SyncHole(addr, version) => {
-                self.acks.push_back((cx.apply_hole(self.shard, addr, version), Ack::Copy));
+                self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
             }
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             // The primary copied no block that a write on the stream would replace.
@@ -153,7 +154,7 @@ impl Mirror {
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.agrees_from = Some(cx.disk.state(self.shard).position);
-                self.acks.push_back((cx.mark_complete(self.shard), Ack::Complete));
+                self.acknowledge(cx.mark_complete(self.shard), Ack::Complete);
             }
         }
     }
@@ -162,7 +163,10 @@ impl Mirror {
         let (before, mut copies, mut complete) = (self.durable, 0, false);
         while let Some((_, ack)) = self.acks.pop_front_if(|(ticket, _)| cx.is_durable(*ticket)) {
             match ack {
-                Ack::Position(position) => self.durable = Some(position),
+                Ack::Position(position) => {
+                    assert!(self.durable < Some(position), "a mirror's durable position rises");
+                    self.durable = Some(position);
+                }
                 Ack::Copy => copies += 1,
                 Ack::Complete => complete = true,
             }
@@ -231,7 +235,14 @@ impl Mirror {
             return;
         }
         self.gap = None;
-        self.acks.push_back((cx.apply(self.shard, record), Ack::Position(version)));
+        self.acknowledge(cx.apply(self.shard, record), Ack::Position(version));
+        assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");
+    }
+
+    /// Has the primary told once `ticket` is durable.
+    fn acknowledge(&mut self, ticket: Ticket, ack: Ack) {
+        assert!(self.acks.back().is_none_or(|&(last, _)| last < ticket), "acks keep their order");
+        self.acks.push_back((ticket, ack));
     }
 
     pub fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary) {

@@ -14,9 +14,9 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, SyncReply, ToMirror};
 use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 
-use super::Primary;
 use super::follower::{Follower, SyncState};
 use super::log::Pending;
+use super::{Phase, Primary};
 use crate::device::{Load, Purpose};
 use crate::disk::Stored;
 use crate::host::Cx;
@@ -35,6 +35,14 @@ struct Region {
     from: BlockAddr,
 }
 
+/// An answer that a resync waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    Digests,
+    Listing,
+    Completion,
+}
+
 #[derive(Default)]
 pub(super) struct Resync {
     attempt: u64,
@@ -43,8 +51,7 @@ pub(super) struct Resync {
     began_at: Version,
     /// The regions that differ and are not done, the current one last.
     regions: Vec<Region>,
-    /// It waits for digests, a listing or the final answer.
-    is_waiting: bool,
+    awaited: Option<Awaited>,
     differing: VecDeque<BlockAddr>,
     /// Copies that are being loaded, or are not yet durable at the newcomer.
     in_flight: u32,
@@ -71,6 +78,8 @@ impl Primary {
     }
 
     pub(super) fn begin_resync(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, newcomer: Member) {
+        assert!(self.phase == Phase::Open, "only an open term resyncs");
+        assert!(self.follower(newcomer.server).is_none(), "a server follows once");
         let state = cx.disk.state(self.shard);
         let (position, receipts) = (state.position, state.receipts.clone());
         let (attempt, to) = (cx.host.next_token().0, newcomer.server);
@@ -88,7 +97,7 @@ impl Primary {
             attempt,
             is_relief,
             began_at: position,
-            is_waiting: true,
+            awaited: Some(Awaited::Digests),
             in_flight,
             progress: ResyncProgress { server: to, ..ResyncProgress::default() },
             ..Resync::default()
@@ -102,13 +111,14 @@ impl Primary {
 
     pub(super) fn on_sync_reply(&mut self, cx: &mut Cx<'_>, attempt: u64, reply: SyncReply) {
         let shard = self.shard;
-        let Some(resync) = self.resync(attempt) else { return };
+        let Some(resync) = self.resync(attempt).filter(|it| it.expects(&reply)) else { return };
         let to = resync.progress.server;
         match reply {
             SyncReply::Digests(theirs) => resync.compare_digests(&cx.disk.digests(shard), &theirs),
             SyncReply::Listed(theirs) => self.compare_page(cx, attempt, theirs),
             SyncReply::Copied(copies) => resync.in_flight = resync.in_flight.saturating_sub(copies),
             SyncReply::Complete => {
+                assert!(resync.is_compared() && !resync.is_relief, "a mirror lacks no block");
                 if !self.needs_lease() {
                     self.vouched = cx.host.nodes.revision;
                 }
@@ -129,13 +139,15 @@ impl Primary {
     /// Takes as many steps as the window and the budget allow.
     fn pump_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
         let (shard, term, partner) = (self.shard, self.term, self.partner);
-        while let Some(resync) = self.resync(attempt).filter(|it| !it.is_waiting) {
+        while let Some(resync) = self.resync(attempt).filter(|it| it.awaited.is_none()) {
             let to = resync.progress.server;
-            if resync.differing.is_empty() && resync.regions.is_empty() {
+            if resync.is_compared() {
+                let ResyncProgress { regions, regions_done, .. } = resync.progress;
+                assert_eq!(regions_done, regions, "every region that differed is done");
                 if resync.in_flight == 0 && resync.is_relief {
                     self.dismiss_follower(cx, to);
                 } else if resync.in_flight == 0 {
-                    resync.is_waiting = true;
+                    resync.awaited = Some(Awaited::Completion);
                     self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }
                 return;
@@ -152,7 +164,7 @@ impl Primary {
                 let (version, purpose) = (cx.disk.version(shard, addr), Purpose::Resync(attempt));
                 cx.load(shard, Load { addr, version, term, purpose });
             } else if let Some(&Region { number, is_blank: false, from }) = resync.regions.last() {
-                resync.is_waiting = true;
+                resync.awaited = Some(Awaited::Listing);
                 self.tell(cx, to, ToMirror::SyncList { region: number, from });
             } else {
                 self.compare_page(cx, attempt, Vec::new());
@@ -173,7 +185,7 @@ impl Primary {
                 Err(_) => self.tell(cx, to, ToMirror::SyncHole(addr, version)),
             }
         } else {
-            resync.in_flight -= 1;
+            resync.in_flight = resync.in_flight.saturating_sub(1);
         }
         self.pump_resync(cx, attempt);
     }
@@ -194,7 +206,7 @@ impl Primary {
     fn compare_page(&mut self, cx: &mut Cx<'_>, attempt: u64, theirs: Vec<(BlockAddr, Version)>) {
         let shard = self.shard;
         let Some(resync) = self.resync(attempt) else { return };
-        let Some(region) = resync.regions.pop() else { return };
+        let region = resync.regions.pop().expect("a page is of a region that differs");
         let mine = cx.disk.list(shard, region.number.into(), region.from, PAGE);
         cx.host.resync_budget.spend((mine.len() + theirs.len()) as f64 / LISTED_PER_COPY);
         // A full page says nothing of the blocks past its last.
@@ -218,11 +230,26 @@ impl Primary {
             Some(from) => resync.regions.push(Region { from: BlockAddr(from), ..region }),
             None => resync.progress.regions_done += 1,
         }
-        resync.is_waiting = false;
+        resync.awaited = None;
     }
 }
 
 impl Resync {
+    /// An answer out of turn is ignored, so that it cannot end the resync early.
+    fn expects(&self, reply: &SyncReply) -> bool {
+        match reply {
+            SyncReply::Digests(_) => self.awaited == Some(Awaited::Digests),
+            SyncReply::Listed(_) => self.awaited == Some(Awaited::Listing),
+            SyncReply::Complete => self.awaited == Some(Awaited::Completion),
+            SyncReply::Copied(_) => true,
+        }
+    }
+
+    /// Whether every block that differs has been found, and its copy begun.
+    fn is_compared(&self) -> bool {
+        self.differing.is_empty() && self.regions.is_empty()
+    }
+
     fn compare_digests(&mut self, mine: &[u64], theirs: &[u64]) {
         for (number, digest) in mine.iter().enumerate() {
             if theirs.get(number) != Some(digest) {
@@ -231,7 +258,7 @@ impl Resync {
             }
         }
         self.progress.regions = self.regions.len() as u32;
-        self.is_waiting = false;
+        self.awaited = None;
     }
 }
 
