@@ -5,10 +5,10 @@ use onecopy_protocol::known_map::is_deleted;
 use onecopy_wire::peer::{Comparison, Sample, ToPrimary};
 use onecopy_wire::{BlockAddr, Content, ShardId, Version};
 
-use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Flaw};
 use crate::host::Cx;
 use crate::mirror::Mirror;
+use crate::purpose::{Load, Purpose};
 
 impl Mirror {
     pub(crate) fn scrub(&self, cx: &mut Cx<'_>, addr: BlockAddr, version: Version, sample: Sample) {

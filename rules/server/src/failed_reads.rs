@@ -9,9 +9,9 @@ use onecopy_wire::block::{REGIONS, mix};
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
-use crate::device::{Load, Purpose};
 use crate::disk::Stored;
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
 
 /// A disk counts as failing from the first of these many failures in 32 reads, down to the second.
 const FAILING_FROM: u32 = 24;

@@ -32,6 +32,7 @@ mod pace;
 mod partner;
 mod presence;
 mod primary;
+mod purpose;
 mod ram;
 mod repair;
 mod rereading;

@@ -4,9 +4,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::ServerId;
 use onecopy_wire::peer::{PeerMessage, Supply};
 
-use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
 use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;

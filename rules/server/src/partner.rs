@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::timing::{SUSPECT, Stalls};
-use onecopy_wire::peer::{Beat, DiskSpeed};
+use onecopy_wire::peer::{Beat, DiskSpeed, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +19,9 @@ const DOUBT: Duration = Duration::from_millis(250);
 /// How long a node's complaint counts. It must lapse before the node ceases to count as heard
 /// lately, or one that has got through and gone quiet would still depose the server.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
+
+/// What each peer last said of a shard on the present link, knowing the present entry.
+pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
 
 #[derive(Default)]
 pub(crate) struct Partner {

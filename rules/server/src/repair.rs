@@ -12,9 +12,9 @@ use onecopy_wire::peer::{PeerMessage, Record, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
-use crate::device::{Load, Purpose};
 use crate::disk::{Condition, Flaw, Loaded};
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
 
 /// How often one search asks the others and reads its own disk again.
 const ROUNDS: u8 = 3;

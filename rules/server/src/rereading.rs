@@ -6,10 +6,10 @@
 use onecopy_protocol::guard::Guard;
 
 use crate::cursor::Cursor;
-use crate::device::{Load, Purpose};
 use crate::disk::Stored;
 use crate::host::Cx;
 use crate::pace::Budget;
+use crate::purpose::{Load, Purpose};
 use crate::shard::Shard;
 use crate::shards::Shards;
 

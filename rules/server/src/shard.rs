@@ -1,6 +1,5 @@
 //! One shard on one server: its role, and how that follows the map.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::known_map::merge_entry;
@@ -16,6 +15,7 @@ use crate::host::Cx;
 use crate::merge;
 use crate::mirror::Mirror;
 use crate::nodes::Caller;
+use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
 
@@ -28,9 +28,6 @@ pub(crate) enum Role {
     Mirror(Mirror),
     Primary(Box<Primary>),
 }
-
-/// What each peer last said on the present link, knowing the present entry.
-pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
 
 pub(crate) struct Shard {
     pub entry: ShardEntry,

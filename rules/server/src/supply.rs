@@ -5,9 +5,9 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, ServerId, Version};
 
-use crate::device::{Load, Purpose};
 use crate::disk::{Cause, Condition, Loaded};
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
 use crate::repair::Wanted;
 
 impl Cx<'_> {

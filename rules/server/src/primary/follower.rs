@@ -12,7 +12,7 @@ use onecopy_wire::{Member, ServerId, Time, Version};
 use super::resync::Resync;
 use super::{Phase, Primary};
 use crate::host::Cx;
-use crate::shard::ReportedRoles;
+use crate::partner::ReportedRoles;
 
 /// How long after a failed resync the next may begin.
 const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);

@@ -51,7 +51,7 @@ use self::transits::Transits;
 use self::witness::Witnessing;
 use super::fence::{PreviousTerm, Witnesses};
 use super::host::Cx;
-use super::shard::ReportedRoles;
+use super::partner::ReportedRoles;
 use crate::disk::Ticket;
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::guard::Guard;

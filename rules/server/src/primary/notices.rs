@@ -8,8 +8,8 @@ use onecopy_wire::{BlockAddr, Bytes, Content, NodeId, Token};
 use super::Primary;
 use super::holdings::Holding;
 use super::reads::{Found, Landing};
-use crate::device::Purpose;
 use crate::host::Cx;
+use crate::purpose::Purpose;
 
 /// How many of the previous primary's blocks are reloaded in a tick.
 const WARM_STEP: usize = 128;

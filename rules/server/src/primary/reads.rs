@@ -9,9 +9,10 @@ use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 use super::Primary;
 use super::sharing::Readership;
 use super::transits::Reader;
-use crate::device::{Load, Purpose, ZEROS};
+use crate::device::ZEROS;
 use crate::host::Cx;
 use crate::nodes::Caller;
+use crate::purpose::{Load, Purpose};
 use crate::ram::Resident;
 use crate::repair::{Bytes, LoadFailure};
 

@@ -17,10 +17,10 @@ use onecopy_wire::{BlockAddr, Content, Member, ServerId, Version};
 use super::follower::{Follower, SyncState};
 use super::log::Pending;
 use super::{Phase, Primary};
-use crate::device::{Load, Purpose};
 use crate::disk::Stored;
 use crate::host::Cx;
 use crate::pace::Pace;
+use crate::purpose::{Load, Purpose};
 use crate::repair::Bytes;
 
 /// How many listed blocks cost as much of the budget as one copy.

@@ -9,9 +9,9 @@ use onecopy_wire::{BlockAddr, Time, Version};
 
 use super::Primary;
 use crate::cursor::Cursor;
-use crate::device::{Load, Purpose};
 use crate::disk::Stored;
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
 use crate::repair::Bytes;
 
 /// The most blocks of one shard in a tick: 1.25 MiB a second.

@@ -1,0 +1,46 @@
+//! A read of the disk, and what it is for.
+
+use onecopy_wire::peer::Sample;
+use onecopy_wire::{BlockAddr, ServerId, Term, Version};
+
+/// Why a block is being read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    /// To put it in RAM.
+    Reload,
+    /// For this attempt at a resync.
+    Resync(u64),
+    /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
+    Scrub(Option<u32>),
+    /// To compare it with the primary's.
+    Compare(Sample),
+    /// For another server, which owes it.
+    Supply {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// Of a replaced version, for a server that owes it, which may be this one.
+    SupplyReplaced {
+        to: ServerId,
+        is_confirmed: bool,
+    },
+    /// It is owed, and no other server has supplied it.
+    Retry,
+    /// To see whether the disk fails every read.
+    Trial,
+    /// The same, by a read of no block.
+    Probe,
+    /// To find the damage that nobody has met, on a disk that has shown some.
+    Reread,
+}
+
+/// A read of the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub addr: BlockAddr,
+    /// The version that was published when it began, unless it is of a replaced one.
+    pub version: Version,
+    pub term: Term,
+    pub purpose: Purpose,
+}
