@@ -227,6 +227,17 @@ impl Guard {
         true
     }
 
+    /// Has `work` run with the same guards off as this thread has, on whichever thread.
+    pub fn inherit<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
+        #[cfg(all(feature = "sabotage", debug_assertions))]
+        let disabled = DISABLED.get();
+        move || {
+            #[cfg(all(feature = "sabotage", debug_assertions))]
+            DISABLED.set(disabled);
+            work()
+        }
+    }
+
     /// Runs `test` with this guard off on the current thread. Two calls may nest, for a guard that
     /// another backs up.
     #[cfg(all(feature = "sabotage", debug_assertions))]
