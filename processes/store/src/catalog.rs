@@ -1,5 +1,6 @@
 //! What the store holds: published blocks, blocks that are only staged, and the shards' states.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_server_rules::disk::{ShardState, Ticket, Torn};
@@ -83,13 +84,20 @@ impl Catalog {
         }
     }
 
-    /// Forgets the torn writes that have been replaced, and returns entries for the rest. A start
-    /// seals their commit, so the next could not find them again.
+    /// Forgets the torn writes that a sound one has replaced, and returns entries for the rest. A
+    /// start seals their commit, so the next could not find them again.
     pub fn repeat_torn(&mut self) -> Vec<Entry> {
-        let mut seen = BTreeSet::new();
+        self.torn.sort_by_key(|(_, it)| Reverse(it.version));
+        let mut next = BTreeMap::new();
         self.torn.retain(|&(shard, it)| {
-            self.index.get(shard, it.addr).version == it.version && seen.insert(it.addr)
+            let next = next.entry(it.addr).or_insert(self.index.get(shard, it.addr).version);
+            let is_next = *next == it.version;
+            if is_next {
+                *next = it.replaced;
+            }
+            is_next
         });
+        self.torn.reverse();
         let entry = |&(shard, it): &(ShardId, Torn)| Entry::Torn {
             shard: shard.into(),
             addr: it.addr.0,

@@ -23,6 +23,8 @@ pub enum Wear {
     MisdirectWrites(u8),
     /// The power fails. The records that were not durable all land, but the last write is unreadable.
     Tear,
+    /// The same, and so are the writes before it in its commit.
+    TearAll,
     /// The power fails, and the store loses these blocks of its index, so no shard is complete.
     LoseIndex(u8),
     /// Every block is as the store's format 1 left it, with only a CRC. The server restarts.
@@ -47,7 +49,8 @@ impl Sim {
             Wear::MisdirectWrites(percent) => lasting.misdirects_writes = chance(percent),
             Wear::Rot(percent) => self.harm_some(at, chance(percent), Harm::Rotted),
             Wear::BadSectors(percent) => self.harm_some(at, chance(percent), Harm::BadSector),
-            Wear::Tear => self.tear(at),
+            Wear::Tear => self.tear(at, 1),
+            Wear::TearAll => self.tear(at, usize::MAX),
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
             Wear::Migrate => self.migrate(at),
         }
@@ -112,15 +115,21 @@ impl Sim {
         }
     }
 
-    fn tear(&mut self, at: usize) {
+    fn tear(&mut self, at: usize, most: usize) {
         let disk = &mut self.servers[at].disk;
         disk.sync(disk.ticket_after(disk.unsynced()));
-        let last = disk.last_write;
+        let last = Vec::from_iter(disk.last_writes.iter().rev().take(most).copied());
         self.stop(Host::Server(at), false);
-        if let Some((_, torn)) = last {
+        for &(_, torn) in &last {
             self.harm(at, torn.addr, Harm::BadSector);
+            let disk = &mut self.servers[at].disk;
+            for (addr, version) in disk.harm_replaced(Harm::BadSector, |it| it == torn.version) {
+                self.note_harm(addr, version);
+            }
             // An undo leaves a hole at that version.
             self.note_harm(torn.addr, torn.replaced);
+        }
+        if !last.is_empty() {
             self.servers[at].disk.torn = last;
         }
     }

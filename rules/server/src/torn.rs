@@ -1,7 +1,11 @@
 //! Undoes a write that a power cut tore, before its disk leads and the mirror is made equal to it.
 //!
-//! The block becomes a hole at the version that the write replaced, which the mirror then supplies.
+//! The block becomes a hole at the version that the write replaced, which the mirror or this
+//! disk then supplies.
 //! That the mirror lacks a write does not alone prove it unacknowledged, as a disk may be set back.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::Version;
@@ -12,8 +16,8 @@ use crate::disk::{Ticket, Torn};
 use crate::fence::Witnesses;
 use crate::host::Cx;
 
-/// The torn writes that nobody can have been told of. `mirrored` is the position of the complete
-/// disk of the other in-sync member.
+/// The torn writes that nobody can have been told of, the last first. `mirrored` is the position of
+/// the complete disk of the other in-sync member.
 pub(crate) fn unacknowledged(
     cx: &Cx<'_>,
     entry: &ShardEntry,
@@ -23,11 +27,19 @@ pub(crate) fn unacknowledged(
     let known = entry.floor.max(witnesses.highest_seen());
     let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
     let mut torn = cx.disk.torn(entry.shard);
+    torn.sort_by_key(|it| Reverse(it.version));
+    let mut undone_to = BTreeMap::new();
     torn.retain(|it| {
-        is_whole
-            && (it.replaced..it.version).contains(&mirrored)
-            && cx.disk.version(entry.shard, it.addr) == it.version
-            && Guard::TornWriteUndone.holds()
+        let version = undone_to.entry(it.addr).or_insert(cx.disk.version(entry.shard, it.addr));
+        let is_undone = is_whole
+            && it.version > mirrored
+            && it.version == *version
+            && (it.replaced <= mirrored || cx.replaced(entry, (it.addr, it.replaced)).is_some())
+            && Guard::TornWriteUndone.holds();
+        if is_undone {
+            *version = it.replaced;
+        }
+        is_undone
     });
     torn
 }

@@ -15,7 +15,7 @@ use super::driver::block;
 use super::medium::{Image, Medium};
 use super::model::{Change, bytes};
 use super::tier_rig::{DISK, FLASH_BLOCKS, options};
-use crate::device::FILE_NAME;
+use crate::device::{Buffer, FILE_NAME};
 use crate::{FinishedRead, Store, TierOptions, Tiers};
 
 const SHARD: ShardId = ShardId(0);
@@ -276,5 +276,31 @@ fn flash_that_is_full_of_uncommitted_writes_acknowledges_them_and_then_rests() {
         settle(&mut history.tiers, &mut history.now);
         assert!(history.tiers.durable().0 >= history.position);
         history.assert_needed_are_readable();
+    }
+}
+
+#[test]
+fn torn_writes_of_one_block_are_listed_back_to_its_last_sound_version() {
+    for unreadable in [&[4][..], &[3, 4], &[2, 4], &[2, 3, 4], &[2, 3]] {
+        let medium = Medium::of(Image::default());
+        let mut store = medium.open().unwrap();
+        apply(&mut store, Change::Write, block(0), 1);
+        let now = idle(&mut store, Time::ZERO);
+        (2..=4).for_each(|version| apply(&mut store, Change::Write, block(0), version));
+        store.poll(now).unwrap();
+        let mut image = medium.image();
+        let is_torn = |slot: &Buffer| unreadable.iter().any(|&seed| slot.0 == bytes(seed));
+        image.unreadable =
+            image.durable.iter().filter(|it| is_torn(it.1)).map(|it| *it.0).collect();
+        let sound = (1..=4).rfind(|version| !unreadable.contains(version)).unwrap();
+        let medium = Medium::of(image);
+        for _ in 0..2 {
+            let mut store = medium.open().unwrap();
+            let torn = store.torn(SHARD).into_iter().map(|it| (it.version.0, it.replaced.0));
+            assert!(torn.eq((sound + 1..=4).map(|version| (version, version - 1))));
+            start_read(&mut store, block(0), sound);
+            store.poll(now).unwrap();
+            check(&store.next_read(now).unwrap());
+        }
     }
 }

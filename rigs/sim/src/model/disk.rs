@@ -38,10 +38,10 @@ pub struct SimDisk {
     pub durable: Image,
     pub full: bool,
     pub unreliability: Unreliability,
-    /// The last write of the latest sync.
-    pub last_write: Option<(ShardId, Torn)>,
+    /// The writes with bytes that the latest sync ended with.
+    pub last_writes: Vec<(ShardId, Torn)>,
     /// What the store reports as torn.
-    pub torn: Option<(ShardId, Torn)>,
+    pub torn: Vec<(ShardId, Torn)>,
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
@@ -91,7 +91,9 @@ impl SimDisk {
     pub fn sync(&mut self, ticket: Ticket) -> Vec<BlockAddr> {
         let count = (ticket.0 - self.ticket_after(0).0) as usize;
         let mut changed = Vec::new();
-        self.last_write = self.last_write.filter(|_| count == 0);
+        if count > 0 {
+            self.last_writes.clear();
+        }
         for staged in Vec::from_iter(self.unsynced.drain(..count)) {
             let Staged { shard, record, block, may_be_undone, releases, notes } = staged;
             let image = self.durable.shard_mut(shard);
@@ -105,7 +107,10 @@ impl SimDisk {
                 }
                 let torn = Torn { addr, version: cell.version, replaced: old.version };
                 let has_bytes = matches!(record, Record::Write { .. }) && cell.stamp.is_some();
-                self.last_write = has_bytes.then_some((shard, torn));
+                match has_bytes {
+                    true => self.last_writes.push((shard, torn)),
+                    false => self.last_writes.clear(),
+                }
                 changed.push(addr);
             }
             for (shard, versions) in releases {
@@ -126,7 +131,7 @@ impl SimDisk {
         applied.retain(|&(shard, _), version| {
             durable.shard(shard).state.complete_position().is_some_and(|held| *version <= held)
         });
-        let (full, unreliability, torn) = (self.full, self.unreliability, self.torn);
+        let (full, unreliability, torn) = (self.full, self.unreliability, self.torn.clone());
         let failed_reads = std::mem::take(&mut self.failed_reads);
         let given_up = std::mem::take(&mut self.given_up);
         *self = Self {
@@ -163,6 +168,8 @@ impl SimDisk {
             let old = self.visible.shard(shard).cell(addr);
             if let Some(stamp) = old.stamp.filter(|_| cell.version < old.version) {
                 self.applied.remove(&(shard, stamp));
+                // A hole has the stamp of another version than its own.
+                self.applied.retain(|key, version| (key.0, *version) != (shard, old.version));
             }
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
         }
@@ -326,7 +333,7 @@ impl Disk for SimDisk {
     }
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
-        Vec::from_iter(self.torn.filter(|it| it.0 == shard).map(|it| it.1))
+        Vec::from_iter(self.torn.iter().filter(|it| it.0 == shard).map(|it| it.1))
     }
 
     fn needs_rereading(&self) -> bool {

@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
-use onecopy_sim::Wear::*;
+use onecopy_sim::Wear::{self, *};
 use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
@@ -182,4 +182,47 @@ fn no_reader_goes_back_when_reads_fail_only_at_times_under_load() -> Verdict {
         sim.run_for(ms(3000))?;
         sim.finish()
     })
+}
+
+/// Only the primary has two more writes of the block, in one commit, when both lose their power.
+fn tear_two_writes(wear: Wear) -> Verdict<(Sim, Version, [OpId; 2])> {
+    let mut sim = Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.perform(2, BLOCK, Op::Scan)?;
+    sim.inject(&[Cut(S0, S1), StallSyncs(0)])?;
+    let first = sim.call(0, BLOCK, WRITE)?;
+    sim.run_for(ms(20))?;
+    let second = sim.call(2, BLOCK, WRITE)?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Wear(0, wear), PowerCut(S1)])?;
+    Ok((sim, version, [first, second]))
+}
+
+#[test]
+fn torn_writes_of_one_block_are_undone_as_far_as_its_last_sound_version() {
+    for (wear, sound) in [(Tear, 1), (TearAll, 0)] {
+        needs(Guard::TornWriteUndone, Promise::Progress, || {
+            let (mut sim, version, _) = tear_two_writes(wear)?;
+            sim.inject(&[Crash(WRITER), Crash(Host::Node(2))])?;
+            sim.repair()?;
+            sim.await_health()?;
+            assert_eq!(sim.read(1, BLOCK)?.0, Version(version.0 + sound));
+            finish_at(sim, Version(version.0 + sound))
+        });
+    }
+}
+
+#[test]
+fn the_retries_of_torn_writes_of_one_block_apply_once() -> Verdict {
+    for wear in [Tear, TearAll] {
+        let (mut sim, _, writes) = tear_two_writes(wear)?;
+        sim.repair()?;
+        let mut last = Version::ZERO;
+        for write in writes {
+            let Done::Written(version) = sim.wait(write)? else { panic!("the retry failed") };
+            last = last.max(version);
+        }
+        finish_at(sim, last)?;
+    }
+    Ok(())
 }
