@@ -69,7 +69,8 @@ both disks of a pair had shown dozens of errors, and 24 blocks that nobody had r
 | Fetch the older version before leading | Needs messages between two servers that are both outside. |
 | Make the block a hole at the version that the write replaced | Built. The ordinary repair does the rest. |
 
-If the replaced version is itself above the mirror's position, nobody has it, and the block stays owed.
+If the replaced version is itself above the mirror's position, the disk supplies it from what it has kept. If that write is torn too, it is
+undone as well. At first only a block's last write was, and two torn writes in one commit hid the acknowledged version.
 
 ## Bytes that only an operator can choose
 
@@ -105,11 +106,25 @@ and had not committed when the primary lost its power. The mirror took over, and
 |---|---|
 | Always take the newcomer's later version | The old one may have been read after the takeover and rotted since. The simulator then reports `NotLate`. |
 | Take it at its own version, as a merge does | The hole hides the primary's bytes before the others are known to be readable. No position moves, so a disk set back past it would go unnoticed. |
-| Leave it to `recover` | Safe, and still what happens in doubt. |
-| Fetch it and order it as a new write, if nobody was told of the block in this term | Built. To callers the mirror might as well have had the write. It is safe after a passing error too. |
+| Leave it to `recover` | Safe, but a block is lost that had a good copy. |
+| Adopt it: fetch it and order it as a new write, if nobody was told of the block in this term | Built first (fb5adf6), and removed. It ended with a restart, a second takeover, a reclaim or 14,000 blocks served. Seed 87,786 had the roles reversed, and it did not apply. |
+| Read the old version on both disks before each write | Puts a read of the device in front of every overwrite. |
+| Keep the replaced version until the write has committed | Built (2fcafbf). Both seeds have the one cause, and the existing repair does the rest, as it asks by version. |
 
-What was told is kept in memory, and noted on loads and writes, never on a RAM hit. The new write's id marks the old receipt as forgotten,
-so both disks learn that in the same record, with no change of format.
+Adoption did save one case that is now left to `recover`: the acknowledged version is rotten on both disks, and the undone write is readable.
+
+The store never overwrites in place, so keeping a version only delays the freeing of its slot. The choices were in the details:
+
+- The write's own journal entry names the place that it replaced, for about 20 bytes. Inferring that during replay costs nothing, but a replay
+  that starts at a compaction meets writes before it has met their stripes.
+- A slot may be reused only once the journal says that the version is not needed. That entry rides with the next commit that has records.
+  Putting it in the seal instead would have added a flush after each lone write, since a freed slot needs one more head.
+  A store test counts the commits of 199 spaced writes, and they are as many as when nothing is kept.
+- One committed position for each shard is not enough. A newcomer's undone write lies below the new term's position, so the first heartbeat
+  would free the very version that the resync is about to ask for. A newcomer that frees nothing until its resync ends would grow by every write
+  meanwhile. So the server names a range, which for a newcomer begins with the present term.
+- A resync that fails to fetch the version, say in a spell of failed reads, still sends a hole. What is kept under a hole waits for no commit.
+- With two tiers the version before is often the disk's. Flash then keeps an empty place, which only stops the block from moving down.
 
 ## Wrong guesses
 
@@ -128,12 +143,9 @@ so both disks learn that in the same record, with no change of format.
 
 ## Left open
 
-- A write that only the primary has, and that rots after its commit was sealed, is not undone. Nothing on the disk shows that it was never
-  acknowledged. That would take each shard's committed position in the journal.
-- Adoption ends with a restart, a second change of primary, a reclaim of the block or 14,000 blocks served. The simulator does not excuse the loss that follows.
-- Seed 87786 still loses a block in the same way, with the roles reversed: the mirror's only good copy is replaced by a write that
-  the primary never stores. Adoption treats the symptom. The cause is that a disk lets go of the version before while the write may still be undone.
-  Keeping that version, across a crash too, until the write is known to have committed would end both cases, and make adoption needless.
+- A write that only the primary has, and that rots after its commit was sealed, is not undone, and `recover` offers the version before. The journal now
+  has the committed position, but up to 100 ms late. Undoing on that evidence would stretch, from 10 ms to over 100, the window in which a mirror that was set back
+  makes an acknowledged write vanish silently. A loss that is reported, and that an operator can mend, is the lesser harm.
 - A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
