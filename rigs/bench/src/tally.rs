@@ -12,6 +12,8 @@ use crate::report::Latency;
 /// Longer waits share the last bucket. The mean and the maximum stay exact.
 const LONGEST_NANOS: u64 = 3_600_000_000_000;
 const SIGNIFICANT_DIGITS: u8 = 3;
+/// So many waits enter a histogram together, so that their misses of the processor's cache overlap.
+const BATCH: usize = 32;
 /// How many wrong answers and errors are described, and not only counted.
 const MAX_EXAMPLES: usize = 5;
 
@@ -107,6 +109,8 @@ impl Faults {
 pub(crate) struct Waits {
     #[serde(with = "occupied_buckets")]
     histogram: Histogram<u64>,
+    /// Those that are not in the histogram yet.
+    batch: Vec<u64>,
     sum: u64,
     max: u64,
 }
@@ -114,20 +118,25 @@ pub(crate) struct Waits {
 impl Default for Waits {
     fn default() -> Self {
         let histogram = Histogram::new_with_max(LONGEST_NANOS, SIGNIFICANT_DIGITS);
-        Self { histogram: histogram.expect("the bounds are valid"), sum: 0, max: 0 }
+        let histogram = histogram.expect("the bounds are valid");
+        Self { histogram, batch: Vec::with_capacity(BATCH), sum: 0, max: 0 }
     }
 }
 
 impl Waits {
     pub fn record(&mut self, wait: Duration) {
         let nanos = wait.as_nanos() as u64;
-        self.histogram.saturating_record(nanos);
+        self.batch.push(nanos);
+        if self.batch.len() >= BATCH {
+            self.batch.drain(..).for_each(|nanos| self.histogram.saturating_record(nanos));
+        }
         self.sum = self.sum.saturating_add(nanos);
         self.max = self.max.max(nanos);
     }
 
     pub fn add(&mut self, other: &Self) {
         self.histogram.add(&other.histogram).expect("all histograms have the same bounds");
+        other.batch.iter().for_each(|&nanos| self.histogram.saturating_record(nanos));
         self.sum = self.sum.saturating_add(other.sum);
         self.max = self.max.max(other.max);
     }
@@ -140,8 +149,9 @@ impl Waits {
 
     pub fn summary(&self) -> Latency {
         let micros = |nanos: u64| nanos.min(self.max) as f64 / 1e3;
-        let quantile = |quantile| micros(self.histogram.value_at_quantile(quantile));
-        let count = self.histogram.len();
+        let Self { histogram, .. } = Self::sum_of([self]);
+        let quantile = |quantile| micros(histogram.value_at_quantile(quantile));
+        let count = histogram.len();
         Latency {
             count,
             mean: micros(self.sum / count.max(1)),

@@ -12,7 +12,7 @@ use onecopy_wire::{Block, Time, Version, ZERO_BLOCK};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use super::feed::{Feed, Next};
+use super::feed::{Feed, Generated, Next};
 use super::judge::Judge;
 use super::schedule::Schedule;
 use crate::access::{Access, Op};
@@ -120,6 +120,7 @@ impl Run<'_, '_> {
         loop {
             let awaited = self.make_due_accesses()?;
             self.driver.queue.flush();
+            self.draw_ahead();
             self.driver.judge.catch_up(MAX_BACKLOG, &mut self.tally.faults);
             let now = clock::now();
             let patience = match awaited {
@@ -170,9 +171,16 @@ impl Run<'_, '_> {
         None
     }
 
+    fn draw_ahead(&mut self) {
+        self.feed.draw_ahead(|access| self.driver.judge.foresee(access.page));
+    }
+
     fn make_due_accesses(&mut self) -> Result<Awaited> {
         let (depth, end) = (self.schedule.depth(), self.start + self.phase.duration);
-        for _ in 0..(4 * depth).clamp(MIN_BURST, MAX_BURST) {
+        for made in 1..=(4 * depth).clamp(MIN_BURST, MAX_BURST) {
+            if made % Generated::AHEAD == 0 {
+                self.draw_ahead();
+            }
             let (now, due) = (clock::now(), self.schedule.due());
             if now >= end || self.tally.accesses == self.phase.accesses {
                 return Ok(Awaited::End);
@@ -187,7 +195,7 @@ impl Run<'_, '_> {
                 Next::End => return Ok(Awaited::End),
             };
             work::found();
-            let read_storage = self.make(access, due)?;
+            let read_storage = self.make(access, due.unwrap_or(now), now)?;
             self.schedule.advance(read_storage);
             self.tally.accesses += 1;
         }
@@ -195,7 +203,7 @@ impl Run<'_, '_> {
     }
 
     /// Says whether the access is a read that left the node.
-    fn make(&mut self, access: Access, due: Option<Time>) -> Result<bool> {
+    fn make(&mut self, access: Access, due: Time, now: Time) -> Result<bool> {
         let driver = &mut *self.driver;
         let (addr, floor) = (driver.judge.addr(access.page), driver.judge.floor(access.page));
         let mut write = 0;
@@ -208,9 +216,8 @@ impl Run<'_, '_> {
                 Request::Write(addr.block(), &driver.buffer[..], self.placement.into())
             }
         };
-        let now = clock::now();
-        let pending = Pending { access, due: due.unwrap_or(now), floor, write };
-        self.tally.lateness.record(now - pending.due);
+        let pending = Pending { access, due, floor, write };
+        self.tally.lateness.record(now - due);
         let is_read = access.op != Op::Write;
         if is_read && let Some(page) = driver.volume.cached(addr.block()) {
             self.answered(pending, page, Source::Local);

@@ -1,5 +1,6 @@
 //! Where a node's next access comes from.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -21,7 +22,7 @@ pub(super) enum Next {
 pub(super) enum Feed<'a> {
     /// Writes to these pages.
     Fill(std::ops::Range<u32>),
-    Generated(Generator),
+    Generated(Generated),
     Replay(Replay<'a>),
 }
 
@@ -38,8 +39,15 @@ impl Feed<'_> {
             Self::Fill(pages) => {
                 pages.next().map_or(Next::End, |page| Next::Access(Access::data(Op::Write, page)))
             }
-            Self::Generated(generator) => Next::Access(generator.draw()),
+            Self::Generated(generated) => Next::Access(generated.next()),
             Self::Replay(replay) => replay.next(depth, in_flight),
+        }
+    }
+
+    /// Gets the next accesses ready, and shows each to `foresee` once.
+    pub fn draw_ahead(&mut self, foresee: impl FnMut(&Access)) {
+        if let Self::Generated(generated) = self {
+            generated.draw_ahead(foresee);
         }
     }
 
@@ -50,6 +58,29 @@ impl Feed<'_> {
             Self::Generated(_) => {}
             Self::Replay(replay) => replay.move_to(&[]),
         }
+    }
+}
+
+/// A workload's stream. Drawing is no part of a wait, so it is done ahead of the arrivals.
+pub(super) struct Generated {
+    generator: Generator,
+    drawn: VecDeque<Access>,
+}
+
+impl Generated {
+    pub const AHEAD: usize = 8;
+
+    pub fn new(generator: Generator) -> Self {
+        Self { generator, drawn: VecDeque::with_capacity(Self::AHEAD) }
+    }
+
+    fn next(&mut self) -> Access {
+        self.drawn.pop_front().unwrap_or_else(|| self.generator.draw())
+    }
+
+    fn draw_ahead(&mut self, foresee: impl FnMut(&Access)) {
+        let lacking = self.drawn.len()..Self::AHEAD;
+        self.drawn.extend(lacking.map(|_| self.generator.draw()).inspect(foresee));
     }
 }
 
@@ -98,6 +129,20 @@ impl<'a> Replay<'a> {
 mod tests {
     use super::*;
     use crate::shared::SharedFile;
+    use crate::workload::Workload;
+
+    #[test]
+    fn drawing_ahead_leaves_the_stream_as_it_is() {
+        let shape = Shape { pages: 100_000, node: 0, nodes: 2, seed: 1 };
+        let mut plain = Generator::new(Workload::Larkspur, shape);
+        let mut ahead = Generated::new(Generator::new(Workload::Larkspur, shape));
+        for count in 0..1000 {
+            if count % 13 == 0 {
+                ahead.draw_ahead(|_| {});
+            }
+            assert_eq!(ahead.next(), plain.draw());
+        }
+    }
 
     #[test]
     fn a_node_waits_for_its_own_page_and_for_a_node_that_lags() {

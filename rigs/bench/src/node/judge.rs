@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 
 use onecopy_client::Page;
+use onecopy_policy::prefetch::prefetch;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use super::ledger::Entry;
@@ -54,6 +55,11 @@ impl<'a> Judge<'a> {
         self.entry(page).floor()
     }
 
+    /// Starts to bring the page's entry into the processor's cache.
+    pub fn foresee(&self, page: u32) {
+        prefetch(self.shared.ledger(), page as usize);
+    }
+
     /// A number that no other write of the run has.
     pub fn open_write(&mut self) -> u64 {
         self.last_write += 1;
@@ -93,6 +99,11 @@ impl<'a> Judge<'a> {
         while self.backlog.len() > keep
             && let Some((page, floor, answer)) = self.backlog.pop_front()
         {
+            if let Some((page, _, answer)) = self.backlog.front() {
+                self.foresee(*page);
+                // The processor's own prefetcher stops at each 4 KiB.
+                (0..answer.len()).step_by(4096).for_each(|at| prefetch(&answer[..], at));
+            }
             let addr = self.addr(page);
             let is_entered = |write| {
                 let oldest = self.shared.oldest_open_write(writer(write));

@@ -19,7 +19,7 @@ use onecopy_os::{clock, work};
 use onecopy_wire::BLOCK_SIZE;
 
 use self::driver::Driver;
-use self::feed::{Feed, Replay};
+use self::feed::{Feed, Generated, Replay};
 use self::judge::Judge;
 use self::ledger::Entry;
 use crate::orders::{
@@ -101,7 +101,7 @@ impl Node<'_> {
         let volume = self.open_volume()?;
         let (mut load, blocks) = match &setup.script {
             Script::Generated(workload) => {
-                (Feed::Generated(Generator::new(*workload, shape)), None)
+                (Feed::Generated(Generated::new(Generator::new(*workload, shape))), None)
             }
             Script::Replay { blocks, accesses } => {
                 (Feed::Replay(Replay::new(accesses, shape.node, shared)), Some(&blocks[..]))
