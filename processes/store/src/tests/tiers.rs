@@ -75,6 +75,30 @@ fn flash_keeps_to_its_limit_and_keeps_the_blocks_in_use() {
 }
 
 #[test]
+fn a_burst_that_is_larger_than_flash_does_not_wait_for_room_that_only_it_can_make() {
+    const BURST: u64 = 8 * FLASH_BLOCKS as u64;
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 0);
+    for burst in 0..8 {
+        // As on a primary, which publishes a write only once it is durable.
+        for number in burst * BURST..(burst + 1) * BURST {
+            rig.stage(Change::Write(block(number), (Version(2 + number), Some(number))));
+        }
+        let mut turns = 0;
+        while !rig.in_doubt.is_empty() {
+            rig.poll(FLASH);
+            turns += 1;
+        }
+        assert!(turns < BURST / 4, "{turns} turns for {BURST} writes");
+        (0..BURST).for_each(|_| rig.publish_oldest());
+    }
+    rig.settle();
+    rig.tiers.close().unwrap();
+    let flash = crate::Store::open(dir.path(), StoreOptions::default()).unwrap();
+    assert!(flash.index().blocks().count() <= FLASH_BLOCKS);
+}
+
+#[test]
 fn a_flash_device_that_is_lost_or_set_back_leaves_no_shard_complete() {
     for is_lost in [true, false] {
         let dir = directory();

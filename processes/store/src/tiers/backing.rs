@@ -120,8 +120,11 @@ impl Backing {
         !self.unacknowledged.is_empty()
     }
 
-    pub fn is_over_limit(&self) -> bool {
-        self.residents.len() > self.capacity
+    /// An undecided block can leave only after it is acknowledged. So where most are, waiting for room
+    /// would let one write through in each round, and the disk would pass for one that crawls.
+    fn is_over_limit(&self, flash: &Store) -> bool {
+        let undecided = self.unpublished.len() + flash.replaced_count();
+        self.residents.len() > self.capacity.max(2 * undecided)
     }
 
     /// The block's entry, which counts as dirty if it is new. A discard is the first to leave, since
@@ -240,7 +243,7 @@ impl Backing {
     /// A full disk sets no pace: writes are refused then, and discards must get through.
     fn may_acknowledge(&self, flash: &Store) -> bool {
         self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
-            && (self.credit > 0 || !self.is_over_limit() || self.disk.is_full())
+            && (self.credit > 0 || !self.is_over_limit(flash) || self.disk.is_full())
     }
 }
 
