@@ -157,7 +157,7 @@ fn a_stall_counts_against_every_request_that_fell_due_in_it() {
     let flags = "bench --workload scan --nodes 1 --rate 20k --duration 3s --no-audit --json";
     let run = cluster.onecopy(flags).spawn();
     wait_for_reads(&cluster);
-    (0..3).for_each(|id| cluster.freeze(server(id)).unwrap());
+    cluster.freeze_together((0..3).map(server)).unwrap();
     std::thread::sleep(Duration::from_millis(500));
     (0..3).for_each(|id| cluster.thaw(server(id)).unwrap());
     let (succeeded, report) = report_of(run);

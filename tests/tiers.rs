@@ -72,6 +72,7 @@ fn a_lost_or_stale_flash_device_gives_no_old_block() {
     for (round, contents) in [(1, Some(stale)), (2, None)] {
         cluster.settle();
         fill(&volume, ALL, round, Placement::Uncached);
+        cluster.settle();
         cluster.kill(server(0));
         contents.map_or_else(|| fs::remove_file(&flash), |it| fs::write(&flash, it)).unwrap();
         cluster.restart(server(0)).unwrap();

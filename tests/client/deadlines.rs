@@ -24,7 +24,7 @@ fn patient() -> Options {
 
 impl Setup {
     fn while_frozen<T>(&self, work: impl FnOnce() -> T) -> T {
-        (0..3).for_each(|id| self.cluster.freeze(server(id)).unwrap());
+        self.cluster.freeze_together((0..3).map(server)).unwrap();
         let result = work();
         (0..3).for_each(|id| self.cluster.thaw(server(id)).unwrap());
         result

@@ -25,9 +25,10 @@ const BLOCKS: Range<u64> = 0..512;
 
 /// A cluster with a volume `db`, written in round 0.
 fn filled(servers: u32) -> TestCluster {
-    let cluster = TestCluster::start(servers);
+    let mut cluster = TestCluster::start(servers);
     cluster.onecopy("volume create db --size 8MiB").ok();
     common::fill(&cluster.client(0).volume("db").unwrap(), BLOCKS, 0, Placement::Uncached);
+    cluster.settle();
     cluster
 }
 
