@@ -163,8 +163,8 @@ fn link(file: &ClusterFile, credential: &Credential) -> Option<Wire> {
     let deadline = Instant::now() + PATIENCE;
     let mut wire =
         Wire::new(Stream::dial(socket, credential, Holder::Coordinator(0), deadline).unwrap());
-    let (version, purpose) = (messages::VERSION, Purpose::Link);
-    wire.send(&messages::Hello { version, cluster: file.id, coordinator: 0, purpose });
+    let caller = messages::Caller { coordinator: 0, purpose: Purpose::Link };
+    wire.send(&onecopy_net::handshake::plain_hello(credential, caller));
     let greeting = wire.next_body().unwrap();
     let is_refusal = matches!(frame::decode(&greeting), Ok(messages::Reply::<()>::Rejected(_)));
     (!is_refusal).then_some(wire)

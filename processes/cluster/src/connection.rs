@@ -1,17 +1,15 @@
-//! A blocking connection to one coordinator, on which no step waits past its deadline.
+//! Dials one coordinator, and makes calls on that connection.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{AuthError, Credential, Holder, Stream};
-use onecopy_net::socket;
-use onecopy_wire::frame::{self, FrameError, PREFIX};
-use serde::Serialize;
+use onecopy_auth::{AuthError, Credential, Holder};
+use onecopy_net::{Connection, NetError, handshake};
+use onecopy_wire::frame::{self, FrameError};
 use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
-use crate::messages::{Answer, Call, Hello, MAX_REPLY, Purpose, Reply, VERSION, Welcome};
+use crate::messages::{Answer, Call, Caller, MAX_REPLY, Purpose, Reply, Welcome};
 use crate::roster::Roster;
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
@@ -49,13 +47,19 @@ impl Failure {
     }
 }
 
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            ErrorKind::ConnectionRefused => Self::NotRunning,
-            ErrorKind::TimedOut | ErrorKind::WouldBlock => Self::Silent,
-            ErrorKind::UnexpectedEof => Self::HungUp,
-            _ => error.downcast().map_or_else(Self::Io, Self::Auth),
+impl From<NetError> for Failure {
+    fn from(error: NetError) -> Self {
+        match error {
+            NetError::Io(error) => match error.kind() {
+                ErrorKind::ConnectionRefused => Self::NotRunning,
+                ErrorKind::WouldBlock => Self::Silent,
+                _ => Self::Io(error),
+            },
+            NetError::TimedOut => Self::Silent,
+            NetError::HungUp => Self::HungUp,
+            NetError::Frame(error) => Self::Frame(error),
+            NetError::Auth(error) => Self::Auth(error),
+            other => Self::Rejected(other.to_string()),
         }
     }
 }
@@ -70,78 +74,58 @@ pub(crate) fn describe<'a>(
     problems.map(line).collect::<Vec<_>>().join("; ")
 }
 
-pub(crate) struct Connection {
-    stream: Arc<Stream>,
-    received: Vec<u8>,
-    leads: bool,
+/// Says hello, and notes what the welcome tells. Also gives whether that coordinator leads.
+pub(crate) fn open(
+    credential: &Credential,
+    roster: &Roster,
+    to: &CoordinatorEntry,
+    purpose: Purpose,
+    deadline: Instant,
+) -> Result<(Connection, bool), Failure> {
+    let whom = (to.address.resolve().map_err(NetError::from)?, Holder::Coordinator(to.id));
+    let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
+    connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
+    let Welcome { voter_set, epoch, leads } = receive(&connection, deadline)?;
+    roster.learn(voter_set);
+    roster.note_epoch(to.id, epoch);
+    Ok((connection, leads))
 }
 
-impl Connection {
-    pub fn open(
-        credential: &Credential,
-        roster: &Roster,
-        to: &CoordinatorEntry,
-        purpose: Purpose,
-        deadline: Instant,
-    ) -> Result<Self, Failure> {
-        let address = to.address.resolve()?;
-        let socket = socket::connect(address, left(deadline)?.min(DIAL_PATIENCE))?;
-        socket.set_write_timeout(Some(left(deadline)?))?;
-        let stream = Stream::dial(socket, credential, Holder::Coordinator(to.id), deadline)?;
-        let cluster = credential.cluster();
-        let mut connection = Self { stream: Arc::new(stream), received: Vec::new(), leads: false };
-        connection.send(&Hello { version: VERSION, cluster, coordinator: to.id, purpose })?;
-        let Welcome { voter_set, epoch, leads } = connection.receive(deadline)?;
-        roster.learn(voter_set);
-        roster.note_epoch(to.id, epoch);
-        Ok(Self { leads, ..connection })
+/// Makes a call on a new connection, which can then carry more.
+pub(crate) fn call(
+    credential: &Credential,
+    roster: &Roster,
+    to: &CoordinatorEntry,
+    call: &Call,
+    deadline: Instant,
+) -> Result<(Answer, Connection), Failure> {
+    let (connection, leads) = open(credential, roster, to, Purpose::Call, deadline)?;
+    if leads && !matches!(call, Call::Status) {
+        roster.confirm(to.id, deadline.min(after(CONFIRMATION)))?;
     }
+    Ok((ask(&connection, call, deadline)?, connection))
+}
 
-    /// Makes one call on a connection of its own.
-    pub fn call(
-        credential: &Credential,
-        roster: &Roster,
-        to: &CoordinatorEntry,
-        call: &Call,
-        deadline: Instant,
-    ) -> Result<Answer, Failure> {
-        let mut connection = Self::open(credential, roster, to, Purpose::Call, deadline)?;
-        if connection.leads && !matches!(call, Call::Status) {
-            roster.confirm(to.id, deadline.min(after(CONFIRMATION)))?;
-        }
-        connection.send(call)?;
-        match connection.receive(deadline)? {
-            Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
-            answer => Ok(answer),
-        }
-    }
-
-    pub fn stream(&self) -> Arc<Stream> {
-        Arc::clone(&self.stream)
-    }
-
-    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
-        self.stream.send(&frame::framed(message))
-    }
-
-    pub fn receive<T: DeserializeOwned>(&mut self, deadline: Instant) -> Result<T, Failure> {
-        loop {
-            if let Some(body) = frame::body(&self.received, MAX_REPLY)? {
-                let reply = frame::decode(body)?;
-                self.received = self.received[PREFIX + body.len()..].to_vec();
-                return match reply {
-                    Reply::Message(message) => Ok(message),
-                    Reply::Rejected(reason) => Err(Failure::Rejected(reason)),
-                };
-            }
-            self.stream.receive(&mut self.received, deadline)?;
-        }
+pub(crate) fn ask(
+    connection: &Connection,
+    call: &Call,
+    deadline: Instant,
+) -> Result<Answer, Failure> {
+    connection.send(call)?;
+    match receive(connection, deadline)? {
+        Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
+        answer => Ok(answer),
     }
 }
 
-fn left(deadline: Instant) -> Result<Duration, Failure> {
-    let left = deadline.saturating_duration_since(Instant::now());
-    if left.is_zero() { Err(Failure::Silent) } else { Ok(left) }
+pub(crate) fn receive<T: DeserializeOwned>(
+    connection: &Connection,
+    deadline: Instant,
+) -> Result<T, Failure> {
+    match frame::decode(&connection.receive(MAX_REPLY, deadline)?)? {
+        Reply::Message(message) => Ok(message),
+        Reply::Rejected(reason) => Err(Failure::Rejected(reason)),
+    }
 }
 
 /// The deadline for a caller's timeout, which may be [`Duration::MAX`].

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_os::random;
+use onecopy_os::sync::Mutex;
 use onecopy_protocol::map_rules::{
     Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal,
 };
@@ -15,7 +16,7 @@ use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{Serial, ServerId, ShardId};
 
 use crate::messages::{Answer, Call};
-use crate::race::Racers;
+use crate::race::{FirstTry, Racers};
 use crate::roster::Roster;
 use crate::{ClusterFile, ServerEntry, VoterSet};
 
@@ -66,16 +67,23 @@ impl Control {
     /// [`ClusterFile::client_credential`], and if that cannot be read, each says so.
     pub fn new(file: &ClusterFile) -> Self {
         let credential = file.client_credential().map_err(|error| error.to_string());
-        Self::of(Roster::new(file).into(), credential)
+        Self::of(Roster::new(file).into(), credential, FirstTry::Kept(Mutex::default()))
     }
 
     /// The same, with another credential.
     pub fn with_credential(file: &ClusterFile, credential: Credential) -> Self {
-        Self::of(Roster::new(file).into(), Ok(credential))
+        Self::of(Roster::new(file).into(), Ok(credential), FirstTry::Kept(Mutex::default()))
     }
 
-    pub(crate) fn of(roster: Arc<Roster>, credential: Result<Credential, String>) -> Self {
-        Self { racers: Arc::new(Racers::new(roster, credential)), timeout: DEFAULT_TIMEOUT }
+    pub(crate) fn of(
+        roster: Arc<Roster>,
+        credential: Result<Credential, String>,
+        first_try: FirstTry,
+    ) -> Self {
+        Self {
+            racers: Arc::new(Racers::new(roster, credential, first_try)),
+            timeout: DEFAULT_TIMEOUT,
+        }
     }
 
     /// Sets how long a call may take.
@@ -86,7 +94,7 @@ impl Control {
 
     /// The whole map.
     pub fn map(&self) -> Result<ClusterMap, ControlError> {
-        match self.racers.race(Call::Map, self.deadline())? {
+        match self.racers.call(Call::Map, self.deadline())? {
             Answer::Map(map) => Ok(map),
             _ => Err(wrong_answer()),
         }
@@ -145,7 +153,7 @@ impl Control {
 
     /// The set of coordinators that is at work.
     pub fn voter_set(&self) -> Result<VoterSet, ControlError> {
-        self.volumes().map(|_| self.racers.roster.voter_set())
+        self.racers.race(Call::Volumes, self.deadline()).map(|_| self.racers.roster.voter_set())
     }
 
     /// Hands the map to the next set of coordinators, which must all be running.
@@ -181,14 +189,14 @@ impl Control {
     }
 
     fn basis(&self, action: &Action, deadline: Instant) -> Result<u64, ControlError> {
-        match self.racers.race(Call::Basis(action.clone()), deadline)? {
+        match self.racers.call(Call::Basis(action.clone()), deadline)? {
             Answer::Basis(basis) => Ok(basis),
             _ => Err(wrong_answer()),
         }
     }
 
     fn execute(&self, order: Order, deadline: Instant) -> Result<Outcome, ControlError> {
-        match self.racers.race(Call::Execute(order), deadline)? {
+        match self.racers.call(Call::Execute(order), deadline)? {
             Answer::Executed(result) => Ok(result?),
             _ => Err(wrong_answer()),
         }

@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_protocol::runs::Run;
+use onecopy_wire::ServerId;
 use onecopy_wire::history::Epoch;
 pub use onecopy_wire::history::Mark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
-use onecopy_wire::{ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CoordinatorState, Interest, VoterSet};
 
-/// The version of these messages, and of those between coordinators.
-pub const VERSION: u16 = 3;
 /// The longest frame that a coordinator accepts from a caller.
 pub const MAX_REQUEST: usize = 64 << 10;
 /// The most proposals in one frame. So many fit [`MAX_REQUEST`].
@@ -27,12 +25,11 @@ pub const MAX_REPLY: usize = 128 << 20;
 pub const KEEPALIVE: Duration = Duration::from_secs(1);
 
 /// The first frame of a connection.
+pub type Hello = onecopy_wire::frame::Hello<Caller>;
+
+/// What a [`Hello`] to a coordinator asks for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Hello {
-    /// The dialler's [`VERSION`]. It comes first in every version.
-    pub version: u16,
-    /// The cluster that the dialler means.
-    pub cluster: ClusterId,
+pub struct Caller {
     /// The coordinator that the dialler means.
     pub coordinator: u32,
     /// What follows.
@@ -53,7 +50,7 @@ pub struct Welcome {
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// One [`Call`] and its [`Answer`].
+    /// [`Call`]s and their [`Answer`]s, one at a time, until it has been idle for a moment.
     Call,
     /// [`FromLink`] and [`ToLink`], for as long as both processes live.
     Link,
@@ -143,6 +140,8 @@ pub enum FromLink {
     Resume,
     /// Shows that a server runs, about once in each [`KEEPALIVE`].
     Heartbeat,
+    /// A call, with a number for its answer.
+    Call(u64, Call),
 }
 
 /// To a [`crate::MapLink`].
@@ -168,4 +167,6 @@ pub enum ToLink {
     CopyRefused(String),
     /// The process with this address is the server. This one must exit.
     Displaced(String),
+    /// Answers the [`FromLink::Call`] with this number.
+    Answer(u64, Answer),
 }

@@ -1,45 +1,97 @@
-//! Finds the leader by putting a call to every coordinator and taking the first answer.
+//! Puts a call to the leader: on a connection that is open already, or else to every coordinator,
+//! taking the first answer.
 //!
 //! Only a leader that a majority confirms answers, and an order applies once however many copies
-//! arrive. So nobody has to be found dead first, and a frozen coordinator delays no call.
+//! arrive. So nobody has to be found dead first, and a frozen coordinator delays a call only
+//! for a moment.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use onecopy_auth::Credential;
+use onecopy_net::Connection;
+use onecopy_os::sync::Mutex;
 
-use crate::connection::{Connection, Failure, describe};
+use crate::connection::{self, Failure, after, describe};
+use crate::link::LinkCalls;
 use crate::messages::{Answer, Call};
 use crate::roster::Roster;
 use crate::{ControlError, CoordinatorEntry};
 
 /// How long the last winner runs alone, which spares the others most calls.
 const HEAD_START: Duration = Duration::from_millis(20);
+/// How long a call on an open connection runs alone.
+const ALONE: Duration = Duration::from_millis(100);
 const ATTEMPT: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(25);
 
-type Report = (usize, Result<Answer, Failure>);
+type Report = (usize, Result<(Answer, Connection), Failure>);
+
+/// The connection that a call tries first.
+pub(crate) enum FirstTry {
+    Link(LinkCalls),
+    /// That of the last answer, unless a call is using it.
+    Kept(Mutex<Option<Box<Connection>>>),
+}
+
+impl fmt::Debug for FirstTry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if matches!(self, Self::Link(_)) { "Link" } else { "Kept" })
+    }
+}
+
+impl FirstTry {
+    fn call(&self, call: &Call, deadline: Instant) -> Option<Answer> {
+        match self {
+            Self::Link(link) => link.call(call, deadline),
+            Self::Kept(kept) => {
+                let connection = kept.lock().take()?;
+                let answer = connection::ask(&connection, call, deadline).ok()?;
+                self.keep(connection);
+                Some(answer)
+            }
+        }
+    }
+
+    fn keep(&self, connection: Box<Connection>) {
+        if let Self::Kept(kept) = self {
+            *kept.lock() = Some(connection);
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Racers {
     /// Or why there is none.
     credential: Result<Credential, String>,
     pub roster: Arc<Roster>,
+    first_try: FirstTry,
     last_winner: AtomicUsize,
 }
 
 impl Racers {
-    pub fn new(roster: Arc<Roster>, credential: Result<Credential, String>) -> Self {
-        Self { credential, roster, last_winner: AtomicUsize::new(usize::MAX) }
+    pub fn new(
+        roster: Arc<Roster>,
+        credential: Result<Credential, String>,
+        first_try: FirstTry,
+    ) -> Self {
+        Self { credential, roster, first_try, last_winner: AtomicUsize::new(usize::MAX) }
     }
 
     pub fn credential(&self) -> Result<Credential, ControlError> {
         self.credential.clone().map_err(ControlError::Rejected)
     }
 
+    pub fn call(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
+        // Half of a short timeout is left for the others.
+        let alone = ALONE.min(deadline.saturating_duration_since(Instant::now()) / 2);
+        self.first_try.call(&call, after(alone)).map_or_else(|| self.race(call, deadline), Ok)
+    }
+
+    /// On new connections, whose welcomes tell of the present set of coordinators.
     pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
         // The runners stop when this is dropped.
         let call = Arc::new(call);
@@ -63,7 +115,8 @@ impl Racers {
             && let Ok((index, result)) = inbox.recv_timeout(left)
         {
             match result {
-                Ok(answer) => {
+                Ok((answer, connection)) => {
+                    self.first_try.keep(connection.into());
                     self.last_winner.store(index, Ordering::Relaxed);
                     return Ok(answer);
                 }
@@ -89,7 +142,7 @@ fn run(
     reports: &SyncSender<Report>,
 ) {
     while let Some(call) = call.upgrade().as_deref().cloned() {
-        let result = Connection::call(credential, roster, to, &call, Instant::now() + ATTEMPT);
+        let result = connection::call(credential, roster, to, &call, Instant::now() + ATTEMPT);
         let answered = result.is_ok();
         if reports.send((index, result)).is_err() || answered {
             return;

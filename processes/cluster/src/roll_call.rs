@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use onecopy_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::connection::{Connection, Failure};
+use crate::connection::{self, Failure};
 use crate::control::wrong_answer;
 use crate::messages::{Answer, Call};
 use crate::{Address, Control, CoordinatorEntry};
@@ -72,8 +72,8 @@ impl Control {
         let (roster, deadline) = (&self.racers.roster, Instant::now() + STATUS_TIMEOUT);
         let ask = |entry: &CoordinatorEntry| {
             let (credential, call) = (self.racers.credential().ok()?, Call::LastHeard(server));
-            match Connection::call(&credential, roster, entry, &call, deadline) {
-                Ok(Answer::LastHeard(ago)) => Some((entry.id, ago?)),
+            match connection::call(&credential, roster, entry, &call, deadline) {
+                Ok((Answer::LastHeard(ago), _)) => Some((entry.id, ago?)),
                 _ => None,
             }
         };
@@ -90,11 +90,11 @@ impl Control {
         let unreachable = |problem| (None, CoordinatorState::Unreachable, Some(problem), vec![]);
         let credential = self.racers.credential().map_err(|it| Failure::Rejected(it.to_string()));
         let answer = credential.and_then(|it| {
-            Connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
+            connection::call(&it, &self.racers.roster, entry, &Call::Status, deadline)
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
         let (pid, state, problem, refused_by) = match answer {
-            Ok(Answer::Status { pid, state, problem, refusers }) => {
+            Ok((Answer::Status { pid, state, problem, refusers }, _)) => {
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),

@@ -1,5 +1,6 @@
-//! Answers an operator's call.
+//! Answers operators' and nodes' calls.
 
+use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
 use tokio::time::timeout;
 
@@ -9,14 +10,32 @@ use crate::ledger::{Command, Ledger};
 use crate::node::Node;
 use crate::{rights, succession};
 
+/// Answers calls until the caller has none.
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
-    let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
-    match &call {
-        Call::Execute(order) => rights::check_action(&framed.peer().holder, &order.action)?,
-        Call::ChangeVoters(_) => rights::check_admin(&framed.peer().holder)?,
-        _ => {}
+    loop {
+        let call = timeout(PATIENCE, framed.receive(MAX_REQUEST)).await??;
+        check(&framed.peer().holder, &call)?;
+        framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await?;
     }
-    framed.reply(answer(node, call).await.unwrap_or_else(Answer::TryAgain)).await
+}
+
+/// Answers a call that came on a link. One that is forbidden must not end the link, so its caller
+/// learns why on a connection of its own.
+pub async fn answer_on_link(node: &Node, holder: Holder, call: Call) -> Answer {
+    match (check(&holder, &call), call) {
+        (Err(refusal), _) => Answer::TryAgain(refusal.to_string()),
+        // It must not stop half-way when the link ends.
+        (_, Call::ChangeVoters(_)) => Answer::TryAgain("it needs its own connection".into()),
+        (_, call) => answer(node, call).await.unwrap_or_else(Answer::TryAgain),
+    }
+}
+
+fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
+    match call {
+        Call::Execute(order) => rights::check_action(holder, &order.action),
+        Call::ChangeVoters(_) => rights::check_admin(holder),
+        _ => Ok(()),
+    }
 }
 
 pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
-use onecopy_net::{FRAME_PATIENCE, socket};
-use onecopy_wire::frame::{self, FrameError, PREFIX};
+use onecopy_net::{FRAME_PATIENCE, Framer, NetError, socket};
+use onecopy_wire::frame::{self, FrameError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
@@ -42,6 +42,12 @@ impl From<FrameError> for Ended {
     }
 }
 
+impl From<NetError> for Ended {
+    fn from(error: NetError) -> Self {
+        Self::Rejected(error.to_string())
+    }
+}
+
 impl From<AuthError> for Ended {
     fn from(error: AuthError) -> Self {
         Self::Rejected(error.to_string())
@@ -50,8 +56,7 @@ impl From<AuthError> for Ended {
 
 pub struct Framed {
     stream: TcpStream,
-    channel: Channel,
-    received: Vec<u8>,
+    framer: Framer,
     /// A caller's, once it has been let in.
     permit: Option<Permit>,
     /// When a caller's unfinished frame must be whole.
@@ -73,8 +78,8 @@ impl Framed {
     }
 
     fn new(stream: TcpStream, channel: Channel) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self { stream, channel, received: Vec::new(), permit: None, frame_due: None })
+        socket::tune(&stream, stream.peer_addr()?)?;
+        Ok(Self { stream, framer: Framer::new(channel), permit: None, frame_due: None })
     }
 
     /// From now on it is held to a caller's limits.
@@ -84,8 +89,9 @@ impl Framed {
     }
 
     pub async fn shake_hands(&mut self) -> Result<(), Ended> {
-        while self.channel.peer().is_none() {
-            self.write(Vec::new()).await?;
+        while self.framer.channel().peer().is_none() {
+            let wire = self.framer.pending();
+            self.write(wire).await?;
             self.fill().await?;
         }
         Ok(())
@@ -93,29 +99,25 @@ impl Framed {
 
     /// Who is at the other end.
     pub fn peer(&self) -> &Pass {
-        self.channel.peer().expect("the handshake comes first")
+        self.framer.channel().peer().expect("the handshake comes first")
     }
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
-        let Self { stream, channel, received, permit, frame_due } = self;
+        let Self { stream, framer, permit, frame_due } = self;
         let stream = stream.into_std();
-        async move {
-            Ok(Self { stream: TcpStream::from_std(stream?)?, channel, received, permit, frame_due })
-        }
+        async move { Ok(Self { stream: TcpStream::from_std(stream?)?, framer, permit, frame_due }) }
     }
 
     /// The next frame's body. Cancelling this loses nothing.
     pub async fn body(&mut self, limit: usize) -> Result<Vec<u8>, Ended> {
         loop {
-            if let Some(length) = frame::body(&self.received, limit)?.map(<[u8]>::len) {
-                self.channel.check_peer()?;
+            if let Some(body) = self.framer.next_body(limit)? {
                 self.frame_due = None;
-                let rest = self.received.split_off(PREFIX + length);
-                return Ok(std::mem::replace(&mut self.received, rest).split_off(PREFIX));
+                return Ok(body);
             }
             self.hold(0)?;
-            if self.permit.is_some() && !self.received.is_empty() {
+            if self.permit.is_some() && self.framer.is_in_frame() {
                 let due = *self.frame_due.get_or_insert_with(|| Instant::now() + FRAME_PATIENCE);
                 timeout_at(due, self.fill()).await??;
             } else {
@@ -129,13 +131,12 @@ impl Framed {
     }
 
     pub async fn send(&mut self, message: impl Serialize) -> Result<(), Ended> {
-        let bytes = frame::framed(&message);
-        drop(message);
-        self.write(bytes).await
+        let wire = self.framer.encode(message);
+        self.write(wire).await
     }
 
     pub async fn reply(&mut self, message: impl Serialize) -> Result<(), Ended> {
-        self.channel.check_peer()?;
+        self.framer.channel().check_peer()?;
         self.send(Reply::Message(message)).await
     }
 
@@ -145,16 +146,13 @@ impl Framed {
         let mut wire = [0; 16 << 10];
         match self.stream.try_read(&mut wire) {
             Ok(0) => Err(io::Error::other("it hung up").into()),
-            Ok(count) => Ok(self.channel.open(&wire[..count], &mut self.received)?),
+            Ok(count) => Ok(self.framer.feed(&wire[..count])?),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
 
-    async fn write(&mut self, bytes: Vec<u8>) -> Result<(), Ended> {
-        let mut wire = Vec::new();
-        self.channel.seal(&bytes, &mut wire);
-        drop(bytes);
+    async fn write(&mut self, wire: Vec<u8>) -> Result<(), Ended> {
         // What the socket takes at once is not held, so a crowd cannot stop a caller that keeps up.
         let sent = self.stream.try_write(&wire).unwrap_or(0);
         if sent < wire.len() {
@@ -168,7 +166,7 @@ impl Framed {
 
     /// Charges a caller for what it has sent ahead or left unfinished, and for `unsent` bytes.
     fn hold(&mut self, unsent: usize) -> Result<(), Ended> {
-        let bytes = self.received.capacity() + unsent;
+        let bytes = self.framer.buffer_bytes() + unsent;
         self.permit.as_mut().map_or(Ok(()), |permit| permit.hold(bytes))
     }
 

@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::CoordinatorEntry;
-use onecopy_cluster::messages::{Hello, MAX_REPLY, Purpose, Reply, VERSION, Welcome};
+use onecopy_cluster::messages::{Caller, MAX_REPLY, Purpose, Reply, Welcome};
+use onecopy_net::handshake;
 pub use onecopy_os::random::number as random;
 pub use openraft::TokioRuntime as Runtime;
 use serde::Serialize;
@@ -26,11 +27,13 @@ impl Line {
     pub async fn dial(credential: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let address = to.address.clone();
         let address = spawn_blocking(move || address.resolve()).await.map_err(rejected)??;
-        let (cluster, coordinator) = (credential.cluster(), to.id);
         let stream = TcpStream::connect(address).await?;
-        let mut line = Self(Framed::dialled(stream, credential, coordinator)?);
+        let mut line = Self(Framed::dialled(stream, credential, to.id)?);
         line.0.shake_hands().await?;
-        let hello = Hello { version: VERSION, cluster, coordinator, purpose: Purpose::Peer };
+        let hello = handshake::plain_hello(
+            credential,
+            Caller { coordinator: to.id, purpose: Purpose::Peer },
+        );
         line.exchange::<Welcome>(hello).await?;
         Ok(line)
     }

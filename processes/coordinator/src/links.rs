@@ -1,13 +1,16 @@
-//! Serves one process's map link: says when we lead, pushes changes, and takes proposals.
+//! Serves one process's map link: says when we lead, pushes changes, and takes proposals
+//! and calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use onecopy_auth::Holder;
 use onecopy_cluster::Interest;
-use onecopy_cluster::messages::{FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink};
+use onecopy_cluster::messages::{
+    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink,
+};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
@@ -17,11 +20,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
-use crate::rights;
 use crate::runs::ServerLock;
+use crate::{calls, rights};
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
+/// How many of one link's calls may be under way.
+const MAX_CALLS: usize = 4;
 /// Between a leader's tries to be confirmed for a watch.
 const PAUSE: Duration = Duration::from_millis(100);
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
@@ -77,6 +82,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut ledger = node.machine.ledger.subscribe();
     let mut epoch = node.machine.epoch.subscribe();
     let mut in_flight = FuturesUnordered::new();
+    let mut calls = FuturesUnordered::new();
     link.announce().await?;
     loop {
         tokio::select! {
@@ -84,6 +90,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             _ = epoch.changed() => link.tell_epoch().await?,
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
+            Some(answer) = calls.next() => link.send(answer).await?,
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
@@ -100,6 +107,15 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     FromLink::Introduce(run) => link.introduced = Some(run),
                     FromLink::Alive(run) => link.server_lock.defend(node, link.framed, run).await?,
                     FromLink::Heartbeat => node.heartbeats.note(&link.framed.peer().holder),
+                    FromLink::Call(number, _) if calls.len() == MAX_CALLS => {
+                        let busy = Answer::TryAgain("the link has too many calls".into());
+                        link.send(ToLink::Answer(number, busy)).await?;
+                    }
+                    FromLink::Call(number, call) => {
+                        let holder = link.framed.peer().holder.clone();
+                        let answer = calls::answer_on_link(node, holder, call);
+                        calls.push(answer.map(move |it| ToLink::Answer(number, it)));
+                    }
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");

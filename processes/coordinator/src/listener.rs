@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_cluster::messages::{Hello, Purpose, VERSION, Welcome};
-use onecopy_net::Strangers;
-use onecopy_wire::frame::{self};
+use onecopy_cluster::messages::{Caller, Purpose, Welcome};
+use onecopy_net::{Strangers, handshake};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,7 +23,6 @@ const SPARE: usize = 128;
 const MAX_STRANGERS: usize = 2048;
 /// Descriptors for the log, the runtimes and our own dials.
 const OWN_FILES: u64 = 64;
-const MAX_HELLO: usize = 4096;
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 
 pub async fn accept(
@@ -91,7 +89,7 @@ impl Door {
     async fn greet(&self, framed: &mut Framed) -> Result<Purpose, Ended> {
         let hello = async {
             framed.shake_hands().await?;
-            framed.body(MAX_HELLO).await
+            framed.body(handshake::MAX_FRAME).await
         };
         let purpose = self.check(&timeout(HELLO_PATIENCE, hello).await??)?;
         rights::check_purpose(&framed.peer().holder, purpose)?;
@@ -106,21 +104,8 @@ impl Door {
     }
 
     fn check(&self, hello: &[u8]) -> Result<Purpose, Ended> {
-        let version = frame::version_of(hello)?;
-        if version != VERSION {
-            return Err(Ended::Rejected(format!(
-                "it speaks version {VERSION}, and the caller {version}; \
-                 run the same onecopy release on both"
-            )));
-        }
-        let Hello { cluster, coordinator, purpose, .. } = frame::decode(hello)?;
-        let (our_cluster, our_id) = (self.node.file.id, self.node.id);
-        if cluster != our_cluster {
-            return Err(Ended::Rejected(format!(
-                "it belongs to cluster {our_cluster}, not {cluster}; \
-                 use that cluster's file, or correct the address"
-            )));
-        }
+        let hello = handshake::decode_hello(hello, &self.node.credential)?;
+        let (Caller { coordinator, purpose }, our_id) = (hello.caller, self.node.id);
         if coordinator != our_id {
             return Err(Ended::Rejected(format!(
                 "coordinator {our_id} answers there, not {coordinator}; check the cluster file"

@@ -46,19 +46,19 @@ pub enum NetError {
     Dismissed(String),
     /// The dialler speaks another version.
     #[error(
-        "the caller speaks wire version {0} and the server {WIRE_VERSION}; \
+        "the caller speaks wire version {0} and this process {WIRE_VERSION}; \
          run the same onecopy release on both"
     )]
     WrongVersion(u16),
     /// The dialler means another cluster.
     #[error(
-        "the caller wants cluster {wanted} and the server belongs to {actual}; \
+        "the caller wants cluster {wanted} and this process belongs to {actual}; \
          use that cluster's file, or correct the address"
     )]
     WrongCluster {
         /// The dialler's cluster.
         wanted: ClusterId,
-        /// The server's cluster.
+        /// That of the process which was dialled.
         actual: ClusterId,
     },
     /// The dialler follows another map.

@@ -1,10 +1,11 @@
-//! Both sides of the exchange that opens a connection to a storage server, and the refusal that
+//! Both sides of the exchange that opens a connection, and the refusal that
 //! may end it later.
 
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION};
 use onecopy_wire::{Member, ServerId};
+use serde::de::DeserializeOwned;
 
 use crate::NetError;
 
@@ -15,34 +16,51 @@ pub const MAX_FRAME: usize = 4096;
 /// the number of its variant, and none has this many.
 const DISMISSAL: u8 = 0x7f;
 
-pub fn dismissal(reason: &str) -> (u8, &str) {
+pub(crate) fn dismissal(reason: &str) -> (u8, &str) {
     (DISMISSAL, reason)
 }
 
 /// Fails if a frame on an open link is a dismissal instead of a message.
-pub fn check_not_dismissed(body: &[u8]) -> Result<(), NetError> {
+pub(crate) fn check_not_dismissed(body: &[u8]) -> Result<(), NetError> {
     match body {
         [DISMISSAL, reason @ ..] => Err(NetError::Dismissed(frame::decode(reason)?)),
         _ => Ok(()),
     }
 }
 
-pub fn hello(own: &Credential, caller: Caller) -> Hello {
-    let epoch = own.epoch().filter(|_| caller != Caller::Admin);
-    Hello { version: WIRE_VERSION, cluster: own.cluster(), epoch, caller }
+/// The hello of a caller that names no epoch.
+pub fn plain_hello<C>(own: &Credential, caller: C) -> Hello<C> {
+    Hello { version: WIRE_VERSION, cluster: own.cluster(), epoch: None, caller }
 }
 
-/// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
-pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Caller, NetError> {
-    let cluster = own.cluster();
+/// The hello in `body`, if it speaks our version and means our cluster.
+pub fn decode_hello<C: DeserializeOwned>(
+    body: &[u8],
+    own: &Credential,
+) -> Result<Hello<C>, NetError> {
     let version = frame::version_of(body)?;
     if version != WIRE_VERSION {
         return Err(NetError::WrongVersion(version));
     }
-    let hello: Hello = frame::decode(body)?;
-    if hello.cluster != cluster {
-        return Err(NetError::WrongCluster { wanted: hello.cluster, actual: cluster });
+    let hello: Hello<C> = frame::decode(body)?;
+    if hello.cluster != own.cluster() {
+        return Err(NetError::WrongCluster { wanted: hello.cluster, actual: own.cluster() });
     }
+    Ok(hello)
+}
+
+pub(crate) fn hello(own: &Credential, caller: Caller) -> Hello {
+    let epoch = own.epoch().filter(|_| caller != Caller::Admin);
+    Hello { epoch, ..plain_hello(own, caller) }
+}
+
+/// Who calls, if it speaks our version, means our cluster, and is what `holder` may be.
+pub(crate) fn read_hello(
+    body: &[u8],
+    own: &Credential,
+    holder: &Holder,
+) -> Result<Caller, NetError> {
+    let hello: Hello = decode_hello(body, own)?;
     let is_itself = *holder == own.holder();
     if hello.epoch.is_some_and(|epoch| Some(epoch) != own.epoch())
         && !is_itself
@@ -68,7 +86,7 @@ pub fn read_hello(body: &[u8], own: &Credential, holder: &Holder) -> Result<Call
 }
 
 /// Who answered, if it let us in.
-pub fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, NetError> {
+pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, NetError> {
     match frame::decode(body)? {
         Greeting::Welcome(member) if member.server == wanted => Ok(member),
         Greeting::Welcome(member) => {

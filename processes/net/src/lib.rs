@@ -24,15 +24,19 @@
 //! ```
 
 pub mod admin;
+mod connection;
 mod error;
-mod handshake;
+mod framer;
+pub mod handshake;
 mod links;
 pub mod places;
 mod poller;
 pub mod socket;
 mod strangers;
 
+pub use connection::Connection;
 pub use error::NetError;
+pub use framer::Framer;
 pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links, Released};
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

@@ -55,6 +55,16 @@ impl ClosedPort {
     }
 }
 
+/// Sets up a socket that listens on `address`, or whose other end is there, for short waits.
+pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(socket, true)?;
+    if address.ip().is_loopback() {
+        // Nothing can be congested, so take the cheapest control. Every process may choose this one.
+        sockopt::set_tcp_congestion(socket, "reno")?;
+    }
+    Ok(())
+}
+
 /// Bounds the bytes that wait in the kernel for a caller. Those on their way do not count.
 pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
@@ -97,11 +107,7 @@ fn open(address: SocketAddr) -> io::Result<OwnedFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
-    sockopt::set_tcp_nodelay(&socket, true)?;
-    if address.ip().is_loopback() {
-        // Nothing can be congested, so take the cheapest control. Every process may choose this one.
-        sockopt::set_tcp_congestion(&socket, "reno")?;
-    }
+    tune(&socket, address)?;
     // On dials too: one may be given the port of a stopped server, which must still get it back.
     sockopt::set_socket_reuseaddr(&socket, true)?;
     Ok(socket)

@@ -1,4 +1,4 @@
-//! Framing, and the handshake that opens every connection to a storage server.
+//! Framing, and the handshake that opens every connection.
 //!
 //! A frame is a little-endian `u32` length and that many bytes of postcard. The dialler sends a
 //! [`Hello`], and nothing more until it has the [`Greeting`].
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::Epoch;
 use crate::{ClusterId, Member, NodeId};
 
-/// The version of every message format in this crate.
+/// The version of every message format, the coordinators' too.
 pub const WIRE_VERSION: u16 = 3;
 /// The longest frame that a storage server or a database node accepts.
 pub const MAX_FRAME: usize = 1 << 20;
@@ -66,9 +66,9 @@ pub fn version_of(hello: &[u8]) -> Result<u16, FrameError> {
     Ok(postcard::take_from_bytes(hello)?.0)
 }
 
-/// The first frame of a connection.
+/// The first frame of a connection. Coordinators have their own kinds of caller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hello {
+pub struct Hello<C = Caller> {
     /// The dialler's [`WIRE_VERSION`]. It comes first in every version.
     pub version: u16,
     /// The cluster that the dialler means.
@@ -76,7 +76,7 @@ pub struct Hello {
     /// The epoch of the map that the dialler follows. A tool follows none.
     pub epoch: Option<Epoch>,
     /// Who dials, which decides the messages that follow.
-    pub caller: Caller,
+    pub caller: C,
 }
 
 /// The kinds of process that dial a storage server.

@@ -14,7 +14,7 @@ use crate::messages::{Answer, Call};
 impl Control {
     /// Every volume.
     pub fn volumes(&self) -> Result<Volumes, ControlError> {
-        match self.racers.race(Call::Volumes, self.deadline())? {
+        match self.racers.call(Call::Volumes, self.deadline())? {
             Answer::Volumes(volumes) => Ok(volumes),
             _ => Err(wrong_answer()),
         }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::Stream;
+use onecopy_net::Connection;
 use onecopy_os::{random, thread};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 
-use super::{Shared, send_or_hang_up};
-use crate::connection::{Connection, Failure, after};
+use super::Shared;
+use crate::connection::{self, Failure, after};
 use crate::messages::{FromLink, KEEPALIVE, Mark, Purpose, Reign, ToLink};
 use crate::{ControlError, CoordinatorEntry};
 
@@ -71,34 +71,33 @@ impl Shared {
 
     /// Serves one connection until it fails, or the link is dropped.
     fn listen(self: &Arc<Self>, to: &CoordinatorEntry) -> Result<(), Failure> {
-        let mut connection =
-            Connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
+        let (line, _) =
+            connection::open(&self.credential, &self.roster, to, Purpose::Link, after(SILENCE))?;
         self.dial_members();
         if self.state.lock().mark.is_some() {
-            connection.send(&FromLink::Resume)?;
+            line.send(&FromLink::Resume)?;
         }
-        let (stream, own_run) = (connection.stream(), self.own_run.as_ref());
-        self.state.lock().lines.insert(to.id, (Arc::clone(&stream), None));
+        let (line, own_run) = (Arc::new(line), self.own_run.as_ref());
+        self.state.lock().lines.insert(to.id, (Arc::clone(&line), None));
         let mut next_heartbeat = Instant::now();
         while !self.state.lock().dropped {
             if own_run.is_some() && Instant::now() >= next_heartbeat {
-                let _sending = self.state.lock();
-                send_or_hang_up(&stream, &FromLink::Heartbeat);
+                line.send_or_hang_up(&FromLink::Heartbeat);
                 next_heartbeat = after(KEEPALIVE / 2);
             }
-            match connection.receive(after(SILENCE))? {
+            match connection::receive(&line, after(SILENCE))? {
                 ToLink::Epoch(epoch) => self.roster.note_epoch(to.id, epoch),
-                ToLink::Leading(reign) => self.watch(to.id, &stream, reign)?,
+                ToLink::Leading(reign) => self.watch(to.id, &line, reign)?,
                 ToLink::NotLeading(reason) => {
                     let mut state = self.state.lock();
-                    state.lines.insert(to.id, (Arc::clone(&stream), None));
+                    state.lines.insert(to.id, (Arc::clone(&line), None));
                     state.failures.insert(to.id, (to.clone(), Failure::TryAgain(reason)));
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
+                ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::StillHere => {}
                 ToLink::Challenge => {
-                    let _sending = self.state.lock();
-                    own_run.inspect(|own| send_or_hang_up(&stream, &FromLink::Alive(own.run())));
+                    own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
                 }
                 ToLink::CopyRefused(address) => {
                     own_run.inspect(|own| own.note_copy(format!("with the address {address}")));
@@ -110,20 +109,20 @@ impl Shared {
                 ToLink::SetBack => return Err(self.refuse(|| ControlError::SetBack)),
                 ToLink::OtherHistory => return Err(self.refuse(|| ControlError::OtherHistory)),
             }
-            self.state.lock().release_proposals(&stream);
+            self.state.lock().release_proposals(&line);
         }
         Ok(())
     }
 
-    fn watch(&self, leader: u32, stream: &Arc<Stream>, reign: Reign) -> Result<(), Failure> {
+    fn watch(&self, leader: u32, line: &Arc<Connection>, reign: Reign) -> Result<(), Failure> {
         self.roster.confirm(leader, after(KEEPALIVE))?;
         let mut state = self.state.lock();
-        state.lines.insert(leader, (Arc::clone(stream), Some(reign)));
+        state.lines.insert(leader, (Arc::clone(line), Some(reign)));
         if let Some(own) = &self.own_run {
-            send_or_hang_up(stream, &FromLink::Introduce(own.run()));
+            line.send_or_hang_up(&FromLink::Introduce(own.run()));
         }
         let (seen, told, has_map) = (state.mark, state.told, state.first_map.is_some());
-        send_or_hang_up(stream, &FromLink::Watch { interest: self.interest, seen, told, has_map });
+        line.send_or_hang_up(&FromLink::Watch { interest: self.interest, seen, told, has_map });
         Ok(())
     }
 

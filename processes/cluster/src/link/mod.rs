@@ -3,23 +3,26 @@
 //! A link stays connected to every coordinator, and each says when it begins to lead. So a new
 //! leader is known the moment that it is elected, whatever became of the old one.
 
+mod calls;
 mod lines;
 mod own_run;
 
 use std::collections::BTreeMap;
-use std::net::Shutdown;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Credential, Stream};
+use onecopy_auth::Credential;
+use onecopy_net::Connection;
 use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, frame};
+use onecopy_wire::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::calls::LinkCalls;
 pub use self::own_run::OwnRun;
 use crate::connection::{Failure, after};
-use crate::messages::{FromLink, MAX_PROPOSALS, Mark, Reign};
+use crate::messages::{Answer, FromLink, MAX_PROPOSALS, Mark, Reign};
+use crate::race::FirstTry;
 use crate::roster::Roster;
 use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
 
@@ -58,7 +61,7 @@ struct Shared {
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
     state: Mutex<State>,
-    /// Signalled at the first map, at a failure, and when the link is dropped.
+    /// Signalled at the first map, at an answer, at a failure, and when the link is dropped.
     changed: Condvar,
 }
 
@@ -70,11 +73,14 @@ struct State {
     /// Why it took no map from the last leader that it asked.
     refusal: Option<fn() -> ControlError>,
     /// By id, each coordinator's connection, and its reign if it says that it leads.
-    lines: BTreeMap<u32, (Arc<Stream>, Option<Reign>)>,
+    lines: BTreeMap<u32, (Arc<Connection>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
     /// Each shard's latest proposal and when it was made, until the leader is next heard.
     held: BTreeMap<ShardId, (Proposal, Instant)>,
+    /// By number, the calls that are waited for.
+    answers: BTreeMap<u64, Option<Answer>>,
+    last_call: u64,
     /// Why some coordinator has no thread.
     thread_error: Option<std::io::Error>,
     dropped: bool,
@@ -124,6 +130,8 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
+                answers: BTreeMap::new(),
+                last_call: 0,
                 thread_error: None,
                 dropped: false,
             }),
@@ -134,9 +142,10 @@ impl MapLink {
         Self(shared)
     }
 
-    /// For calls with the link's credential, to the coordinators that the link knows by then.
+    /// For calls with the link's credential and connections, to the coordinators that the link knows by then.
     pub fn control(&self) -> Control {
-        Control::of(Arc::clone(&self.0.roster), Ok(self.0.credential.clone()))
+        let first_try = FirstTry::Link(LinkCalls(Arc::downgrade(&self.0)));
+        Control::of(Arc::clone(&self.0.roster), Ok(self.0.credential.clone()), first_try)
     }
 
     /// How far it has seen the map's history.
@@ -188,24 +197,24 @@ impl MapLink {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
         state.held.extend(proposals.iter().map(|&proposal| (proposal.shard, (proposal, now))));
         if let Some(leader) = state.leader() {
-            send_or_hang_up(leader, &FromLink::Ping);
+            leader.send_or_hang_up(&FromLink::Ping);
         }
     }
 }
 
 impl State {
-    fn leader(&self) -> Option<&Arc<Stream>> {
-        let (stream, reign) = self.lines.values().max_by_key(|(_, reign)| reign)?;
-        reign.map(|_| stream)
+    fn leader(&self) -> Option<&Arc<Connection>> {
+        let (line, reign) = self.lines.values().max_by_key(|(_, reign)| reign)?;
+        reign.map(|_| line)
     }
 
     /// Sends the held proposals, if `heard` is the leader's connection.
-    fn release_proposals(&mut self, heard: &Arc<Stream>) {
+    fn release_proposals(&mut self, heard: &Arc<Connection>) {
         if self.leader().is_some_and(|leader| Arc::ptr_eq(leader, heard)) {
             let held = std::mem::take(&mut self.held).into_values();
             let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
             for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
-                send_or_hang_up(heard, &FromLink::Propose(batch.to_vec()));
+                heard.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
             }
         }
     }
@@ -215,17 +224,9 @@ impl Drop for MapLink {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.dropped = true;
-        for (stream, _) in state.lines.values() {
-            let _ = stream.socket().shutdown(Shutdown::Both);
+        for (line, _) in state.lines.values() {
+            line.hang_up();
         }
         self.0.changed.notify_all();
-    }
-}
-
-/// The socket's buffer is the only queue. If it is full the coordinator has stopped reading, and
-/// the connection is made afresh. Callers hold the state's lock, so frames never interleave.
-fn send_or_hang_up(stream: &Stream, message: &FromLink) {
-    if !stream.send_at_once(&frame::framed(message)) {
-        let _ = stream.socket().shutdown(Shutdown::Both);
     }
 }

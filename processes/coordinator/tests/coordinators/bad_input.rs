@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::time::Instant;
 
 use onecopy_auth::{Holder, Stream};
-use onecopy_cluster::messages::{FromLink, Hello, MAX_REPLY, Purpose, Reply, VERSION};
+use onecopy_cluster::messages::{Caller, FromLink, Hello, MAX_REPLY, Purpose, Reply};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Interest, Role};
-use onecopy_wire::frame::framed;
+use onecopy_wire::frame::{WIRE_VERSION, framed};
 use onecopy_wire::{ClusterId, ServerId, ShardId, frame};
 
 use crate::harness::{Cluster, EVENTUALLY, Watcher, eventually, start_link, takeover};
@@ -32,21 +32,18 @@ fn rejection(cluster: &Cluster, bytes: &[u8]) -> String {
 #[test]
 fn bad_frames_are_told_why_and_harm_nothing() {
     let cluster = Cluster::running(1, 2);
-    let hello = Hello {
-        version: VERSION,
-        cluster: cluster.file.id,
-        coordinator: 0,
-        purpose: Purpose::Call,
-    };
+    let caller = Caller { coordinator: 0, purpose: Purpose::Call };
+    let hello = Hello { version: WIRE_VERSION, cluster: cluster.file.id, epoch: None, caller };
+    let hello_of = |caller| framed(&Hello { caller, ..hello });
     let after_hello =
-        |purpose, bytes: &[u8]| [&framed(&Hello { purpose, ..hello }), bytes].concat();
+        |purpose, bytes: &[u8]| [&hello_of(Caller { purpose, ..caller }), bytes].concat();
     let proposal = takeover(&cluster.control.map().unwrap().shards[0], 1);
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "over the limit"),
         (framed(&()), "malformed"),
-        (framed(&(VERSION + 1, "a later release's hello")), "same onecopy release"),
-        (framed(&Hello { coordinator: 4, ..hello }), "coordinator 0 answers there"),
-        (framed(&Hello { cluster: ClusterId(7), ..hello }), "belongs to cluster"),
+        (framed(&(WIRE_VERSION + 1, "a later release's hello")), "same onecopy release"),
+        (hello_of(Caller { coordinator: 4, ..caller }), "coordinator 0 answers there"),
+        (framed(&Hello { cluster: ClusterId(7), ..hello }), "wants cluster"),
         (after_hello(Purpose::Call, &framed(&[200u8; 9])), "malformed"),
         (after_hello(Purpose::Call, &framed(&vec![0u8; 100_000])), "over the limit"),
         (after_hello(Purpose::Link, &framed(&FromLink::Propose(vec![proposal; 513]))), "at most"),

@@ -31,6 +31,24 @@ fn volumes_are_created_changed_and_deleted() {
 }
 
 #[test]
+fn calls_go_on_open_connections_when_no_new_one_can_be_made() {
+    let mut cluster = Cluster::new(1, 2);
+    // That leaves room for 16 callers.
+    cluster.open_files = Some(208);
+    cluster.start(0);
+    let links = Vec::from_iter((0..16).map(|_| Watcher::new(&cluster.file, Interest::Everything)));
+    let created = cluster.control.create_volume("ledger", 100).unwrap();
+    for watcher in &links {
+        let control = watcher.link.control();
+        assert_eq!(eventually("an answer", || control.volume("ledger").ok()), created);
+    }
+    // A server may give no order, on its link either.
+    let control = links[0].link.control();
+    assert!(matches!(control.create_volume("other", 1), Err(ControlError::Rejected(_))));
+    assert_eq!(eventually("an answer", || control.volumes().ok()).by_id.len(), 1);
+}
+
+#[test]
 fn concurrent_orders_each_apply_once() {
     let cluster = Cluster::running(3, 2);
     thread::scope(|scope| {

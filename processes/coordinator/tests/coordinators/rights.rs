@@ -4,8 +4,9 @@ use std::net::TcpStream;
 use std::time::Instant;
 
 use onecopy_auth::{Credential, Holder, Stream};
-use onecopy_cluster::messages::{FromLink, Hello, Purpose, VERSION};
+use onecopy_cluster::messages::{Caller, FromLink, Purpose};
 use onecopy_cluster::{Interest, Role};
+use onecopy_net::handshake::plain_hello;
 use onecopy_wire::map::{Change, Proposal};
 use onecopy_wire::{ServerId, Version, frame};
 
@@ -21,7 +22,7 @@ fn hear_out(
     let socket = TcpStream::connect(&cluster.file.coordinators[0].address).unwrap();
     let (mut bytes, deadline) = (Vec::new(), Instant::now() + EVENTUALLY);
     let stream = Stream::dial(socket, credential, Holder::Coordinator(0), deadline).unwrap();
-    let hello = Hello { version: VERSION, cluster: cluster.file.id, coordinator: 0, purpose };
+    let hello = plain_hello(credential, Caller { coordinator: 0, purpose });
     frame::encode(&hello, &mut bytes);
     say.iter().for_each(|message| frame::encode(message, &mut bytes));
     stream.send(&std::mem::take(&mut bytes)).unwrap();

@@ -1,0 +1,92 @@
+//! A blocking connection to a server or a coordinator, on which no step waits past its deadline.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use onecopy_auth::{Channel, Credential, Holder, MAX_RECORD};
+use onecopy_os::sync::Mutex;
+use rustix::net::{self, SendFlags};
+use serde::Serialize;
+
+use crate::{Framer, NetError, socket};
+
+/// An authenticated connection that carries frames. One thread may receive while others send.
+pub struct Connection {
+    socket: TcpStream,
+    framer: Mutex<Framer>,
+}
+
+impl Connection {
+    /// Connects within `patience`, and has shaken hands with `wanted` by `deadline`. No later send
+    /// waits for longer than this had.
+    pub fn dial(
+        (address, wanted): (SocketAddr, Holder),
+        credential: &Credential,
+        patience: Duration,
+        deadline: Instant,
+    ) -> Result<Self, NetError> {
+        let socket = socket::connect(address, left(deadline)?.min(patience))?;
+        socket.set_write_timeout(Some(left(deadline)?))?;
+        let mut framer = Framer::new(Channel::dial(credential, address.ip(), wanted));
+        (&socket).write_all(&framer.pending())?;
+        let connection = Self { socket, framer: Mutex::new(framer) };
+        while connection.framer.lock().channel().peer().is_none() {
+            connection.fill(deadline)?;
+        }
+        Ok(connection)
+    }
+
+    /// Sends a message.
+    pub fn send(&self, message: &impl Serialize) -> Result<(), NetError> {
+        let mut framer = self.framer.lock();
+        Ok((&self.socket).write_all(&framer.encode(message))?)
+    }
+
+    /// Sends a message without waiting. The socket's buffer is the only queue: if that is full, the
+    /// other side has stopped reading, and the connection ends.
+    pub fn send_or_hang_up(&self, message: &impl Serialize) {
+        let mut framer = self.framer.lock();
+        let (wire, flags) = (framer.encode(message), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        if net::send(&self.socket, &wire, flags) != Ok(wire.len()) {
+            self.hang_up();
+        }
+    }
+
+    /// The body of the next frame.
+    pub fn receive(&self, limit: usize, deadline: Instant) -> Result<Vec<u8>, NetError> {
+        loop {
+            if let Some(body) = self.framer.lock().next_body(limit)? {
+                return Ok(body);
+            }
+            self.fill(deadline)?;
+        }
+    }
+
+    /// Ends the connection, and any wait for it.
+    pub fn hang_up(&self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
+    }
+
+    /// Waits for the socket once.
+    fn fill(&self, deadline: Instant) -> Result<(), NetError> {
+        self.socket.set_read_timeout(Some(left(deadline)?))?;
+        let mut wire = [0; MAX_RECORD];
+        let count = match (&self.socket).read(&mut wire) {
+            Ok(0) => return Err(NetError::HungUp),
+            Ok(count) => count,
+            Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => 0,
+            Err(error) => return Err(error.into()),
+        };
+        let mut framer = self.framer.lock();
+        let opened = framer.feed(&wire[..count]);
+        let answered = (&self.socket).write_all(&framer.pending());
+        opened?;
+        Ok(answered?)
+    }
+}
+
+fn left(deadline: Instant) -> Result<Duration, NetError> {
+    let left = deadline.saturating_duration_since(Instant::now());
+    if left.is_zero() { Err(NetError::TimedOut) } else { Ok(left) }
+}
