@@ -166,6 +166,11 @@ impl Inbox {
             // A long frame gathers in `left`, or a trickle would be copied to and fro for each byte.
             self.bytes[..PREFIX].copy_from_slice(prefix);
             if frame::body(&self.bytes[..end], limit)?.is_none() {
+                // It never outgrows the frame. Shrinking it later would leave holes in the heap.
+                let whole = PREFIX + u32::from_le_bytes(*prefix) as usize;
+                if end > left.capacity() {
+                    left.reserve_exact(whole.min(2 * end) - start);
+                }
                 left.extend_from_slice(&self.bytes[start..end]);
                 return Ok(());
             }
