@@ -95,6 +95,7 @@ fn servers(status: &Status, all: bool) -> String {
         "address",
         "state",
         "pid",
+        "lanes",
         "leads",
         "RAM",
         "full",
@@ -109,10 +110,11 @@ fn servers(status: &Status, all: bool) -> String {
     }
 }
 
-fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 10] {
+fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 11] {
     let sum = |figure: fn(&ServerReport) -> u64| servers.iter().copied().map(figure).sum::<u64>();
     let capacity = sum(|it| it.ram_capacity);
-    let [leads, ram, full, hits, checks, flash] = [
+    let [lanes, leads, ram, full, hits, checks, flash] = [
+        sum(|it| it.lanes.len() as u64).to_string(),
         sum(|it| it.leads as u64).to_string(),
         size(capacity),
         format!("{}%", 100 * sum(|it| it.ram_blocks) / capacity.max(1)),
@@ -121,7 +123,7 @@ fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]
         sum(|it| it.counters.flash_reads).to_string(),
     ]
     .map(|figure| or_dash((capacity > 0).then_some(figure)));
-    [id, address, state, pid, leads, ram, full, hits, checks, flash]
+    [id, address, state, pid, lanes, leads, ram, full, hits, checks, flash]
 }
 
 fn others(status: &Status) -> String {

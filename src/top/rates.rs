@@ -53,6 +53,12 @@ impl View {
         servers.filter_map(|now| Some((&self.earlier(now)?.activity, &now.activity)))
     }
 
+    fn lane_activities(&self) -> impl Iterator<Item = (&Activity, &Activity)> {
+        let servers = self.status.servers.iter();
+        let lanes = servers.filter_map(|now| Some(self.earlier(now)?.lanes.iter().zip(&now.lanes)));
+        lanes.flatten().map(|(before, now)| (&before.activity, &now.activity))
+    }
+
     /// How fast one of a server's totals grew, a second.
     pub fn rate_at(&self, server: &ServerReport, total: impl Fn(&Counters) -> u64) -> f64 {
         let gain =
@@ -79,9 +85,9 @@ impl View {
 
     fn update_heat(&mut self) {
         let mut heat = BTreeMap::from_iter(self.heat.iter().map(|&(at, it)| (at, it * COOLING)));
-        for (before, now) in self.activities() {
+        for (before, now) in self.lane_activities() {
             let taken = (now.requests / SAMPLE_GAP).saturating_sub(before.requests / SAMPLE_GAP);
-            // A busy server has dropped some, so the rest stand for more requests.
+            // A busy lane has dropped some, so the rest stand for more requests.
             let kept = now.samples.len().min(taken as usize);
             for &addr in now.samples.iter().rev().take(kept) {
                 let rate = (taken * SAMPLE_GAP) as f64 / kept as f64 / self.seconds;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_server::run_until;
 
-use crate::allocator::{allocations, count_this_thread};
+use crate::allocator::{allocations, count_lanes, count_this_thread};
 use crate::common::{TestCluster, eventually, pattern, server};
 use crate::{FIRST, assert_serves, status};
 
@@ -19,6 +19,7 @@ fn ram_hits_and_evictions_allocate_nothing() {
     let (stop, stopper) = UnixStream::pair().unwrap();
     let counted = thread::spawn(move || {
         count_this_thread();
+        count_lanes();
         run_until(&file, FIRST, &data, stop)
     });
     eventually("it answers", || status(cluster.file(), FIRST).is_ok());
@@ -28,6 +29,9 @@ fn ram_hits_and_evictions_allocate_nothing() {
     for block in 0..BLOCKS {
         volume.write(block, &pattern(block, 0)).unwrap();
     }
+
+    let before = allocations();
+    eventually("the heartbeats' allocations are seen", || allocations() > before);
 
     // Heartbeats and leases do allocate, so look for a lap that none falls into.
     let hits = || status(cluster.file(), FIRST).unwrap().counters.ram_hits;

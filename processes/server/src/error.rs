@@ -93,6 +93,10 @@ pub enum ServerError {
          is a copy and stops; remove it, or stop the other first if this one is to replace it"
     )]
     AlreadyRuns { id: ServerId, address: String },
+    #[error("lane {0} has failed, as the log says above; start the server again, and report this")]
+    LanePanicked(usize),
+    #[error("lane {0} had hung, so the server stopped as in a crash; start it again")]
+    LaneHung(usize),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

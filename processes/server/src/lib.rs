@@ -1,22 +1,27 @@
 //! A storage server: the process around [`onecopy_server_rules::Server`].
 //!
-//! One thread takes a request from its socket to its reply, so a RAM hit meets no lock, allocation
-//! or other thread. That thread never waits for a disk, a name server or a caller. Each caller gets
-//! a bounded turn and bounded memory, and the machine is always told a time that was read after the
-//! bytes that it is given had arrived.
+//! Its **front** accepts connections and serves tools. Each of its **lanes** is a thread with some of
+//! the shards, which takes a request from its socket to its reply, so a RAM hit meets no lock,
+//! allocation or other thread. A lane never waits for a disk, a name server or a caller. Each caller
+//! gets a bounded turn and bounded memory, and the machine is always told a time that was read after
+//! the bytes that it is given had arrived.
 
 mod arena;
 mod bookmark;
+mod complaints;
 mod directories;
 mod error;
-mod event_loop;
-mod gate;
+mod front;
 mod labels;
+mod lane;
 mod lineage;
+mod mail;
 mod network;
 mod original;
+mod origins;
 mod partners;
-mod relays;
+mod places;
+mod process;
 pub mod restore;
 mod rights;
 mod start;
@@ -28,9 +33,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use error::ServerError;
-pub use gate::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 use onecopy_cluster::ClusterFile;
 use onecopy_wire::ServerId;
+pub use places::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 use self::directories::Directories;
@@ -55,7 +60,7 @@ pub fn run_until(
     let address = file.server(id)?.address.listen_on();
     let directories = Directories::open(file, id, data)?;
     match start::start(file, id, address, directories, stop.as_fd())? {
-        Some(event_loop) => event_loop.run(),
+        Some(front) => front.run(),
         None => Ok(()),
     }
 }

@@ -17,7 +17,7 @@ use crate::ServerError;
 use crate::bookmark::{self, Bookmark, Found};
 use crate::directories::Directories;
 
-/// Shared by the event loop, which never waits for it, and the threads that write the bookmark.
+/// Shared by the lanes, which never wait for it, and the threads that write the bookmark.
 pub struct Lineage {
     pub directories: Arc<Directories>,
     found: Found,
@@ -80,7 +80,7 @@ impl Lineage {
     pub fn begin(
         self: &Arc<Self>,
         latest: impl FnOnce() -> Mark,
-        waker: Waker,
+        wakers: Vec<Waker>,
     ) -> Result<(), ServerError> {
         let mut slot = self.bookmark.lock();
         let mark = latest();
@@ -94,7 +94,7 @@ impl Lineage {
             while let Some(lineage) = rung.recv().ok().and_then(|()| lineage.upgrade()) {
                 let told = *lineage.told.lock();
                 lineage.write(told, true);
-                waker.wake();
+                wakers.iter().for_each(Waker::wake);
             }
         })?;
         self.bell.get_or_init(|| bell);

@@ -1,19 +1,19 @@
 //! Carries out what the state machine decides.
 
 use std::fmt;
-use std::sync::mpsc::Receiver;
+use std::sync::Arc;
 
-use onecopy_cluster::MapLink;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, ServerNet};
 use onecopy_wire::ServerId;
-use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
 
 use crate::partners::Partners;
+use crate::process::Process;
 
 /// Who is at the other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,13 +38,11 @@ impl fmt::Display for Remote {
     }
 }
 
-/// Everyone whom a server talks to.
+/// Everyone whom a lane talks to.
 pub struct Network {
     pub links: Links<Remote>,
     pub partners: Partners,
-    /// Dropped before the link, whose thread may be waiting for room in it.
-    pub map_updates: Receiver<MapUpdate>,
-    pub map_link: MapLink,
+    pub process: Arc<Process>,
     pub copy_log: Option<CopyLog>,
 }
 
@@ -76,7 +74,7 @@ impl ServerNet for Network {
     }
 
     fn propose(&mut self, proposals: &[Proposal]) {
-        self.map_link.propose(proposals);
+        self.process.map_link.propose(proposals);
     }
 
     fn observe(&mut self, event: CopyEvent) {

@@ -12,6 +12,9 @@ use onecopy_wire::{LogicalTime, Version, VolumeId};
 
 use crate::network::Remote;
 
+/// The answer to a query that such a credential may not ask.
+pub const NO_INSPECTOR: &str = "a database node's credential does not allow inspecting servers";
+
 /// What becomes of a message.
 #[expect(clippy::large_enum_variant, reason = "a box would let refusals make the server allocate")]
 pub enum Decision {

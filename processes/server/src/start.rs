@@ -21,12 +21,15 @@ use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::directories::Directories;
-use crate::event_loop::{EventLoop, Machine};
-use crate::gate::Gate;
+use crate::front::Front;
+use crate::lane::{Lane, Machine};
 use crate::lineage::Lineage;
+use crate::mail::{Mailbox, ToFront};
 use crate::network::Network;
 use crate::original::{self, Search};
 use crate::partners::Partners;
+use crate::places::Places;
+use crate::process::Process;
 use crate::{ServerError, arena, labels};
 
 /// How often a server that has no map yet looks whether it should stop.
@@ -48,7 +51,7 @@ pub fn start(
     address: SocketAddr,
     directories: Arc<Directories>,
     stop: BorrowedFd<'_>,
-) -> Result<Option<EventLoop>, ServerError> {
+) -> Result<Option<Front>, ServerError> {
     let credential = file.credential_of(Role::Server(id))?;
     credential.follow_file()?;
     let cannot_listen = |cause| ServerError::Listen { address, cause };
@@ -67,7 +70,7 @@ pub fn start(
     let mut store = Tiers::open(lineage.directories.data.path(), options)?;
     lineage.directories.hold_store()?;
 
-    let poller = Poller::new(file.poll)?;
+    let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (map_link, map_updates) =
         follow_map(file, credential.clone(), &own_run, Arc::clone(&lineage), poller.waker());
@@ -83,20 +86,53 @@ pub fn start(
         Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
-    lineage.begin(|| map_link.mark(), poller.waker())?;
-
-    let (links, partners) = (Links::new(&poller, credential), Partners::new(me, file.clone()));
-    let mut net = Network { links, partners, map_updates, map_link, copy_log };
+    let lane_poller = Poller::new(file.poll)?;
+    lineage.begin(|| map_link.mark(), vec![lane_poller.waker()])?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
+
+    let (mailbox, letters) = Mailbox::new(lane_poller.waker());
+    let (places, mailboxes) = (Places::new(open_files, 1), vec![mailbox]);
+    let (complaints, was_dialled, is_leaving, is_ending) = Default::default();
+    let process = Arc::new(Process {
+        me,
+        own_run,
+        lineage,
+        map_link,
+        places,
+        complaints,
+        mailboxes,
+        was_dialled,
+        is_leaving,
+        is_ending,
+    });
+    let (links, (news, from_lanes)) = (Links::new(&poller, credential), mpsc::channel());
+    let partners = Partners::new(me, file.clone());
+    let mut net = Network {
+        links: links.sibling(&lane_poller),
+        partners,
+        process: process.clone(),
+        copy_log,
+    };
     net.partners.file.learn_servers(&map.servers);
     let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
     let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
-    let gate = Gate::new(port.listen().map_err(cannot_listen)?, open_files);
-    tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
     let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
-    Ok(Some(EventLoop::new(own_run, lineage, machine, gate, poller, stop)?))
+    let to_front = ToFront { lane: 0, news, waker: poller.waker() };
+    let lane = Lane::new(process.clone(), machine, lane_poller, letters, to_front)?;
+
+    let listener = port.listen().map_err(cannot_listen)?;
+    tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
+    Ok(Some(Front::new(
+        process,
+        vec![lane],
+        from_lanes,
+        (poller, links),
+        listener,
+        map_updates,
+        stop,
+    )?))
 }
 
 /// A server that has moved to a partner's rack must not pass for a second copy.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use onecopy_protocol::copies::scan_slots;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{
-    Answer, DirectoryRow, Duty, FramePage, FrameRow, OwedBlock, PAGE, Query, Scope, ServerStatus,
-    ShardStatus,
+    Answer, DirectoryRow, Duty, FramePage, FrameRow, LaneStatus, OwedBlock, PAGE, Query, Scope,
+    ServerStatus, ShardStatus,
 };
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
@@ -87,11 +87,23 @@ impl Server {
         self.primary(self.shards.id_of(addr))
     }
 
-    fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
+    /// This lane's status, without what only the process knows.
+    pub fn status(&self, io: &ServerIo<'_>) -> ServerStatus {
         let host = &self.host;
         let mut shards: Vec<_> =
             self.shards.by_id.values().map(|it| self.shard_status(io, it)).collect();
         shards.sort_by_key(|status| status.entry.shard);
+        let activity =
+            Activity { queued: host.device.reloads_queued() as u64, ..host.activity.clone() };
+        let lane = LaneStatus {
+            is_hung: false,
+            shards: shards.len(),
+            leads: shards.iter().filter(|it| it.duty == Duty::Serving).count(),
+            ram_capacity: host.ram.capacity() as u64,
+            ram_blocks: host.ram.occupied() as u64,
+            reads: host.counters.reads(),
+            activity: activity.clone(),
+        };
         ServerStatus {
             member: host.me,
             shard_count: host.shard_count as u32,
@@ -110,10 +122,8 @@ impl Server {
             ram_capacity: host.ram.capacity() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,
-            activity: Activity {
-                queued: host.device.reloads_queued() as u64,
-                ..host.activity.clone()
-            },
+            activity: Activity { samples: Default::default(), ..activity },
+            lanes: vec![lane],
             shards,
             nodes: host.nodes.statuses(),
         }

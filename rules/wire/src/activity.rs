@@ -44,6 +44,16 @@ impl Activity {
         }
     }
 
+    /// Adds another lane's, except for its samples.
+    pub(crate) fn add_lane(&mut self, lane: &Self) {
+        let own = [&mut self.ram, &mut self.peer, &mut self.flash, &mut self.write];
+        for (own, (_, more)) in own.into_iter().zip(lane.waits()) {
+            own.add_gain(&Waits::default(), more);
+        }
+        self.queued += lane.queued;
+        self.requests += lane.requests;
+    }
+
     /// Each kind of wait, with its name.
     pub fn waits(&self) -> [(&'static str, &Waits); 4] {
         [("ram", &self.ram), ("peer", &self.peer), ("flash", &self.flash), ("write", &self.write)]

@@ -2,6 +2,7 @@
 //!
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
+mod merge;
 mod status;
 
 use std::ops::Range;
@@ -9,7 +10,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::status::{Counters, Duty, NodeStatus, ResyncProgress, ServerStatus, ShardStatus};
+pub use self::status::{
+    Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
+};
 use crate::{BlockAddr, Checksum, NodeId, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.

@@ -34,6 +34,7 @@ pub fn await_deletion(file: &ClusterFile, map: &ClusterMap) -> Uninformed {
         for (&id, answer) in &census.servers {
             match answer {
                 Ok(status) if status.volumes_revision >= map.volumes.revision => {}
+                Ok(status) if status.hung_lanes().next().is_some() => left.silent.push(id),
                 Ok(_) => left.behind.push(id),
                 Err(_) => left.silent.push(id),
             }

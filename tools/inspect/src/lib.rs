@@ -40,7 +40,7 @@ pub use self::lost_blocks::{LostBlocks, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};
 pub use self::placement::Placement;
 pub use self::scanner::Unreachable;
-pub use self::server_report::{ServerReport, ServerState};
+pub use self::server_report::{LaneReport, ServerReport, ServerState};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::warnings::Warning;
 pub use self::words::{count, name_some};

@@ -6,7 +6,7 @@ use onecopy_cluster::{Address, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_wire::ServerId;
 use onecopy_wire::activity::Activity;
-use onecopy_wire::inspect::{Counters, Duty, ServerStatus};
+use onecopy_wire::inspect::{Counters, Duty, LaneStatus, ServerStatus};
 use serde::Serialize;
 
 use crate::census::Silence;
@@ -43,15 +43,45 @@ pub struct ServerReport {
     /// Totals since it started.
     #[serde(flatten)]
     pub counters: Counters,
-    /// Its waits and its busiest blocks.
+    /// Its waits.
     #[serde(skip)]
     pub activity: Activity,
+    /// Each of its lanes.
+    pub lanes: Vec<LaneReport>,
     /// The CPU time that its process has used.
     pub cpu_seconds: f64,
     /// The time that its loops have spent in turns that did work, so without idle polling.
     pub work_seconds: f64,
     /// What its data is on.
     pub device: Option<String>,
+}
+
+/// One of a server's lanes.
+#[derive(Clone, Debug, Serialize)]
+pub struct LaneReport {
+    /// Its thread has stopped running.
+    pub hung: bool,
+    /// How many shards it stores.
+    pub shards: usize,
+    /// How many it serves as primary.
+    pub leads: usize,
+    /// The slots of the server's RAM that it has now.
+    pub ram_capacity: u64,
+    /// Those in use.
+    pub ram_blocks: u64,
+    /// The reads that it has answered.
+    pub reads: u64,
+    /// Its busiest blocks.
+    #[serde(skip)]
+    pub activity: Activity,
+}
+
+impl From<LaneStatus> for LaneReport {
+    fn from(status: LaneStatus) -> Self {
+        let LaneStatus { is_hung, shards, leads, ram_capacity, ram_blocks, reads, activity } =
+            status;
+        Self { hung: is_hung, shards, leads, ram_capacity, ram_blocks, reads, activity }
+    }
 }
 
 /// What a server is doing.
@@ -76,6 +106,8 @@ pub enum ServerState {
     DiskFull,
     /// Its disk has stopped answering.
     DiskHung,
+    /// One of its threads has stopped running.
+    LaneHung,
     /// Nothing listens at its address.
     Down,
     /// It is frozen, overloaded or cut off.
@@ -106,6 +138,7 @@ impl ServerReport {
             ram_blocks: status.map_or(0, |status| status.ram_blocks),
             counters: status.map(|status| status.counters).unwrap_or_default(),
             activity: status.map(|status| status.activity.clone()).unwrap_or_default(),
+            lanes: status.iter().flat_map(|it| it.lanes.clone()).map(Into::into).collect(),
             cpu_seconds: status.map_or(0.0, |status| status.cpu_micros as f64 / 1e6),
             work_seconds: status.map_or(0.0, |status| status.work_micros as f64 / 1e6),
             device: status.map(|status| status.device.clone()),
@@ -120,6 +153,7 @@ impl ServerState {
         let states = [
             (status.files_gone.is_some(), Self::FilesGone),
             (status.refused_map.is_some(), Self::OtherHistory),
+            (status.hung_lanes().next().is_some(), Self::LaneHung),
             (status.disk_hung, Self::DiskHung),
             (has(Duty::Behind), Self::Behind),
             (status.fails_reads, Self::DiskFailing),

@@ -40,6 +40,12 @@ const SERVER_TROUBLES: &[Trouble<ServerState>] = &[
         "start it on its newest disk; if that is gone, see `onecopy accept-loss --help`",
     ),
     (
+        ServerState::LaneHung,
+        "lane-hung",
+        "one of its threads has stopped running, so partners take that thread's shards",
+        "if its host is not overloaded, restart it; `status --json` shows which lane",
+    ),
+    (
         ServerState::DiskHung,
         "disk-hung",
         "the disk has stopped answering",

@@ -70,6 +70,7 @@ fn health(status: &ServerStatus) -> Health {
             return Health::Ready;
         }
         ServerState::Up => "it is taking shards over or handing them back",
+        ServerState::LaneHung => return Health::Stuck,
         ServerState::Resyncing => "it is being resynced",
         ServerState::FilesGone => "its files were deleted, replaced or unmounted",
         ServerState::OtherHistory => "it refuses the coordinators' map",
@@ -105,6 +106,8 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
         ("population_queue_blocks", "Evicted blocks that wait to be reloaded", activity.queued),
         ("resync_regions_left", "Regions that it has yet to send to partners", regions_left),
         ("database_nodes", "Database nodes that are connected", nodes),
+        ("lanes", "Its threads that serve shards", status.lanes.len() as u64),
+        ("hung_lanes", "Those that have stopped running", status.hung_lanes().count() as u64),
         ("disk_full", "Whether its disk has no room for writes", status.disk_full.into()),
         ("disk_hung", "Whether its disk has stopped answering", status.disk_hung.into()),
         (

@@ -44,12 +44,33 @@ pub struct ServerStatus {
     pub ram_blocks: u64,
     /// Totals since it started.
     pub counters: Counters,
-    /// Its waits and its busiest blocks.
+    /// Its waits. The samples are with the lanes.
     pub activity: Activity,
-    /// The shards that it stores.
+    /// Each of its lanes.
+    pub lanes: Vec<LaneStatus>,
+    /// The shards that it stores, except those of a lane that has hung.
     pub shards: Vec<ShardStatus>,
     /// The nodes that are connected, or still hold a lease.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// One of a server's lanes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneStatus {
+    /// Its thread has stopped running, and these figures are the last that it gave.
+    pub is_hung: bool,
+    /// How many shards it stores.
+    pub shards: usize,
+    /// How many of them it serves as primary.
+    pub leads: usize,
+    /// The slots of the server's RAM that it has now.
+    pub ram_capacity: u64,
+    /// Those in use.
+    pub ram_blocks: u64,
+    /// The reads that it has answered.
+    pub reads: u64,
+    /// Its waits and its busiest blocks.
+    pub activity: Activity,
 }
 
 /// A database node, as one server knows it.

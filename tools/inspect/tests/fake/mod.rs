@@ -230,6 +230,7 @@ impl World {
             ram_blocks: 0,
             counters: Counters::default(),
             activity: Default::default(),
+            lanes: vec![Default::default()],
             shards: stored.map(shard).collect(),
             nodes: (0..self.nodes).map(node).collect(),
         }

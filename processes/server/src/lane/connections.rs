@@ -2,29 +2,31 @@
 
 use std::fmt::Display;
 
-use onecopy_auth::Holder;
-use onecopy_net::{LinkId, NetError};
+use onecopy_net::{LinkId, NetError, Released};
 use onecopy_protocol::runs::Reach;
 use onecopy_server_rules::{ConnId, Ruling};
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::{Member, NodeId, ServerId};
 
-use super::EventLoop;
+use super::Lane;
 use crate::network::{Network, Remote};
-use crate::rights;
+use crate::places::DISPLACED;
 
-impl EventLoop {
-    pub(super) fn accept(&mut self) {
-        if let Err(error) = self.gate.accept(&mut self.machine.net.links) {
-            self.complain(format_args!("cannot accept a connection: {error}"));
-        }
+impl Lane {
+    /// Takes over a link from the front.
+    pub(super) fn on_arrival(&mut self, released: Released<Remote>, caller: Caller) {
+        let links = &mut self.machine.net.links;
+        let link = links.adopt(released, Remote::Stranger);
+        links.remote_address(link).inspect(|&origin| self.origins.note(link, origin));
+        self.on_hello(link, caller);
     }
 
-    pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
+    fn on_hello(&mut self, link: LinkId, caller: Caller) {
         if let Caller::Node { node, dial, .. } = caller
             && self.machine.apply(|server, io| server.holds_hello(io, ConnId(link.0), node, dial))
         {
             self.held_hellos.insert(link, caller);
+            self.find_place(link, Remote::Stranger);
         } else {
             self.admit(link, caller);
         }
@@ -33,9 +35,8 @@ impl EventLoop {
     fn admit(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Node { node, dial, label } => self.admit_node(link, node, dial, &label),
-            Caller::Server(copy) if copy.server == self.me.server => self.refuse_copy(link),
             Caller::Server(partner) => self.admit_partner(link, partner),
-            Caller::Admin => self.admit_tool(link),
+            Caller::Admin => unreachable!("tools stay with the front"),
         }
     }
 
@@ -49,9 +50,9 @@ impl EventLoop {
                 (Some(caller), Ruling::Reconsider) => self.on_hello(link, caller),
                 (Some(caller), Ruling::Late) => self.admit(link, caller),
                 (Some(_), Ruling::Copy) => {
-                    let at =
-                        self.gate.origin(link).map(|it| format!(" at {it}")).unwrap_or_default();
-                    self.complain(format_args!("refused a copy of a connected database node{at}"));
+                    let at = self.origins.at(link);
+                    let complaint = format_args!("refused a copy of a connected database node{at}");
+                    self.process.complaints.log(complaint);
                     self.machine.net.links.send(link, &Greeting::Copy);
                     self.machine.net.links.close(link);
                 }
@@ -65,7 +66,7 @@ impl EventLoop {
         }
         self.note_reach(Reach::Nodes);
         // The greeting goes first, as the machine may have something to say at once.
-        self.machine.net.links.welcome(link, self.me, Remote::Node);
+        self.machine.net.links.welcome(link, self.process.me, Remote::Node);
         let conn = ConnId(link.0);
         if !self.machine.apply(|server, io| server.on_node_up(io, conn, node, dial, label)) {
             self.machine.net.links.refuse(link, "this node has dialled again since");
@@ -82,58 +83,31 @@ impl EventLoop {
             return self.refuse(link, &reason);
         }
         self.note_reach(Reach::Others);
-        self.machine.net.links.welcome(link, self.me, Remote::Partner(partner.server));
+        self.machine.net.links.welcome(link, self.process.me, Remote::Partner(partner.server));
         self.on_partner_up(link, partner);
-    }
-
-    fn refuse_copy(&mut self, link: LinkId) {
-        let links = &mut self.machine.net.links;
-        let host =
-            links.remote_address(link).map_or("another host".into(), |it| it.ip().to_string());
-        links.refuse(link, "this server already runs here");
-        self.note_reach(Reach::Others);
-        self.own_run.note_copy(format!("on {host}"));
-    }
-
-    fn admit_tool(&mut self, link: LinkId) {
-        // The server's own metrics show nothing of who can reach it.
-        let caller = self.machine.net.links.peer(link);
-        if caller.is_some_and(|it| it.holder != Holder::Server(self.me.server)) {
-            self.note_reach(Reach::Others);
-        }
-        let links = &mut self.machine.net.links;
-        let remote =
-            if rights::limits(links, link).is_some() { Remote::Lister } else { Remote::Tool };
-        if self.find_place(link, remote) {
-            self.machine.net.links.welcome(link, self.me, remote);
-        }
     }
 
     /// Refuses the caller if there is none.
     fn find_place(&mut self, link: LinkId, remote: Remote) -> bool {
-        let room = self.gate.room_for(link, remote, &self.machine.net.links);
-        match &room {
+        let place = self.process.places.find(link, remote, &self.machine.net.links);
+        match &place {
             Ok(None) => {}
             &Ok(Some(other)) => {
-                let reason = "the server has no place left, and this credential has the most";
-                self.refuse(other, &reason);
-                self.forget(other, remote, &reason);
+                self.refuse(other, &DISPLACED);
+                self.forget(other, remote, &DISPLACED);
             }
             Err(full) => self.refuse(link, full),
         }
-        room.is_ok()
+        place.is_ok()
     }
 
     fn note_reach(&mut self, reach: Reach) {
-        self.own_run.note_reach(reach);
+        self.process.own_run.note_reach(reach);
         self.machine.server.note_dialled();
     }
 
     pub(super) fn refuse(&mut self, link: LinkId, reason: &dyn Display) {
-        if let Some(address) = self.machine.net.links.remote_address(link) {
-            self.complain(format_args!("refused {address}: {reason}"));
-        }
-        self.machine.net.links.refuse(link, &reason.to_string());
+        self.process.complaints.refuse(&mut self.machine.net.links, link, reason);
     }
 
     pub(super) fn on_partner_up(&mut self, link: LinkId, partner: Member) {
@@ -145,23 +119,19 @@ impl EventLoop {
     }
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
-        if error.is_mismatch() || error.is_stall() {
-            let at = self.gate.origin(link).map(|it| format!(" at {it}")).unwrap_or_default();
-            self.complain(format_args!("the connection with {remote}{at} ended: {error}"));
-        }
+        self.process.complaints.note_end(remote, self.origins.at(link), error);
         self.forget(link, remote, error);
     }
 
     /// Tells all who knew of a link that it is closed.
     pub(super) fn forget(&mut self, link: LinkId, remote: Remote, cause: &dyn Display) {
         match remote {
-            Remote::Stranger | Remote::Lister => {}
+            Remote::Stranger | Remote::Tool | Remote::Lister => {}
             Remote::Node => {
-                self.relays.node_left(link, &mut self.machine.net.links);
+                self.relays.node_left(link);
                 self.machine.apply(|server, io| server.on_node_down(io, ConnId(link.0)));
             }
             Remote::Partner(partner) => self.lose_partner(partner, cause),
-            Remote::Tool => self.relays.withdraw(link, &mut self.machine.net.links),
         }
     }
 

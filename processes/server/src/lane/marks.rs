@@ -14,7 +14,7 @@ use onecopy_wire::map::MapUpdate;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{ServerId, Time};
 
-use super::EventLoop;
+use super::Lane;
 
 /// Time for both partners to hear of a new epoch. After that, they follow different maps.
 const EPOCH_PATIENCE: Duration = Duration::from_secs(3);
@@ -29,10 +29,10 @@ pub struct Marks {
     foreign: BTreeMap<ServerId, (Mark, Time)>,
 }
 
-impl EventLoop {
+impl Lane {
     /// Call it before the server acts on `update`.
     pub(super) fn tell_partners_of(&mut self, update: &MapUpdate) {
-        let epoch = self.machine.net.map_link.mark().epoch;
+        let epoch = self.process.map_link.mark().epoch;
         if std::mem::replace(&mut self.marks.epoch, epoch) != epoch || update.volumes.is_some() {
             self.machine.net.partners.ids().into_iter().for_each(|id| self.tell_mark(id));
         }
@@ -45,15 +45,15 @@ impl EventLoop {
     }
 
     pub(super) fn on_mark(&mut self, partner: ServerId, mark: Mark) {
-        let link = &self.machine.net.map_link;
+        let link = &self.process.map_link;
         if mark.epoch != link.mark().epoch {
             self.marks.foreign.entry(partner).or_insert((mark, clock::now())).0 = mark;
             return;
         }
         self.marks.foreign.remove(&partner);
-        if !self.lineage.is_durable(mark) && Guard::MirrorTakesMark.holds() {
+        if !self.process.lineage.is_durable(mark) && Guard::MirrorTakesMark.holds() {
             link.require(mark);
-            self.lineage.tell(mark);
+            self.process.lineage.tell(mark);
             self.marks.awaited = self.marks.awaited.max(mark);
         }
     }
@@ -63,7 +63,7 @@ impl EventLoop {
         for (partner, (mark, since)) in self.marks.foreign.clone() {
             self.on_mark(partner, mark);
             let is_final =
-                now - since > EPOCH_PATIENCE || self.machine.net.map_link.refusal().is_some();
+                now - since > EPOCH_PATIENCE || self.process.map_link.refusal().is_some();
             if is_final && self.marks.foreign.remove(&partner).is_some() {
                 self.lose_partner(partner, &"it follows another map");
             }
@@ -71,7 +71,6 @@ impl EventLoop {
     }
 
     fn tell_mark(&mut self, partner: ServerId) {
-        let net = &mut self.machine.net;
-        net.to_peer(partner, &PeerMessage::Seen(net.map_link.mark()));
+        self.machine.net.to_peer(partner, &PeerMessage::Seen(self.process.map_link.mark()));
     }
 }

@@ -1,17 +1,18 @@
-//! The server's one thread: waits, hands each event to the state machine, and sends the results.
+//! One of a server's threads, with some of its shards: waits, hands each event to its state machine,
+//! and sends the results.
 
 mod connections;
 mod marks;
 mod messages;
+mod questions;
+mod relays;
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Receiver;
 
-use onecopy_cluster::OwnRun;
 use onecopy_net::{Inbox, LinkEvent, LinkId, Poller};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
@@ -20,25 +21,25 @@ use onecopy_server_rules::{Server, ServerIo};
 use onecopy_store::{StoreError, Tiers};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::inspect::Answer;
-use onecopy_wire::{BlockAddr, Member, Time};
+use onecopy_wire::map::MapUpdate;
+use onecopy_wire::{BlockAddr, Time};
 
 use self::marks::Marks;
-use crate::gate::Gate;
-use crate::lineage::Lineage;
+use self::relays::Relays;
+use crate::ServerError;
+use crate::mail::{Letter, News, ToFront};
 use crate::network::Network;
-use crate::relays::Relays;
-use crate::{ServerError, original};
+use crate::origins::Origins;
+use crate::process::Process;
 
-const STOP_KEY: u16 = 0;
-const GATE_KEY: u16 = 1;
-const STORE_KEY: u16 = 2;
+const STORE_KEY: u16 = 0;
+
+/// The most letters that one round reads.
+const LETTERS_PER_ROUND: usize = 64;
 
 /// A resync brings copies from all partners at once, and nobody waits for them. So after this many,
 /// whatever else runs on the core goes first.
 const COPIES_PER_TURN: usize = 4;
-
-/// A caller that is turned down dials again, so the log tells of one only this often.
-const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 /// The state machine and the world that it acts on. On a drop the links close before the store, so
 /// partners take over without waiting for a disk that may hang.
@@ -61,17 +62,19 @@ impl Machine {
     }
 }
 
-/// A running server.
-pub struct EventLoop {
-    me: Member,
-    own_run: OwnRun,
-    lineage: Arc<Lineage>,
-    marks: Marks,
-    is_evacuating: bool,
-    gate: Gate,
+/// A lane that is ready to run.
+pub struct Lane {
     machine: Machine,
     poller: Poller,
+    process: Arc<Process>,
+    letters: Receiver<Letter>,
+    to_front: ToFront,
+    marks: Marks,
     relays: Relays,
+    origins: Origins,
+    is_leaving: bool,
+    is_evacuating: bool,
+    has_left: bool,
     /// The hellos of nodes that seem to be connected already.
     held_hellos: BTreeMap<LinkId, Caller>,
     /// The blocks that the present turn's messages are about.
@@ -81,85 +84,70 @@ pub struct EventLoop {
     /// How many copies a resync has brought since the loop last stepped aside.
     copies_taken: usize,
     next_tick: Time,
-    next_complaint: Time,
 }
 
-impl EventLoop {
+impl Lane {
     pub fn new(
-        own_run: OwnRun,
-        lineage: Arc<Lineage>,
+        process: Arc<Process>,
         machine: Machine,
-        gate: Gate,
         poller: Poller,
-        stop: BorrowedFd<'_>,
+        letters: Receiver<Letter>,
+        to_front: ToFront,
     ) -> io::Result<Self> {
-        poller.watch(stop, STOP_KEY)?;
-        poller.watch(&gate, GATE_KEY)?;
         machine.store.descriptors().try_for_each(|it| poller.watch(it, STORE_KEY))?;
         Ok(Self {
-            me: own_run.member(),
-            own_run,
-            lineage,
-            marks: Marks::default(),
-            is_evacuating: false,
-            gate,
             machine,
             poller,
-            relays: Relays::default(),
+            process,
+            letters,
+            relays: Relays::new(to_front.clone()),
+            to_front,
+            marks: Marks::default(),
+            origins: Origins::default(),
+            is_leaving: false,
+            is_evacuating: false,
+            has_left: false,
             held_hellos: BTreeMap::new(),
             upcoming: Vec::new(),
             durable: Ticket::default(),
             copies_taken: 0,
             next_tick: Time::ZERO,
-            next_complaint: Time::ZERO,
         })
     }
 
-    /// Serves until it has been stopped and has handed its shards over, or the store fails.
+    pub fn to_front(&self) -> ToFront {
+        self.to_front.clone()
+    }
+
+    /// Serves until the process ends, or the store fails.
     pub fn run(mut self) -> Result<(), ServerError> {
         let mut inbox = Inbox::default();
-        while !self.machine.server.has_left(self.next_tick) {
+        while !self.process.is_ending.load(Relaxed) {
             self.wait()?;
             self.round(&mut inbox)?;
+            self.review_leaving();
         }
-        drop((self.gate, self.machine.net));
-        let closed = self.machine.store.close();
-        self.lineage.directories.check().map_err(ServerError::Gone)?;
-        closed?;
-        tracing::info!("server {} has stopped", self.me.server);
-        Ok(())
+        drop(self.machine.net);
+        Ok(self.machine.store.close()?)
     }
 
     /// Waits for something to do.
     fn wait(&mut self) -> io::Result<()> {
         let Machine { net, store, .. } = &mut self.machine;
-        let roughly = if self.gate.knocked { Time::ZERO } else { self.next_tick };
-        let roughly = roughly.min(net.links.deadline());
+        let roughly = self.next_tick.min(net.links.deadline());
         let ready = self.poller.wait_exactly(store.deadline().unwrap_or(Time::NEVER), roughly)?;
-        let is_ready = |key: u16| ready.iter().any(|ready| ready.key == u64::from(key));
-        self.gate.knocked |= is_ready(GATE_KEY);
         net.links.begin_round(ready);
-        if is_ready(STOP_KEY) {
-            tracing::info!("server {} hands its shards over", self.me.server);
-            self.machine.apply(Server::leave);
-        }
         Ok(())
     }
 
     fn round(&mut self, inbox: &mut Inbox) -> Result<(), ServerError> {
         let woke = clock::now();
-        while let Ok(update) = self.machine.net.map_updates.try_recv() {
-            if let Some(servers) = &update.servers {
-                self.machine.net.partners.file.learn_servers(servers);
-            }
-            self.tell_partners_of(&update);
-            self.machine.apply(|server, io| server.on_map(io, update));
-        }
+        self.read_letters();
         let mut store_due = self.machine.store.deadline();
         while let Some((link, remote, event)) = self.next_event(inbox) {
             match event {
                 LinkEvent::Frame(body) => self.on_frame(link, remote, body),
-                LinkEvent::Hello(caller) => self.on_hello(link, caller),
+                LinkEvent::Hello(_) => unreachable!("only the front accepts"),
                 LinkEvent::Connected(partner) => self.on_partner_up(link, partner),
                 LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
             }
@@ -179,15 +167,31 @@ impl EventLoop {
         self.machine.net.links.flush(clock::now());
         self.machine.server.note_hits_sent(|| clock::now() - woke);
         self.run_store()?;
-        if self.gate.knocked {
-            self.accept();
-        }
         if clock::now() >= self.next_tick {
-            original::check_not_displaced(&self.own_run)?;
-            self.lineage.check_written()?;
             self.tick();
         }
         Ok(())
+    }
+
+    fn read_letters(&mut self) {
+        for _ in 0..LETTERS_PER_ROUND {
+            match self.letters.try_recv() {
+                Ok(Letter::Arrival(arrival)) => self.on_arrival(arrival.0, arrival.1),
+                Ok(Letter::Map(update)) => self.on_map(*update),
+                Ok(Letter::Question(question)) => self.on_question(*question),
+                Ok(Letter::Withdrawal(number)) => self.relays.withdraw(number),
+                Err(_) => return,
+            }
+        }
+        self.poller.waker().wake();
+    }
+
+    fn on_map(&mut self, update: MapUpdate) {
+        if let Some(servers) = &update.servers {
+            self.machine.net.partners.file.learn_servers(servers);
+        }
+        self.tell_partners_of(&update);
+        self.machine.apply(|server, io| server.on_map(io, update));
     }
 
     /// Starts the store's new work, and answers whoever waited for the work that it has finished.
@@ -196,14 +200,16 @@ impl EventLoop {
         machine.store.poll(clock::now())?;
         while let Some(read) = machine.store.next_read(clock::now()) {
             if read.is_for_operator() {
-                machine.net.links.send(LinkId(read.tag), &Answer::Kept(read.kept()));
+                self.to_front.answer(read.tag, Answer::Kept(read.kept()));
             } else {
                 machine.apply(|server, io| server.on_loaded(io, read.tag, read.loaded()));
             }
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
         }
-        if machine.store.durable() > self.durable && self.lineage.is_durable(self.marks.awaited) {
+        if machine.store.durable() > self.durable
+            && self.process.lineage.is_durable(self.marks.awaited)
+        {
             self.durable = machine.store.durable();
             machine.apply(|server, io| server.on_durable(io, self.durable));
             self.poller.stay_awake(clock::now());
@@ -215,8 +221,14 @@ impl EventLoop {
     fn tick(&mut self) {
         let now = clock::now();
         self.next_tick = now + TICK;
-        self.gate.retry();
-        self.review_files();
+        self.process.mailboxes[self.to_front.lane].note_tick(now);
+        if self.process.was_dialled.load(Relaxed) {
+            self.machine.server.note_dialled();
+        }
+        if !self.is_evacuating && self.process.lineage.directories.gone().is_some() {
+            self.is_evacuating = true;
+            self.machine.apply(Server::evacuate);
+        }
         self.review_marks(now);
         self.machine.apply(Server::tick);
         while let Some(partner) = self.machine.net.partners.find_silent(now) {
@@ -225,25 +237,17 @@ impl EventLoop {
         let Network { partners, links, .. } = &mut self.machine.net;
         partners.dial(now, links);
         links.check_credentials(now);
-        self.relays.expire(now, links);
+        self.relays.expire(now);
     }
 
-    fn review_files(&mut self) {
-        if let Some(gone) = self.lineage.directories.gone().filter(|_| !self.is_evacuating) {
-            tracing::warn!(
-                "{gone}; this server takes no more writes, and stops once its partners have its shards"
-            );
-            self.is_evacuating = true;
-            self.machine.apply(Server::evacuate);
+    fn review_leaving(&mut self) {
+        if !self.is_leaving && self.process.is_leaving.load(Relaxed) {
+            self.is_leaving = true;
+            self.machine.apply(Server::leave);
         }
-    }
-
-    /// Logs something that needs an operator, unless another such line has just gone out.
-    fn complain(&mut self, complaint: impl Display) {
-        let now = clock::now();
-        if now >= self.next_complaint {
-            self.next_complaint = now + COMPLAINT_GAP;
-            tracing::warn!("{complaint}");
+        if !self.has_left && self.machine.server.has_left(self.next_tick) {
+            self.has_left = true;
+            self.to_front.tell(News::Left);
         }
     }
 }

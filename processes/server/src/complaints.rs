@@ -1,0 +1,46 @@
+//! Logs what needs an operator, but not every time that it happens.
+
+use std::fmt::Display;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use onecopy_net::{LinkId, Links, NetError};
+use onecopy_os::clock;
+
+use crate::network::Remote;
+
+/// A caller that is turned down dials again, so the log tells of one only this often.
+const GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Complaints {
+    /// When the next may be logged.
+    next: AtomicU64,
+}
+
+impl Complaints {
+    /// Logs a line, unless another has just gone out.
+    pub fn log(&self, complaint: impl Display) {
+        let now = clock::now();
+        let take_turn = |next| (now.0 >= next).then_some((now + GAP).0);
+        if self.next.fetch_update(Relaxed, Relaxed, take_turn).is_ok() {
+            tracing::warn!("{complaint}");
+        }
+    }
+
+    /// Closes a link, and tells both its other end and the log why.
+    pub fn refuse(&self, links: &mut Links<Remote>, link: LinkId, reason: &dyn Display) {
+        if let Some(address) = links.remote_address(link) {
+            self.log(format_args!("refused {address}: {reason}"));
+        }
+        links.refuse(link, &reason.to_string());
+    }
+
+    /// Logs a link's end, unless it was an ordinary one.
+    pub fn note_end(&self, remote: Remote, origin: impl Display, error: &NetError) {
+        if error.is_mismatch() || error.is_stall() {
+            self.log(format_args!("the connection with {remote}{origin} ended: {error}"));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Takes each query of a tool to the lanes that it concerns, and gives the tool one answer.
+//!
+//! While lanes work on a query, the tool's next one waits in its socket. But while a node does, the
+//! next one replaces it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use onecopy_net::LinkId;
+use onecopy_os::{clock, work};
+use onecopy_wire::Time;
+use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus};
+
+use super::{Front, answers};
+use crate::mail::{Letter, Question};
+use crate::rights;
+
+/// For a read of a disk that hangs. Tools give up sooner, and this frees their places.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+struct Inquiry {
+    tool: LinkId,
+    query: Query,
+    deadline: Time,
+    /// The lanes that have been asked last.
+    lanes: Range<usize>,
+    answers: BTreeMap<usize, Answer>,
+    is_relayed: bool,
+}
+
+/// The queries that have yet to be answered, by number.
+pub struct Inquiries {
+    open: BTreeMap<u64, Inquiry>,
+    asked: u64,
+    /// Each lane's latest, so that the server's totals do not fall when one hangs.
+    statuses: Vec<ServerStatus>,
+}
+
+impl Inquiries {
+    pub fn new(statuses: Vec<ServerStatus>) -> Self {
+        Self { open: BTreeMap::new(), asked: 0, statuses }
+    }
+}
+
+impl Front {
+    pub(super) fn on_query(&mut self, tool: LinkId, query: Query) {
+        self.withdraw_query(tool);
+        if let Err(why) = self.check_query(tool, &query) {
+            return self.links.send(tool, &Answer::Unavailable(why));
+        }
+        let lanes = match query {
+            Query::Digests(_)
+            | Query::PastEnd { .. }
+            | Query::Stored { .. }
+            | Query::Owed { .. }
+            | Query::Kept(..) => 0..1,
+            _ if is_for_node(&query) => 0..1,
+            _ => 0..self.process.mailboxes.len(),
+        };
+        self.links.set_deferred(tool, true);
+        self.inquiries.asked += 1;
+        let (deadline, answers) = (clock::now() + PATIENCE, BTreeMap::new());
+        let inquiry = Inquiry { tool, query, deadline, lanes, answers, is_relayed: false };
+        self.ask_lanes(self.inquiries.asked, inquiry);
+    }
+
+    pub(super) fn on_relayed(&mut self, number: u64) {
+        if let Some(inquiry) = self.inquiries.open.get_mut(&number) {
+            inquiry.is_relayed = true;
+            self.links.set_deferred(inquiry.tool, false);
+        }
+    }
+
+    pub(super) fn on_answer(&mut self, lane: usize, number: u64, answer: Answer) {
+        let Some(mut inquiry) = self.inquiries.open.remove(&number) else { return };
+        let count = self.process.mailboxes.len();
+        if is_for_node(&inquiry.query) && !inquiry.is_relayed && lane + 1 < count {
+            return self.ask_lanes(number, Inquiry { lanes: lane + 1..lane + 2, ..inquiry });
+        }
+        if let Answer::Status(status) = &answer {
+            self.inquiries.statuses[lane].clone_from(status);
+        }
+        inquiry.answers.insert(lane, answer);
+        if inquiry.answers.len() < inquiry.lanes.len() {
+            return drop(self.inquiries.open.insert(number, inquiry));
+        }
+        let mut answer = answers::merge(&inquiry.query, inquiry.answers, count);
+        if let Answer::Status(status) = &mut answer {
+            self.describe_process(status);
+        }
+        self.reply(inquiry.tool, &answer);
+    }
+
+    /// Gives up on the query of a tool that has asked another, or has gone.
+    pub(super) fn withdraw_query(&mut self, tool: LinkId) {
+        self.give_up(|it| it.tool == tool, "another query came before the node's answer");
+    }
+
+    pub(super) fn review_queries(&mut self, now: Time) {
+        self.give_up(|it| it.deadline <= now, "the server did not finish it in time");
+        let mut hung = Vec::new();
+        for (&number, inquiry) in &self.inquiries.open {
+            let awaited = inquiry.lanes.clone().filter(|it| !inquiry.answers.contains_key(it));
+            hung.extend(awaited.filter(|&it| self.lanes.is_hung(it)).map(|lane| (lane, number)));
+        }
+        hung.into_iter().for_each(|(lane, number)| self.answer_for_hung(lane, number));
+    }
+
+    fn check_query(&self, tool: LinkId, query: &Query) -> Result<(), String> {
+        let too_many = |most| Err(format!("a query may name {most} blocks at most"));
+        let may_inspect =
+            || self.links.peer(tool).is_some_and(|it| it.holder.check_inspector().is_ok());
+        match query {
+            // The lane knows the volume's name.
+            Query::Stored { .. } => Ok(()),
+            _ if rights::limits(&self.links, tool).is_some() => Err(rights::NO_INSPECTOR.into()),
+            Query::Ram(Scope::Blocks(blocks))
+            | Query::Frames(_, Scope::Blocks(blocks))
+            | Query::Directory(Scope::Blocks(blocks))
+                if blocks.len() > FRAME_PAGE =>
+            {
+                too_many(FRAME_PAGE)
+            }
+            Query::Versions(blocks) if blocks.len() > PAGE => too_many(PAGE),
+            // A server's credential may ask for a status, but opens no other server's blocks.
+            Query::Kept(..) if !may_inspect() => {
+                Err("only an administrator may read kept bytes".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn ask_lanes(&mut self, number: u64, inquiry: Inquiry) {
+        let is_asked = |lane| {
+            let query = answers::part_of(&inquiry.query, lane);
+            let access = rights::limits(&self.links, inquiry.tool).cloned();
+            let letter = Letter::Question(Question { number, query, access }.into());
+            !self.lanes.is_hung(lane) && self.process.mailboxes[lane].post(letter)
+        };
+        let hung = Vec::from_iter(inquiry.lanes.clone().filter(|&lane| !is_asked(lane)));
+        self.inquiries.open.insert(number, inquiry);
+        hung.into_iter().for_each(|lane| self.answer_for_hung(lane, number));
+    }
+
+    fn answer_for_hung(&mut self, lane: usize, number: u64) {
+        let answer = match self.inquiries.open.get(&number).map(|it| &it.query) {
+            Some(Query::Status) => {
+                Answer::Status(self.inquiries.statuses[lane].of_hung_lane().into())
+            }
+            _ => Answer::Unavailable(format!("its lane {lane} has hung; restart the server")),
+        };
+        self.on_answer(lane, number, answer);
+    }
+
+    fn give_up(&mut self, on: impl Fn(&Inquiry) -> bool, why: &str) {
+        let ended = Vec::from_iter(self.inquiries.open.extract_if(.., |_, it| on(it)));
+        for (number, inquiry) in ended {
+            if is_for_node(&inquiry.query) {
+                self.process.mailboxes[inquiry.lanes.start].post(Letter::Withdrawal(number));
+            }
+            self.reply(inquiry.tool, &Answer::Unavailable(why.into()));
+        }
+    }
+
+    fn reply(&mut self, tool: LinkId, answer: &Answer) {
+        self.links.send(tool, answer);
+        self.links.set_deferred(tool, false);
+    }
+
+    fn describe_process(&self, status: &mut ServerStatus) {
+        let process = &self.process;
+        status.pid = std::process::id();
+        status.files_gone = process.lineage.directories.gone().map(ToString::to_string);
+        status.refused_map = process.map_link.refusal().map(|it| it.to_string());
+        status.refused_copy = process.own_run.last_copy().map(|(at, ago)| (at, ago.as_secs()));
+        status.cpu_micros = clock::cpu_used().as_micros() as u64;
+        status.work_micros = work::total().as_micros() as u64;
+    }
+}
+
+/// Such a query goes from lane to lane, until one has a connection to the node.
+fn is_for_node(query: &Query) -> bool {
+    matches!(query, Query::Frames(..) | Query::LastHeard { by: Some(_), .. })
+}

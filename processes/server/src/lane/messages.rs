@@ -1,0 +1,89 @@
+//! What nodes and partners say on an open link.
+
+use onecopy_net::{Inbox, LinkEvent, LinkId};
+use onecopy_server_rules::ConnId;
+use onecopy_wire::ServerId;
+use onecopy_wire::frame::decode;
+use onecopy_wire::inspect::Answer;
+use onecopy_wire::peer::{PeerMessage, ToMirror};
+use onecopy_wire::session::ToServer;
+
+use super::{Lane, Machine};
+use crate::network::Remote;
+use crate::rights::{self, Decision};
+
+impl Lane {
+    /// The round's next event. The machine gets a look at all of a node's turn beforehand.
+    pub(super) fn next_event<'a>(
+        &mut self,
+        inbox: &'a mut Inbox,
+    ) -> Option<(LinkId, Remote, LinkEvent<'a>)> {
+        let Self { machine: Machine { server, net, .. }, upcoming, .. } = self;
+        net.links.next_event_previewed(inbox, |remote, inbox| {
+            if remote == Remote::Node {
+                upcoming.clear();
+                upcoming
+                    .extend(inbox.frames().filter_map(|it| decode::<ToServer>(it).ok()?.addr()));
+                server.look_ahead(upcoming);
+            }
+        })
+    }
+
+    pub(super) fn on_frame(&mut self, link: LinkId, remote: Remote, body: &[u8]) {
+        let handled = match remote {
+            Remote::Node => decode(body).map(|message| self.on_node_message(link, message)),
+            Remote::Partner(partner) => decode(body).map(|it| self.on_peer_message(partner, it)),
+            Remote::Tool | Remote::Lister => unreachable!("tools stay with the front"),
+            Remote::Stranger => return self.refuse(link, &"a message came before the greeting"),
+        };
+        if let Err(malformed) = handled {
+            self.refuse(link, &malformed);
+            self.forget(link, remote, &malformed);
+        }
+    }
+
+    fn on_node_message(&mut self, link: LinkId, mut message: ToServer<'_>) {
+        let links = &mut self.machine.net.links;
+        if let Some(access) = rights::limits(links, link) {
+            match rights::screen(access, &self.machine.server, &mut message) {
+                Decision::Pass => {}
+                Decision::Ignore => return,
+                Decision::Answer(refusal) => return links.send(link, &refusal),
+            }
+        }
+        match message {
+            ToServer::Inspected(number, page) => {
+                return self.relays.answer(link, number, Answer::Frames(page));
+            }
+            ToServer::LastHeard(number, ago) => {
+                return self.relays.answer(link, number, Answer::LastHeard(ago));
+            }
+            _ => {}
+        }
+        let is_routine = matches!(message, ToServer::Renew { .. } | ToServer::Witness { .. });
+        let now = self.machine.apply(|server, io| {
+            server.on_node_message(io, ConnId(link.0), message);
+            io.now
+        });
+        if !is_routine {
+            self.poller.stay_awake(now);
+        }
+    }
+
+    fn on_peer_message(&mut self, partner: ServerId, message: PeerMessage<'_>) {
+        if let PeerMessage::Seen(mark) = message {
+            return self.on_mark(partner, mark);
+        }
+        let is_routine = matches!(message, PeerMessage::Beat(_) | PeerMessage::Leased { .. });
+        let is_copy = matches!(message, PeerMessage::ToMirror(.., ToMirror::SyncCopy(_)));
+        self.copies_taken += usize::from(is_copy);
+        let now = self.machine.apply(|server, io| {
+            server.on_peer_message(io, partner, message);
+            io.now
+        });
+        self.machine.net.partners.note_heard(partner, now);
+        if !is_routine {
+            self.poller.stay_awake(now);
+        }
+    }
+}

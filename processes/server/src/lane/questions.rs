@@ -1,0 +1,47 @@
+//! A lane's part of what tools ask.
+
+use onecopy_net::LinkId;
+use onecopy_os::clock;
+use onecopy_wire::inspect::{Answer, Query, ServerStatus};
+use onecopy_wire::session::ToNode;
+
+use super::Lane;
+use crate::mail::Question;
+use crate::rights;
+
+impl Lane {
+    pub(super) fn on_question(&mut self, Question { number, query, access }: Question) {
+        let machine = &mut self.machine;
+        if access.is_some_and(|access| !rights::may_ask(&access, &machine.server, &query)) {
+            return self.to_front.answer(number, Answer::Unavailable(rights::NO_INSPECTOR.into()));
+        }
+        let link_of = |node| machine.server.connection_of(node).map(|conn| LinkId(conn.0));
+        let (node, question) = match query {
+            Query::Frames(node, ref scope) if let Some(node) = link_of(node) => {
+                (node, ToNode::Inspect(number, scope.clone()))
+            }
+            Query::LastHeard { server, by } if let Some(node) = by.and_then(link_of) => {
+                (node, ToNode::LastHeard(number, server))
+            }
+            Query::Kept(shard, addr) => return machine.store.read_kept(shard, addr, number),
+            Query::Status => {
+                let status = self.status();
+                return self.to_front.answer(number, Answer::Status(status.into()));
+            }
+            _ => {
+                let answer = machine.apply(|server, io| server.inspect(io, &query));
+                return self.to_front.answer(number, answer);
+            }
+        };
+        machine.net.links.send(node, &question);
+        self.relays.begin(number, node, clock::now());
+    }
+
+    pub fn status(&mut self) -> ServerStatus {
+        let mut status = self.machine.apply(|server, io| server.status(io));
+        status.device = self.machine.store.device_kind().to_owned();
+        status.counters.disk_reads = self.machine.store.disk_reads();
+        status.counters.bookkeeping_repairs = self.machine.store.bookkeeping_repairs();
+        status
+    }
+}

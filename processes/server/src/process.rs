@@ -1,0 +1,35 @@
+//! What the front and all lanes of a server have in common. A RAM hit writes none of it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use onecopy_cluster::{MapLink, OwnRun};
+use onecopy_wire::Member;
+
+use crate::complaints::Complaints;
+use crate::lineage::Lineage;
+use crate::mail::Mailbox;
+use crate::places::Places;
+
+pub struct Process {
+    pub me: Member,
+    pub own_run: OwnRun,
+    pub lineage: Arc<Lineage>,
+    pub map_link: MapLink,
+    pub places: Places,
+    pub complaints: Complaints,
+    /// One for each lane.
+    pub mailboxes: Vec<Mailbox>,
+    /// A tool has reached it at its address.
+    pub was_dialled: AtomicBool,
+    /// The lanes are to hand their shards over.
+    pub is_leaving: AtomicBool,
+    /// The lanes are to end now.
+    pub is_ending: AtomicBool,
+}
+
+impl Process {
+    pub fn wake_lanes(&self) {
+        self.mailboxes.iter().for_each(Mailbox::wake);
+    }
+}

@@ -1,0 +1,59 @@
+//! Adds up the statuses of a server's lanes.
+
+use super::{Counters, LaneStatus, ServerStatus};
+
+impl ServerStatus {
+    /// The lanes that have hung.
+    pub fn hung_lanes(&self) -> impl Iterator<Item = usize> {
+        (0..self.lanes.len()).filter(|&lane| self.lanes[lane].is_hung)
+    }
+
+    /// What is still true of this status of one lane, once that lane has hung.
+    #[must_use]
+    pub fn of_hung_lane(&self) -> Self {
+        let hung = |it: &LaneStatus| LaneStatus { is_hung: true, leads: 0, ..it.clone() };
+        let (shards, nodes) = Default::default();
+        Self { lanes: self.lanes.iter().map(hung).collect(), shards, nodes, ..self.clone() }
+    }
+
+    /// Takes in the status of the server's next lane.
+    pub fn add_lane(&mut self, lane: Self) {
+        // Whoever waits for a revision must find it in every lane.
+        self.volumes_revision = self.volumes_revision.min(lane.volumes_revision);
+        self.disk_full |= lane.disk_full;
+        self.disk_hung |= lane.disk_hung;
+        self.fails_reads |= lane.fails_reads;
+        self.is_rereading |= lane.is_rereading;
+        self.ram_capacity += lane.ram_capacity;
+        self.ram_blocks += lane.ram_blocks;
+        self.counters.add_lane(&lane.counters);
+        self.activity.add_lane(&lane.activity);
+        self.lanes.extend(lane.lanes);
+        self.shards.extend(lane.shards);
+        self.shards.sort_by_key(|it| it.entry.shard);
+        self.nodes.extend(lane.nodes);
+        self.nodes.sort_by_key(|it| (it.node, !it.connected));
+        self.nodes.dedup_by_key(|it| it.node);
+    }
+}
+
+impl Counters {
+    fn add_lane(&mut self, lane: &Self) {
+        /// Fails to compile if a counter is left out.
+        macro_rules! add {
+            ($($counter:ident),*) => {
+                *self = Self {
+                    $($counter: self.$counter + lane.$counter,)*
+                    // Every lane reports those of the one store.
+                    bookkeeping_repairs: self.bookkeeping_repairs.max(lane.bookkeeping_repairs),
+                }
+            };
+        }
+        add! {
+            ram_hits, version_checks, peer_hits, flash_reads, disk_reads, loans, writes, recalls,
+            challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
+            dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
+            repairs, scrubbed, resync_copies, failovers
+        }
+    }
+}
