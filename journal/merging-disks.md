@@ -18,6 +18,8 @@ A second loss must not bring back what a first gave up. The first idea was to ta
 that drops every good old block of a partner that has not been in sync since. So the entry keeps the range from the heir's position to
 its term's start, until the two are in sync again.
 
+A partner's torn write used to hide its whole block from the heir. The partner now [keeps the version before](damage.md#undoing-the-only-readable-version), and lists that.
+
 Left open:
 
 - An heir that went on alone from an incomplete disk also gave up versions below its position. A later merge may bring those back.

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use onecopy_protocol::map_rules::{Action, LossReport};
+use onecopy_server_rules::disk::Torn;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 
 use crate::Sim;
 use crate::check::Verdict;
+use crate::model::image::{Cell, Replaced};
 
 impl Sim {
     pub(crate) fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
@@ -35,6 +37,22 @@ impl Sim {
         self.order(Action::AcceptDiskLoss(server, alone))
     }
 
+    /// A disk's blocks, after the versions that it has kept under a torn write or a hole.
+    fn landed_on(&self, server: ServerId, shard: ShardId) -> Vec<(BlockAddr, Cell)> {
+        let disk = &self.servers[server.0 as usize].disk;
+        let image = disk.durable.shard(shard);
+        let is_needed = |it: &&Replaced| {
+            let now = image.cell(it.addr);
+            let is_over = |torn: &Torn| {
+                (torn.addr, torn.version, torn.replaced) == (it.addr, now.version, it.cell.version)
+            };
+            now.is_hole() && now.version == it.cell.version
+                || disk.torn.iter().any(|(_, torn)| is_over(torn))
+        };
+        let kept = image.replaced.iter().filter(is_needed).map(|it| (it.addr, it.cell));
+        kept.chain(image.blocks().iter().map(|(&addr, &cell)| (addr, cell))).collect()
+    }
+
     fn at_risk(&self, server: ServerId) -> Vec<ShardId> {
         LossReport::of(self.map(), server).unwrap_or_default().at_risk
     }
@@ -47,9 +65,9 @@ impl Sim {
             let image = |id: &ServerId| self.servers[id.0 as usize].disk.durable.shard(entry.shard);
             let own = image(&disks[0]);
             kept.extend(own.blocks().iter().map(|(&addr, cell)| (addr, cell.version)));
-            let theirs = disks[1..].iter().flat_map(|id| image(id).blocks());
-            let newer = theirs.filter(|&(&addr, cell)| cell.version > own.cell(addr).version);
-            for (addr, cell) in Vec::from_iter(newer.map(|(&addr, &cell)| (addr, cell))) {
+            let theirs = disks[1..].iter().flat_map(|&id| self.landed_on(id, entry.shard));
+            let newer = theirs.filter(|&(addr, cell)| cell.version > own.cell(addr).version);
+            for (addr, cell) in Vec::from_iter(newer) {
                 // The heir owes it for a while.
                 self.note_harm(addr, cell.version);
                 if cell.is_good() && self.world.history.stamp_at(addr, cell.version).is_some() {

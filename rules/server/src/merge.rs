@@ -13,7 +13,7 @@ use onecopy_wire::peer::{MergeListing, MergeStep, PeerMessage, Record};
 use onecopy_wire::{BlockAddr, ServerId, Version};
 
 use crate::cursor::Cursor;
-use crate::disk::{Cause, Stored, Ticket};
+use crate::disk::{Cause, Stored, Ticket, Torn};
 use crate::host::Cx;
 
 /// The heir's progress through its partner's blocks.
@@ -96,13 +96,8 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
     let has_news = cx.disk.digests(shard).get(at.region).is_some_and(|&own| own != digest)
         && !cx.disk.state(shard).is_ahead_of(entry);
     let page = if has_news { after.take_in_region(cx, shard, PAGE) } else { Vec::new() };
-    // A version whose bytes never landed here must not hide an older one that the heir can read.
     let torn = cx.disk.torn(shard);
-    let has_landed = |it: &Stored| {
-        cx.disk.condition(shard, it.addr).flaw.is_none_or(|flaw| flaw.cause != Cause::Missing)
-            && !torn.iter().any(|torn| (torn.addr, torn.version) == (it.addr, it.version))
-    };
-    let blocks = page.into_iter().filter(has_landed).map(|it| (it.addr, it.version, it.discarded));
+    let blocks = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,
@@ -110,4 +105,25 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         next: (has_news && after.region == at.region).then_some(after.from),
     };
     cx.tell_partner(heir, &PeerMessage::Merge(shard, entry.revision, MergeStep::Listed(listing)));
+}
+
+/// The block as a listing shows it. A version whose bytes never landed here must not hide an older
+/// one, whether the heir can read that or this disk has kept it.
+fn last_landed(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    torn: &[Torn],
+    block: Stored,
+) -> Option<(BlockAddr, Version, bool)> {
+    let Stored { addr, mut version, discarded } = block;
+    while let Some(write) =
+        torn.iter().find(|it| (it.addr, it.version) == (addr, version) && it.replaced < version)
+    {
+        version = write.replaced;
+    }
+    let flaw = cx.disk.condition(entry.shard, addr).flaw;
+    if version == block.version && flaw.is_none_or(|flaw| flaw.cause != Cause::Missing) {
+        return Some((addr, version, discarded));
+    }
+    cx.replaced(entry, (addr, version)).map(|_| (addr, version, false))
 }

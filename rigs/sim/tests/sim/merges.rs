@@ -4,8 +4,8 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
-use onecopy_sim::Wear::LoseIndex;
-use onecopy_sim::{Config, Load, Sim, Verdict, ms};
+use onecopy_sim::Wear::{LoseIndex, Tear};
+use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
@@ -93,4 +93,24 @@ fn a_merge_brings_back_no_write_that_an_earlier_loss_gave_up() {
         assert_eq!(sim.read(2, block(1))?.0, kept);
         sim.finish()
     });
+}
+
+#[test]
+fn the_heir_takes_the_version_under_its_partners_torn_write() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&[Failure::DiskBehind]);
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Cut(S0, S1)])?;
+    sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Crash(Host::Node(0)), Wear(0, Tear)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) == Duty::Serving)?;
+    sim.inject(&[Wear(1, LoseIndex(100))])?;
+    sim.repair()?;
+    sim.run_to(|sim| sim.duty(1) == Duty::Behind)?;
+    sim.run_for(LEASE)?;
+    sim.inject(&[AcceptDiskLoss(1)])?;
+    sim.await_health()?;
+    assert_eq!(sim.read(2, BLOCK)?.0, version);
+    sim.finish()
 }
