@@ -17,8 +17,8 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn new(frames: usize, arena: Arc<Arena>) -> Self {
-        let buckets = iter::repeat_with(Link::default).take((2 * frames).max(1)).collect();
+    pub(crate) fn new(buckets: usize, arena: Arc<Arena>) -> Self {
+        let buckets = iter::repeat_with(Link::default).take(buckets.max(1)).collect();
         Self { buckets, _arena: arena }
     }
 

@@ -1,9 +1,10 @@
 //! Each shard's lease, in a form that every hit can check without a lock.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use onecopy_wire::Time;
+
+use crate::sync::{AtomicU32, AtomicU64};
 
 /// An epoch and its deadline. It has one writer, and epochs never repeat.
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! A database node's buffer pool: one owner changes it, and any thread hits it without a lock.
+//! A database node's buffer pool: each lane changes its part, and any thread hits it without a lock.
 //!
 //! A [`Register`] stands in its place for an engine that has buffers of its own.
 //!
@@ -11,13 +11,19 @@
 //! All `unsafe` code is in the `arena` module.
 
 mod arena;
+mod badges;
+mod budget;
 mod index;
 mod leases;
 mod pool;
 mod register;
+mod search;
 mod striped;
+mod sync;
 
 pub use arena::Page;
+pub use badges::Checker;
+pub use budget::Budget;
 pub use pool::{Pool, Reader};
-pub use register::{Checker, Register};
-pub use striped::Striped;
+pub use register::Register;
+pub use striped::{Padded, Striped};

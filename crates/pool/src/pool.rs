@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::{io, iter};
 
-use onecopy_policy::FramePolicy;
+use onecopy_policy::{FramePolicy, FrameQueue};
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames};
 use onecopy_wire::{Block, BlockAddr, Time, Version};
+use slab::Slab;
 
 use crate::arena::{Allocator, Label, Page};
+use crate::budget::{Account, Budget};
 use crate::index::Index;
 use crate::leases::Lease;
+use crate::search::{Entry, Search, Seeker};
 
 struct Shared {
     index: Index,
@@ -39,12 +42,12 @@ impl Reader {
     }
 }
 
-/// The frames of one database node. Dropping it hides them all.
+/// One lane's frames of a database node. Dropping it hides them all.
 pub struct Pool {
     reader: Reader,
     allocator: Allocator,
-    frames: Vec<Option<(Frame, Page)>>,
-    vacant: Vec<u32>,
+    account: Account,
+    frames: Slab<Entry>,
     policy: FramePolicy,
 }
 
@@ -54,20 +57,33 @@ impl Pool {
     /// It also maps spare buffers for pages that have no frame, and more if callers pin them all.
     /// A buffer takes up memory from its first use.
     pub fn new(capacity: usize, shards: usize) -> io::Result<Self> {
-        let frames = u32::try_from(capacity).map_err(|_| io::ErrorKind::OutOfMemory)?;
-        let spare = capacity.clamp(64, 4096);
-        let allocator = Allocator::new(capacity + spare, spare)?;
-        let shared = Shared {
-            index: Index::new(capacity, allocator.arena()),
-            leases: iter::repeat_with(Lease::default).take(shards).collect(),
-        };
-        Ok(Self {
-            reader: Reader(Arc::new(shared)),
+        Ok(Self::in_lanes(1, capacity, shards)?.remove(0))
+    }
+
+    /// The same, as one pool for each lane. They share the memory, and any may come to have it all.
+    pub fn in_lanes(lanes: usize, capacity: usize, shards: usize) -> io::Result<Vec<Self>> {
+        i32::try_from(capacity).map_err(|_| io::ErrorKind::OutOfMemory)?;
+        let (spare, fair) = (capacity.clamp(64, 4096), capacity / lanes);
+        // Only in a small cache does a lane get many times its share.
+        let buckets = 2 * capacity.min(2 * fair + 4096);
+        let budget = Budget::new(capacity, lanes);
+        let pool = |(lane, allocator): (usize, Allocator)| Self {
+            reader: Reader(Arc::new(Shared {
+                index: Index::new(buckets, allocator.arena()),
+                leases: iter::repeat_with(Lease::default).take(shards).collect(),
+            })),
             allocator,
-            frames: vec![None; capacity],
-            vacant: (0..frames).rev().collect(),
-            policy: FramePolicy::new(frames),
-        })
+            account: budget.account(lane),
+            frames: Slab::with_capacity(buckets / 2),
+            policy: FramePolicy::new(buckets as u32 / 2),
+        };
+        let allocators = Allocator::for_lanes(lanes, capacity + spare, spare)?;
+        Ok(allocators.into_iter().enumerate().map(pool).collect())
+    }
+
+    /// What it shares with the other lanes.
+    pub fn budget(&self) -> Budget {
+        self.account.budget().clone()
     }
 
     /// A handle for other threads.
@@ -83,6 +99,22 @@ impl Pool {
     fn index(&self) -> &Index {
         &self.reader.0.index
     }
+
+    fn search(&mut self, seeker: Seeker) -> Option<BlockAddr> {
+        let found = Search::new(&mut self.account, &mut self.frames, seeker).run(&mut self.policy);
+        if found.is_none() {
+            self.show_queues();
+        }
+        Some(self.frames[found? as usize].frame.addr)
+    }
+
+    fn show_queues(&mut self) {
+        if self.account.lanes() > 1 && !self.account.is_replacing() {
+            let stamp = |queue| Some(self.frames[self.policy.head(queue)? as usize].stamp);
+            let heads = [FrameQueue::Probation, FrameQueue::Main].map(stamp);
+            self.account.show_queues(heads, self.policy.lengths()[0]);
+        }
+    }
 }
 
 impl Frames for Pool {
@@ -93,16 +125,20 @@ impl Frames for Pool {
     }
 
     fn capacity(&self) -> usize {
-        self.frames.len()
+        self.account.capacity()
     }
 
     fn occupied(&self) -> usize {
-        self.frames.len() - self.vacant.len()
+        self.frames.len()
+    }
+
+    fn slots(&self) -> usize {
+        self.frames.capacity()
     }
 
     fn install(&mut self, frame: Frame, page: Page) {
         assert!(self.index().find(frame.addr).is_none(), "{:?} has a frame", frame.addr);
-        let index = self.vacant.pop().expect("the pool has room");
+        let index = self.frames.vacant_key() as u32;
         let usable = self.allocator.owns(&page) && page.header().may_open();
         let page = if usable { page } else { self.allocator.page(&page) };
         page.header().open(Label {
@@ -113,24 +149,25 @@ impl Frames for Pool {
             frame: index,
         });
         self.index().insert(page.header());
-        let old = self.frames[index as usize].replace((frame, page));
-        assert!(old.is_none(), "frame {index} is in use");
+        self.frames.insert(Entry { frame, page, stamp: self.account.note_install() });
         self.policy.insert(index, frame.is_proven);
+        self.show_queues();
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
         let index = self.index().remove(addr)?.label().frame;
-        let (frame, page) = self.frames[index as usize].take().expect("it was in the index");
+        let Entry { frame, page, .. } = self.frames.remove(index as usize);
         assert_eq!(frame.addr, addr, "a label names its own frame");
         let hits = page.close();
         self.policy.remove(index);
-        self.vacant.push(index);
+        self.account.note_removal();
+        self.show_queues();
         Some((frame, Some(page), hits))
     }
 
     fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Page>)> {
-        let (frame, page) = self.frames[self.index().find(addr)?.label().frame as usize].clone()?;
-        Some((frame, Some(page)))
+        let entry = &self.frames[self.index().find(addr)?.label().frame as usize];
+        Some((entry.frame, Some(entry.page.clone())))
     }
 
     fn hit(&self, addr: BlockAddr, now: Time) -> Option<(Version, Page)> {
@@ -141,13 +178,25 @@ impl Frames for Pool {
         self.index().find(addr).map_or(0, |header| header.take_recent_hits())
     }
 
+    fn make_room(&mut self) -> Option<BlockAddr> {
+        if !self.account.is_full() {
+            return None;
+        }
+        let victim = self.search(Seeker::Installer);
+        self.account.replace(victim.is_some());
+        victim
+    }
+
+    fn surplus(&mut self) -> Option<BlockAddr> {
+        self.account.is_debtor().then(|| self.search(Seeker::Debtor))?
+    }
+
     fn victim(&mut self) -> BlockAddr {
-        let at = |index: u32| self.frames[index as usize].as_ref().expect("the policy has it");
-        at(self.policy.victim(|index| at(index).1.header().spend_credit())).0.addr
+        self.search(Seeker::Alone).expect("it has a frame")
     }
 
     fn frame_at(&self, index: usize) -> Option<Frame> {
-        self.frames[index].as_ref().map(|(frame, _)| *frame)
+        Some(self.frames.get(index)?.frame)
     }
 
     fn set_lease(&mut self, lease: LeaseKey, until: Time) {
@@ -158,8 +207,8 @@ impl Frames for Pool {
 impl Drop for Pool {
     fn drop(&mut self) {
         // Readers may outlive the pool, and an open buffer must never lose its frame's pin.
-        for (_, page) in self.frames.iter().flatten() {
-            page.close();
+        for (_, entry) in &self.frames {
+            entry.page.close();
         }
     }
 }

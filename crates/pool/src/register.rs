@@ -1,96 +1,32 @@
 //! The frames of an engine that keeps the bytes itself: which blocks it holds, and by what right.
-//!
-//! A grant is a round's number above a badge's index. There are more badges than frames, and the
-//! spares are used in turn, so no badge is used twice in a round. Whatever the capacity, a grant
-//! could recur only after 2^58 others, which is 18,000 years at 500,000 a second.
 
-use std::collections::VecDeque;
-use std::num::NonZeroU64;
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
-use std::{io, iter};
 
 use onecopy_protocol::copies::LeaseKey;
 use onecopy_protocol::node::{Frame, Frames, Grant};
 use onecopy_wire::{Block, BlockAddr, Time, Version};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
 use crate::arena::{Allocator, Page};
-use crate::leases::Lease;
+use crate::badges::{Checker, Issuer};
+use crate::budget::{Account, Budget};
 
 const MAX_CAPACITY: usize = 1 << 28;
-/// There is a spare badge for so many frames, and a round has one grant for each spare.
-const FRAMES_A_SPARE: usize = 16;
 /// Buffers for bytes on their way to or from the engine. More are mapped if need be.
 const TRANSIT_BUFFERS: usize = 256;
 
-/// What other threads see of a grant.
-#[derive(Default)]
-struct Badge {
-    /// Zero while it is spare.
-    grant: AtomicU64,
-    /// The shard above the epoch.
-    lease: AtomicU64,
-}
-
-struct Shared {
-    /// The first is never used, so that no grant is zero.
-    badges: Box<[Badge]>,
-    index_bits: u32,
-    leases: Box<[Lease]>,
-}
-
-/// Checks a [`Register`]'s grants from any thread, without a lock.
-#[derive(Clone)]
-pub struct Checker(Arc<Shared>);
-
-impl Checker {
-    /// Whether the grant's buffer is readable at `now`, a reading taken since the read was called.
-    #[inline]
-    pub fn holds(&self, grant: Grant, now: Time) -> bool {
-        let Some(badge) = self.badge(grant) else { return false };
-        let lease = badge.lease.load(SeqCst);
-        // The second look shows that the lease was this grant's, and not the next one's.
-        self.0.leases[(lease >> 32) as usize].covers(lease as u32, now)
-            && self.badge(grant).is_some()
-    }
-
-    fn badge(&self, grant: Grant) -> Option<&Badge> {
-        self.0
-            .badges
-            .get(self.index_of(grant))
-            .filter(|badge| badge.grant.load(SeqCst) == grant.0.get())
-    }
-
-    fn index_of(&self, grant: Grant) -> usize {
-        (grant.0.get() & ((1 << self.0.index_bits) - 1)) as usize
-    }
-}
-
-/// Where a block's frame and badge are.
-#[derive(Clone, Copy)]
-struct Place {
-    frame: u32,
-    badge: u32,
-}
-
-/// An engine's frames. No read is answered from it.
+/// One lane's frames of an engine. No read is answered from it.
 pub struct Register {
-    checker: Checker,
+    issuer: Issuer,
+    account: Account,
     allocator: Allocator,
-    frames: Vec<Option<Frame>>,
-    indexes: FxHashMap<BlockAddr, Place>,
-    vacant: Vec<u32>,
-    /// By badge, its block.
-    blocks: Vec<BlockAddr>,
-    /// The longest unused first.
-    spare_badges: VecDeque<u32>,
-    round_length: u64,
+    frames: Slab<(Frame, Grant)>,
+    indexes: FxHashMap<BlockAddr, usize>,
     /// The last victim. An engine that sends its notices never fills the register.
     hand: usize,
-    serial: u64,
-    on_revoke: Box<dyn FnMut(BlockAddr, Grant) + Send>,
+    on_revoke: Arc<dyn Fn(BlockAddr, Grant) + Send + Sync>,
 }
 
 impl Register {
@@ -100,47 +36,56 @@ impl Register {
         capacity: usize,
         shards: usize,
         serial: u64,
-        on_revoke: impl FnMut(BlockAddr, Grant) + Send + 'static,
+        on_revoke: impl Fn(BlockAddr, Grant) + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        Ok(Self::in_lanes(1, capacity, shards, serial, on_revoke)?.remove(0))
+    }
+
+    /// The same, as one register for each lane. They share the capacity and the [`Checker`].
+    pub fn in_lanes(
+        lanes: usize,
+        capacity: usize,
+        shards: usize,
+        serial: u64,
+        on_revoke: impl Fn(BlockAddr, Grant) + Send + Sync + 'static,
+    ) -> io::Result<Vec<Self>> {
         if capacity > MAX_CAPACITY {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        let spares = capacity / FRAMES_A_SPARE + 1;
-        let badges = 1 + capacity + spares;
-        let shared = Shared {
-            badges: iter::repeat_with(Badge::default).take(badges).collect(),
-            index_bits: badges.next_power_of_two().ilog2(),
-            leases: iter::repeat_with(Lease::default).take(shards).collect(),
-        };
-        Ok(Self {
-            checker: Checker(Arc::new(shared)),
-            allocator: Allocator::new(TRANSIT_BUFFERS, TRANSIT_BUFFERS)?,
-            frames: vec![None; capacity],
-            indexes: FxHashMap::with_capacity_and_hasher(capacity, Default::default()),
-            vacant: (0..capacity as u32).rev().collect(),
-            blocks: vec![BlockAddr(0); badges],
-            spare_badges: (1..badges as u32).collect(),
-            round_length: spares as u64,
+        let checker = Checker::new(capacity, lanes, shards, serial);
+        let (budget, on_revoke) = (Budget::new(capacity, lanes), Arc::new(on_revoke));
+        let allocators = Allocator::for_lanes(lanes, TRANSIT_BUFFERS, TRANSIT_BUFFERS)?;
+        let register = |(lane, allocator)| Self {
+            issuer: Issuer::new(checker.clone()),
+            account: budget.account(lane),
+            allocator,
+            frames: Slab::with_capacity(capacity / lanes),
+            indexes: FxHashMap::with_capacity_and_hasher(capacity / lanes, Default::default()),
             hand: 0,
-            // With room to count.
-            serial: serial & (u64::MAX >> 1),
-            on_revoke: Box::new(on_revoke),
-        })
+            on_revoke: on_revoke.clone(),
+        };
+        Ok(allocators.into_iter().enumerate().map(register).collect())
     }
 
     /// A handle for other threads.
     pub fn checker(&self) -> Checker {
-        self.checker.clone()
+        self.issuer.checker.clone()
     }
 
-    fn badge(&self, index: u32) -> &Badge {
-        &self.checker.0.badges[index as usize]
+    /// What it shares with the other lanes.
+    pub fn budget(&self) -> Budget {
+        self.account.budget().clone()
     }
 
-    fn record(&mut self, place: Place, frame: Frame) {
-        let LeaseKey { shard, epoch } = frame.lease;
-        self.badge(place.badge).lease.store(u64::from(shard.0) << 32 | u64::from(epoch), SeqCst);
-        self.frames[place.frame as usize] = Some(frame);
+    fn entry(&self, addr: BlockAddr) -> Option<&(Frame, Grant)> {
+        self.frames.get(*self.indexes.get(&addr)?)
+    }
+
+    /// It knows no ages, so the lane that has the most frames sheds.
+    fn show_size(&mut self) {
+        let rough = self.occupied().div_ceil(self.account.fair / 64 + 1);
+        let stamp = (rough > 0).then(|| (MAX_CAPACITY * 2 - rough) as u64);
+        self.account.show_queues([stamp; 2], 0);
     }
 }
 
@@ -152,40 +97,36 @@ impl Frames for Register {
     }
 
     fn capacity(&self) -> usize {
-        self.frames.len()
+        self.account.capacity()
     }
 
     fn occupied(&self) -> usize {
         self.indexes.len()
     }
 
+    fn slots(&self) -> usize {
+        self.frames.capacity()
+    }
+
     fn install(&mut self, frame: Frame, _: Page) {
-        let place = Place {
-            frame: self.vacant.pop().expect("the register has room"),
-            badge: self.spare_badges.pop_front().expect("there are more badges than frames"),
-        };
-        assert!(self.indexes.insert(frame.addr, place).is_none(), "{:?} has a frame", frame.addr);
-        self.record(place, frame);
-        self.blocks[place.badge as usize] = frame.addr;
-        self.serial += 1;
-        let round = self.serial / self.round_length;
-        let grant = round << self.checker.0.index_bits | u64::from(place.badge);
-        let shown = &self.badge(place.badge).grant;
-        assert_eq!(shown.load(SeqCst), 0, "a spare badge has no grant");
-        shown.store(grant, SeqCst);
+        let index = self.frames.insert((frame, self.issuer.begin(frame.addr, frame.lease)));
+        assert!(self.indexes.insert(frame.addr, index).is_none(), "{:?} has a frame", frame.addr);
+        self.account.note_install();
+        self.show_size();
     }
 
     fn regrant(&mut self, frame: Frame) {
-        self.record(self.indexes[&frame.addr], frame);
+        let (old, grant) = self.frames.get_mut(self.indexes[&frame.addr]).expect("it is indexed");
+        *old = frame;
+        self.issuer.move_to(*grant, frame.lease);
     }
 
     fn remove(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
-        let Place { frame, badge } = self.indexes.remove(&addr)?;
-        self.badge(badge).grant.store(0, SeqCst);
-        self.spare_badges.push_back(badge);
-        self.vacant.push(frame);
-        assert_eq!(self.occupied() + self.vacant.len(), self.capacity(), "no frame is lost");
-        Some((self.frames[frame as usize].take().expect("it was in the index"), None, 0))
+        let (frame, grant) = self.frames.remove(self.indexes.remove(&addr)?);
+        self.issuer.end(grant);
+        self.account.note_removal();
+        self.show_size();
+        Some((frame, None, 0))
     }
 
     fn revoke(&mut self, addr: BlockAddr) -> Option<(Frame, Option<Page>, u8)> {
@@ -196,16 +137,15 @@ impl Frames for Register {
     }
 
     fn get(&self, addr: BlockAddr) -> Option<(Frame, Option<Page>)> {
-        Some((self.frame_at(self.indexes.get(&addr)?.frame as usize)?, None))
+        Some((self.entry(addr)?.0, None))
     }
 
     fn grant_of(&self, addr: BlockAddr) -> Option<Grant> {
-        NonZeroU64::new(self.badge(self.indexes.get(&addr)?.badge).grant.load(SeqCst)).map(Grant)
+        Some(self.entry(addr)?.1)
     }
 
     fn block_of(&self, grant: Grant) -> Option<BlockAddr> {
-        self.checker.badge(grant)?;
-        Some(self.blocks[self.checker.index_of(grant)])
+        self.issuer.checker.block_of(grant)
     }
 
     fn hit(&self, _: BlockAddr, _: Time) -> Option<(Version, Page)> {
@@ -216,16 +156,33 @@ impl Frames for Register {
         0
     }
 
+    fn make_room(&mut self) -> Option<BlockAddr> {
+        let held = self.occupied();
+        let overdraws = held == 0 || 2 * held < self.account.fair && self.account.may_overdraw();
+        let evicts = self.account.is_full() && !overdraws;
+        self.account.replace(evicts);
+        evicts.then(|| self.victim())
+    }
+
+    fn surplus(&mut self) -> Option<BlockAddr> {
+        (self.occupied() > 0 && self.account.is_debtor()).then(|| self.victim())
+    }
+
     fn victim(&mut self) -> BlockAddr {
-        self.hand = (self.hand + 1) % self.capacity();
-        self.frame_at(self.hand).expect("the register is full").addr
+        assert!(self.occupied() > 0, "a victim is one of the frames");
+        loop {
+            self.hand = (self.hand + 1) % self.slots();
+            if let Some(frame) = self.frame_at(self.hand) {
+                return frame.addr;
+            }
+        }
     }
 
     fn frame_at(&self, index: usize) -> Option<Frame> {
-        self.frames[index]
+        Some(self.frames.get(index)?.0)
     }
 
     fn set_lease(&mut self, lease: LeaseKey, until: Time) {
-        self.checker.0.leases[lease.shard.0 as usize].set(lease.epoch, until);
+        self.issuer.set_lease(lease, until);
     }
 }

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 const STRIPES: usize = 64;
 
-/// Two cache lines, since a core fetches them in pairs.
+/// A value on two cache lines of its own, since a core fetches them in pairs.
 #[derive(Default)]
 #[repr(align(128))]
-struct Padded<T>(T);
+pub struct Padded<T>(pub T);
 
 /// A fixed number of values, dealt out to threads in turn. Beyond 64 threads, some share one.
 pub struct Striped<T>([Padded<T>; STRIPES]);

@@ -2,6 +2,9 @@
 //!
 //! A new frame waits on probation, a short queue, and leaves from there unless it is hit. So a scan
 //! or a long loop passes through a small part of the cache. The rest is a CLOCK.
+//!
+//! A node's lanes each have a part of both queues. A search for a victim goes by the queues' whole
+//! lengths, and stops where another lane has the head.
 
 use crate::rotation::Rotation;
 
@@ -10,9 +13,57 @@ const PROBATION_PART: usize = 16;
 /// After so many evictions one looks at the main queue first, and so does the next for as long as
 /// that finds unused frames. So they leave even while no frame passes probation.
 const MAIN_TURN: u32 = 15;
-/// The most frames that one eviction passes over. Without a limit, a cache in which every frame was
-/// hit would stall its node for a whole lap.
-const SECOND_CHANCES: usize = 128;
+
+/// One of the two queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameQueue {
+    /// Of new frames.
+    Probation,
+    /// Of those that were hit, or came proven.
+    Main,
+}
+
+/// Where a search for a victim looks next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Look {
+    /// At a queue's head.
+    At(FrameQueue),
+    /// At the main queue's, although probation may be long.
+    MainsTurn,
+}
+
+impl Look {
+    /// The queue.
+    pub fn queue(self) -> FrameQueue {
+        match self {
+            Self::At(queue) => queue,
+            Self::MainsTurn => FrameQueue::Main,
+        }
+    }
+}
+
+/// The whole cache, as one lane's search sees it.
+pub trait Cache {
+    /// The lengths of probation and the main queue, given this lane's.
+    fn lengths(&self, own: [usize; 2]) -> [usize; 2] {
+        own
+    }
+
+    /// Whether another lane has the queue's head. `own` is the first of this lane's part.
+    fn is_elsewhere(&mut self, _queue: FrameQueue, _own: Option<u32>) -> bool {
+        false
+    }
+
+    /// Takes one hit from a frame's credit, and says whether it had any.
+    fn spend(&mut self, frame: u32) -> bool;
+}
+
+/// A cache of one lane.
+impl<F: FnMut(u32) -> bool> Cache for F {
+    fn spend(&mut self, frame: u32) -> bool {
+        self(frame)
+    }
+}
 
 /// The order in which a node's frames are evicted.
 pub struct FramePolicy {
@@ -28,12 +79,16 @@ impl FramePolicy {
     /// The most hits that a frame saves up against eviction.
     pub const MAX_CREDIT: u8 = 3;
 
-    /// A policy for frames that are numbered below `frames`.
+    /// The most frames that one eviction passes over. Without a limit, a cache in which every frame
+    /// was hit would stall its node for a whole lap.
+    pub const SECOND_CHANCES: usize = 128;
+
+    /// A policy that needs no more memory while the frames are numbered below `frames`.
     pub fn new(frames: u32) -> Self {
         Self {
             probation: Rotation::new(frames),
             main: Rotation::new(frames),
-            is_in_main: vec![false; frames as usize],
+            is_in_main: Vec::with_capacity(frames as usize),
             until_mains_turn: MAIN_TURN,
             stalled: 0,
         }
@@ -43,6 +98,9 @@ impl FramePolicy {
     pub fn insert(&mut self, frame: u32, is_proven: bool) {
         if !is_proven {
             self.stalled = 0;
+        }
+        if self.is_in_main.len() <= frame as usize {
+            self.is_in_main.resize(frame as usize + 1, false);
         }
         self.is_in_main[frame as usize] = is_proven;
         self.queue_of(frame).push_newest(frame);
@@ -56,29 +114,77 @@ impl FramePolicy {
     /// The frame to evict, of at least one. `spend` takes one hit from a frame's credit, and says
     /// whether it had any.
     pub fn victim(&mut self, mut spend: impl FnMut(u32) -> bool) -> u32 {
+        let look = self.first_look(&spend);
+        self.search(look, &mut spend).expect("there is no other lane")
+    }
+
+    /// Begins an eviction.
+    pub fn first_look(&mut self, cache: &impl Cache) -> Look {
         let is_mains_turn = self.until_mains_turn == 0;
         self.until_mains_turn = self.until_mains_turn.checked_sub(1).unwrap_or(MAIN_TURN);
-        let part = self.is_in_main.len() / PROBATION_PART;
         self.stalled += 1;
+        let [probation, main] = cache.lengths(self.lengths());
         // While all new frames are proven, nothing would push out the last ones on probation.
-        let is_overdue = self.stalled > part.max(1) && self.probation.len() > 0;
+        if self.stalled > ((probation + main) / PROBATION_PART).max(1) && probation > 0 {
+            Look::At(FrameQueue::Probation)
+        } else if is_mains_turn && main > 0 {
+            Look::MainsTurn
+        } else {
+            self.usual_look(cache)
+        }
+    }
+
+    /// Finds the frame to evict, or else tells where another lane must go on.
+    pub fn search(&mut self, mut look: Look, cache: &mut impl Cache) -> Result<u32, Look> {
         let mut passed = 0;
         loop {
-            let is_short = self.probation.len() <= part;
-            let prefers_main =
-                if passed == 0 { (is_short || is_mains_turn) && !is_overdue } else { is_short };
-            let from_main = self.main.len() > 0 && prefers_main;
-            let frame = if from_main { self.main.oldest() } else { self.probation.oldest() };
-            if passed == SECOND_CHANCES || !spend(frame) {
-                if is_mains_turn && from_main && passed == 0 {
-                    self.until_mains_turn = 0;
+            let own = self.head(look.queue());
+            if cache.is_elsewhere(look.queue(), own) {
+                return Err(look);
+            }
+            let any = || self.head(FrameQueue::Probation).or(self.head(FrameQueue::Main));
+            let frame = own.or_else(any).ok_or(look)?;
+            if passed == Self::SECOND_CHANCES || !cache.spend(frame) {
+                if look == Look::MainsTurn {
+                    self.begin_mains_turn();
                 }
-                return frame;
+                return Ok(frame);
             }
             self.remove(frame);
             self.insert(frame, true);
-            passed += 1;
+            (look, passed) = (self.usual_look(cache), passed + 1);
         }
+    }
+
+    /// Has the next eviction look at the main queue first.
+    pub fn begin_mains_turn(&mut self) {
+        self.until_mains_turn = 0;
+    }
+
+    /// Whether it will, which it then no longer does.
+    pub fn take_mains_turn(&mut self) -> bool {
+        let is_due = self.until_mains_turn == 0;
+        if is_due {
+            self.until_mains_turn = MAIN_TURN;
+        }
+        is_due
+    }
+
+    /// The first frame of a queue.
+    pub fn head(&self, queue: FrameQueue) -> Option<u32> {
+        let queue = [&self.probation, &self.main][queue as usize];
+        (queue.len() > 0).then(|| queue.oldest())
+    }
+
+    /// Those of probation and the main queue.
+    pub fn lengths(&self) -> [usize; 2] {
+        [self.probation.len(), self.main.len()]
+    }
+
+    fn usual_look(&self, cache: &impl Cache) -> Look {
+        let [probation, main] = cache.lengths(self.lengths());
+        let is_short = probation <= (probation + main) / PROBATION_PART;
+        Look::At(if is_short && main > 0 { FrameQueue::Main } else { FrameQueue::Probation })
     }
 
     fn queue_of(&mut self, frame: u32) -> &mut Rotation {

@@ -20,5 +20,5 @@ mod rotation;
 mod shadow;
 
 pub use duel::Lookup;
-pub use frames::FramePolicy;
+pub use frames::{Cache, FramePolicy, FrameQueue, Look};
 pub use ram::{RamPolicy, Rank};

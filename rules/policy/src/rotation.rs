@@ -3,7 +3,10 @@
 //! It is CLOCK's circle as a linked list. Recalls free frames anywhere, and in an array the block
 //! that refills one could lie just ahead of the hand, and be evicted at once.
 
-#[derive(Clone, Copy)]
+/// The place that closes the circle. A frame's is its index plus one.
+const END: u32 = 0;
+
+#[derive(Clone, Copy, Default)]
 struct Neighbours {
     older: u32,
     newer: u32,
@@ -11,17 +14,17 @@ struct Neighbours {
 
 /// A queue of frame indexes, from which any can be removed.
 pub(super) struct Rotation {
-    /// One for each frame, and a last one that closes the circle.
+    /// By place.
     links: Vec<Neighbours>,
-    end: u32,
     len: usize,
 }
 
 impl Rotation {
-    /// An empty queue for indexes below `frames`.
+    /// An empty queue, with memory for the indexes below `frames`.
     pub fn new(frames: u32) -> Self {
-        let links = vec![Neighbours { older: frames, newer: frames }; frames as usize + 1];
-        Self { links, end: frames, len: 0 }
+        let mut links = Vec::with_capacity(frames as usize + 1);
+        links.push(Neighbours::default());
+        Self { links, len: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -30,20 +33,23 @@ impl Rotation {
 
     /// The head of the queue, which must not be empty.
     pub fn oldest(&self) -> u32 {
-        self.links[self.end as usize].newer
+        self.links[END as usize].newer - 1
     }
 
     /// Adds an index that is not in the queue.
     pub fn push_newest(&mut self, frame: u32) {
-        let older = self.links[self.end as usize].older;
-        self.join(older, frame);
-        self.join(frame, self.end);
+        let place = frame + 1;
+        if self.links.len() <= place as usize {
+            self.links.resize(place as usize + 1, Neighbours::default());
+        }
+        self.join(self.links[END as usize].older, place);
+        self.join(place, END);
         self.len += 1;
     }
 
     /// Removes an index that is in the queue.
     pub fn remove(&mut self, frame: u32) {
-        let Neighbours { older, newer } = self.links[frame as usize];
+        let Neighbours { older, newer } = self.links[frame as usize + 1];
         self.join(older, newer);
         self.len -= 1;
     }

@@ -6,11 +6,11 @@
 //! turns every claim on it into a counted pin. One of the two always sees the other.
 
 use std::ptr;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed, SeqCst};
 
 use super::Header;
 use crate::Striped;
+use crate::sync::AtomicUsize;
 
 const FREE: usize = 0;
 /// The claim was turned into a counted pin, which its holder now has.

@@ -1,12 +1,12 @@
 //! The one cache line that a hit reads and writes.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use onecopy_policy::FramePolicy;
 use onecopy_wire::{Block, BlockAddr, Version};
 
 use super::{Arena, Link};
+use crate::sync::{AtomicU32, AtomicU64};
 
 /// What a frame's buffer tells readers. It does not change while any of them has it pinned.
 #[derive(Clone, Copy)]
@@ -53,12 +53,15 @@ pub(crate) struct Header {
     shard: AtomicU32,
     epoch: AtomicU32,
     frame: AtomicU32,
+    /// The lane that handed it out, and gets it back.
+    lane: AtomicU32,
     /// The next in its hash bucket or, when free, in its free list.
     pub next: Link,
     pub(super) bytes: *mut Block,
     pub(super) arena: *const Arena,
 }
 
+#[cfg(not(test))]
 const _: () = assert!(size_of::<Header>() == 64);
 
 // SAFETY: the two raw pointers never change, and only a `Page` follows them.
@@ -75,6 +78,7 @@ impl Header {
             shard: 0.into(),
             epoch: 0.into(),
             frame: 0.into(),
+            lane: 0.into(),
             next: Link::default(),
             bytes,
             arena,
@@ -136,8 +140,13 @@ impl Header {
         self.state.fetch_update(SeqCst, SeqCst, pinned).is_ok()
     }
 
-    pub(super) fn pin_first(&self) {
+    pub(super) fn pin_first(&self, lane: usize) {
+        self.lane.store(lane as u32, Relaxed);
         self.state.store(1, Release);
+    }
+
+    pub(super) fn lane(&self) -> usize {
+        self.lane.load(Relaxed) as usize
     }
 
     #[inline]

@@ -1,25 +1,30 @@
 //! Block-sized buffers, the counted references to them, and links that a racing reader may follow.
 //!
 //! An arena unmaps nothing until it is dropped, so a pointer to a header is valid for as long as
-//! the arena, even after its buffer was freed and used again. Every buffer in use holds one count
-//! of its arena. A pin touches only its buffer or its thread's claim, so hits share few writes.
+//! the arena, even after its buffer was freed and used again. Every buffer in use keeps
+//! its arena alive. A pin touches only its buffer or its thread's claim, so hits share few writes.
 
+mod allocator;
 mod claims;
 mod header;
 mod page;
 
-use std::io;
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::{io, iter};
 
+pub(crate) use allocator::Allocator;
+use allocator::Stock;
 use claims::Claims;
 pub(crate) use header::{Header, Label};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use onecopy_os::sync::Mutex;
 use onecopy_wire::{BLOCK_SIZE, Block};
 pub use page::Page;
+
+use crate::striped::Padded;
+use crate::sync::AtomicPtr;
 
 /// A pointer to one of an arena's headers, or to none.
 #[derive(Default)]
@@ -35,106 +40,73 @@ impl Link {
     pub(crate) fn set(&self, header: Option<&Header>) {
         self.0.store(header.map_or(ptr::null_mut(), |h| ptr::from_ref(h).cast_mut()), Release);
     }
+
+    fn take(&self) -> Option<NonNull<Header>> {
+        NonNull::new(self.0.swap(ptr::null_mut(), AcqRel))
+    }
 }
 
 /// One mapping, and a header for each of its buffers.
 struct Chunk {
     _memory: MmapRaw,
-    _headers: Arc<[Header]>,
+    headers: Arc<[Header]>,
 }
 
-/// The memory behind one pool's pages.
 #[derive(Default)]
-pub(crate) struct Arena {
-    chunks: Mutex<Vec<Chunk>>,
-    /// Freed buffers. Any thread pushes, and the allocator takes all at once, which avoids ABA.
-    freed: Link,
-    claims: Claims,
-}
-
-impl Arena {
-    fn push_freed(&self, header: &Header) {
-        let new = ptr::from_ref(header).cast_mut();
-        let link = |head| {
-            header.next.0.store(head, Release);
-            Some(new)
-        };
-        let _ = self.freed.0.fetch_update(Release, Acquire, link);
-    }
-}
-
-/// Hands out an arena's buffers, the most recently freed first, since those are in the CPU's cache.
-pub(crate) struct Allocator {
-    arena: Arc<Arena>,
-    /// Freed buffers that were taken from the arena.
-    ready: Link,
-    /// The newest chunk. Buffers from `touched` on were never used, and take up no memory yet.
-    newest: Arc<[Header]>,
+struct Chunks {
+    all: Vec<Chunk>,
+    /// The newest one's buffers from here on were never used, and take up no memory yet.
     touched: usize,
     buffers: usize,
     growth: usize,
 }
 
-impl Allocator {
-    /// Maps `buffers` now, and `growth` more whenever all are in use.
-    pub(crate) fn new(buffers: usize, growth: usize) -> io::Result<Self> {
-        let arena = Arc::default();
-        let newest = map_chunk(&arena, buffers)?;
-        Ok(Self { arena, ready: Link::default(), newest, touched: 0, buffers, growth })
-    }
-
-    pub(crate) fn arena(&self) -> Arc<Arena> {
-        Arc::clone(&self.arena)
-    }
-
-    /// How many buffers are mapped.
-    pub(crate) fn buffers(&self) -> usize {
-        self.buffers
-    }
-
-    pub(crate) fn owns(&self, page: &Page) -> bool {
-        ptr::eq(page.header().arena, &*self.arena)
-    }
-
-    /// Copies `bytes` into a free buffer.
-    pub(crate) fn page(&mut self, bytes: &Block) -> Page {
-        let header = self.take_freed().unwrap_or_else(|| self.take_untouched());
-        // The page gives this count back when its buffer is freed.
-        let _ = Arc::into_raw(self.arena());
-        // SAFETY: the buffer is free and on no list, and now holds a count of its arena.
-        unsafe { Page::fill(header, bytes) }
-    }
-
-    fn take_freed(&mut self) -> Option<NonNull<Header>> {
-        if self.ready.get().is_none() {
-            self.ready.0.store(self.arena.freed.0.swap(ptr::null_mut(), Acquire), Relaxed);
-        }
-        let header = self.ready.get()?;
-        self.ready.set(header.next.get());
+impl Chunks {
+    fn take_untouched(&mut self) -> Option<NonNull<Header>> {
+        let header = self.all.last()?.headers.get(self.touched)?;
+        self.touched += 1;
         Some(header.into())
     }
 
-    fn take_untouched(&mut self) -> NonNull<Header> {
-        if self.touched == self.newest.len() {
+    fn take_or_grow(&mut self, arena: &Arc<Arena>) -> NonNull<Header> {
+        self.take_untouched().unwrap_or_else(|| {
             // As with any allocation, nothing can go on if the system has no memory left.
-            self.newest = map_chunk(&self.arena, self.growth).expect("out of memory for pages");
-            self.touched = 0;
-            self.buffers += self.growth;
-        }
-        self.touched += 1;
-        NonNull::from(&self.newest[self.touched - 1])
+            self.map(arena, self.growth).expect("out of memory for pages");
+            self.take_untouched().expect("a chunk has buffers")
+        })
+    }
+
+    fn map(&mut self, arena: &Arc<Arena>, buffers: usize) -> io::Result<()> {
+        let length = buffers.checked_mul(BLOCK_SIZE).ok_or(io::ErrorKind::OutOfMemory)?;
+        let memory = MmapRaw::from(MmapOptions::new().len(length).map_anon()?);
+        memory.advise(Advice::DontDump)?;
+        // A kernel without huge pages refuses, and is only slower for it.
+        let _ = memory.advise(Advice::HugePage);
+        let first = memory.as_mut_ptr().cast::<Block>();
+        let headers =
+            (0..buffers).map(|i| Header::new(Arc::as_ptr(arena), first.wrapping_add(i))).collect();
+        self.all.push(Chunk { _memory: memory, headers });
+        (self.touched, self.buffers) = (0, self.buffers + buffers);
+        Ok(())
     }
 }
 
-fn map_chunk(arena: &Arc<Arena>, buffers: usize) -> io::Result<Arc<[Header]>> {
-    let length = buffers.checked_mul(BLOCK_SIZE).ok_or(io::ErrorKind::OutOfMemory)?;
-    let memory = MmapRaw::from(MmapOptions::new().len(length).map_anon()?);
-    memory.advise(Advice::DontDump)?;
-    // A kernel without huge pages refuses, and is only slower for it.
-    let _ = memory.advise(Advice::HugePage);
-    let first = memory.as_mut_ptr().cast::<Block>();
-    let headers: Arc<[Header]> =
-        (0..buffers).map(|i| Header::new(Arc::as_ptr(arena), first.wrapping_add(i))).collect();
-    arena.chunks.lock().push(Chunk { _memory: memory, _headers: Arc::clone(&headers) });
-    Ok(headers)
+/// The memory behind one node's pages.
+pub(crate) struct Arena {
+    chunks: Mutex<Chunks>,
+    /// By lane.
+    stocks: Box<[Padded<Stock>]>,
+    claims: Claims,
+}
+
+impl Arena {
+    fn new(lanes: usize, buffers: usize, growth: usize) -> io::Result<Arc<Self>> {
+        let arena = Arc::new(Self {
+            chunks: Mutex::new(Chunks { growth, ..Chunks::default() }),
+            stocks: iter::repeat_with(Padded::default).take(lanes).collect(),
+            claims: Claims::default(),
+        });
+        arena.chunks.lock().map(&arena, buffers)?;
+        Ok(arena)
+    }
 }

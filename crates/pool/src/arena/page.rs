@@ -3,12 +3,11 @@
 use std::fmt;
 use std::ops::Deref;
 use std::ptr::NonNull;
-use std::sync::Arc;
 
 use onecopy_wire::Block;
 
 use super::claims::Claim;
-use super::{Arena, Header};
+use super::{Arena, Header, allocator};
 
 /// A pin on one block's immutable bytes. Cloning it copies nothing, and it may outlive its pool.
 pub struct Page {
@@ -24,12 +23,12 @@ unsafe impl Sync for Page {}
 
 impl Page {
     /// # Safety
-    /// The buffer must be free and on no list, and hold one count of its arena.
-    pub(super) unsafe fn fill(header: NonNull<Header>, bytes: &Block) -> Self {
+    /// The buffer must be free and on no list, and have a hold on the stock of `lane`.
+    pub(super) unsafe fn fill(header: NonNull<Header>, lane: usize, bytes: &Block) -> Self {
         let page = Self { header, claim: None };
         // SAFETY: the buffer is mapped, and nobody can pin it until it is opened.
         unsafe { page.header().bytes.copy_from_nonoverlapping(bytes, 1) };
-        page.header().pin_first();
+        page.header().pin_first(lane);
         page
     }
 
@@ -70,9 +69,10 @@ impl Page {
 
     #[cold]
     fn free(&mut self) {
-        // SAFETY: this takes over the count that the buffer has held since it was filled.
-        let arena = unsafe { Arc::from_raw(self.header().arena) };
-        arena.push_freed(self.header());
+        let (arena, lane) = (self.header().arena, self.header().lane());
+        Self::arena_of(self.header()).stocks[lane].0.push_freed(self.header());
+        // SAFETY: the buffer has had this hold since it was filled.
+        unsafe { allocator::release(arena, lane) }
     }
 }
 

@@ -41,11 +41,20 @@ pub trait Frames {
     /// Copies bytes into a page that belongs to no frame yet.
     fn page(&mut self, bytes: &Block) -> Self::Page;
 
-    /// The most frames that it holds. May be zero.
+    /// The most frames that all the node's lanes hold together. May be zero.
     fn capacity(&self) -> usize;
 
     /// How many it holds, readable or hidden.
     fn occupied(&self) -> usize;
+
+    /// Its frames' indexes are below this, which never falls.
+    fn slots(&self) -> usize;
+
+    /// Call it just before an install, and remove the block that it names.
+    fn make_room(&mut self) -> Option<BlockAddr>;
+
+    /// A block to remove because another lane has taken its room.
+    fn surplus(&mut self) -> Option<BlockAddr>;
 
     /// Adds a frame. There is room, and the block has none.
     fn install(&mut self, frame: Frame, page: Self::Page);
@@ -87,7 +96,7 @@ pub trait Frames {
     /// The block to evict next. There is at least one frame.
     fn victim(&mut self) -> BlockAddr;
 
-    /// The frame at `index`, which is below the capacity. A frame keeps its index while it lives.
+    /// The frame at `index`. A frame keeps its index while it lives.
     fn frame_at(&self, index: usize) -> Option<Frame>;
 
     /// Makes `lease` its shard's lease, live before `until`. Frames of other epochs are hidden.
