@@ -41,8 +41,13 @@ pub(super) struct Duel {
 
 impl Duel {
     pub fn new(slots: usize) -> Self {
-        let one_hit = (slots as f32 * FULL_LEAD).max(MIN_FULL_LEAD).recip();
-        Self { lead: 0.0, one_hit, net_hits: 0, weights: Box::new([1.0; _]) }
+        let mut duel = Self { lead: 0.0, one_hit: 0.0, net_hits: 0, weights: Box::new([1.0; _]) };
+        duel.resize(slots);
+        duel
+    }
+
+    pub fn resize(&mut self, slots: usize) {
+        self.one_hit = (slots as f32 * FULL_LEAD).max(MIN_FULL_LEAD).recip();
     }
 
     /// Scores the return of a block.

@@ -73,6 +73,23 @@ impl RamPolicy {
         }
     }
 
+    /// From now on slots are numbered below `slots`. The history keeps its size.
+    pub fn resize(&mut self, slots: usize) {
+        // Samples may be up to a quarter short, so that small steps seldom lay them out anew.
+        let room = self.samples.len() * SAMPLE;
+        if slots > room || 4 * slots < 3 * room {
+            let samples = (slots + slots / 8).div_ceil(SAMPLE).max(1);
+            let ranks =
+                Vec::from_iter((0..self.slots.min(slots) as u32).map(|it| self.rank_of(it)));
+            (self.samples, self.hand) = (vec![[Rank::default(); SAMPLE]; samples], 0);
+            (0..).zip(ranks).for_each(|(slot, rank)| self.place(slot, rank));
+        }
+        self.slots = slots;
+        self.evictions_per_step = slots.div_ceil(STEPS_PER_TURNOVER).max(1);
+        self.shadow.resize(slots);
+        self.duel.resize(slots);
+    }
+
     /// Starts to bring a block's history into the processor's cache.
     pub fn prefetch(&self, addr: BlockAddr) {
         self.history.prefetch(addr);
@@ -139,6 +156,12 @@ impl RamPolicy {
     pub fn place(&mut self, slot: u32, rank: Rank) {
         let stride = self.samples.len() as u32;
         self.samples[(slot % stride) as usize][(slot / stride) as usize] = rank;
+    }
+
+    /// What [`Self::place`] recorded.
+    pub fn rank_of(&self, slot: u32) -> Rank {
+        let stride = self.samples.len() as u32;
+        self.samples[(slot % stride) as usize][(slot / stride) as usize]
     }
 
     /// How often a block was read, for a server that takes it over with [`Self::inherit`].

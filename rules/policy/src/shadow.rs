@@ -22,6 +22,11 @@ impl Shadow {
         Self { away: Box::new([0; STEPS]), now: 0, kept: 0, slots, reach: 0 }
     }
 
+    pub fn resize(&mut self, slots: usize) {
+        self.slots = slots;
+        self.trim();
+    }
+
     /// LRU would have all younger blocks, some of this age, and none that is older.
     pub fn reach(&self) -> u32 {
         self.reach

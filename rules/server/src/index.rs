@@ -19,6 +19,11 @@ impl Index {
         Self { heads: vec![END; slots.max(1)], next: vec![0; slots] }
     }
 
+    /// How many slots it has room for.
+    pub fn slots(&self) -> usize {
+        self.next.len()
+    }
+
     /// Makes room for one more slot. `addr_of` tells what the listed slots hold.
     pub fn grow(&mut self, addr_of: impl Fn(u32) -> BlockAddr) {
         let split = self.heads.len() - (1 << self.heads.len().ilog2());

@@ -32,6 +32,18 @@ impl<Owner: Eq + Hash> Sweep<Owner> {
         self.stops_at = self.visits + self.places;
     }
 
+    /// The table has grown to at least `places`.
+    pub fn cover(&mut self, places: usize) {
+        if places > self.places {
+            // The same visit now falls on another place, so a lap that is under way starts over.
+            self.places = places;
+            if self.visits < self.stops_at {
+                self.add_lap();
+                self.cutoffs.values_mut().for_each(|cutoff| cutoff.swept_at = self.stops_at);
+            }
+        }
+    }
+
     /// Voids the owner's copies whose tokens are older than `token`.
     pub fn void(&mut self, owner: Owner, token: Token) {
         self.add_lap();

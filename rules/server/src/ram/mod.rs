@@ -1,7 +1,11 @@
-//! Storage RAM: one preallocated arena of block-sized slots, shared by the shards that a server
+//! Storage RAM: preallocated block-sized slots, shared by the shards that a lane
 //! leads. Its index is the part of the directory that says "in RAM".
 
+mod memory;
+mod pool;
 mod quotas;
+mod resize;
+mod shares;
 
 use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{Lookup, RamPolicy, Rank};
@@ -9,6 +13,7 @@ use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version};
 
+use self::memory::Memory;
 use self::quotas::Quotas;
 use super::index::Index;
 use super::primary::Readership;
@@ -38,7 +43,10 @@ enum Room {
 }
 
 pub(super) struct Ram {
-    arena: Arena,
+    memory: Memory,
+    /// The slots that may be used, and how many that should become.
+    capacity: usize,
+    target: usize,
     /// The slots that were ever used.
     slots: Vec<Option<Resident>>,
     vacant: Vec<u32>,
@@ -54,11 +62,13 @@ impl Ram {
         let capacity = arena.len() / size_of::<Block>();
         assert!(u32::try_from(capacity).is_ok(), "RAM is under 32 TiB");
         let mut ram = Self {
-            arena,
+            memory: Memory::new(arena),
+            capacity,
+            target: capacity,
             slots: Vec::with_capacity(capacity),
             vacant: Vec::with_capacity(capacity),
             index: Index::new(capacity),
-            quotas: Quotas::default(),
+            quotas: Quotas::new(capacity),
             sweep: Sweep::new(capacity),
             shard_count,
             policy: RamPolicy::new(capacity),
@@ -68,7 +78,7 @@ impl Ram {
     }
 
     pub fn capacity(&self) -> usize {
-        self.arena.len() / size_of::<Block>()
+        self.capacity
     }
 
     pub fn occupied(&self) -> usize {
@@ -115,7 +125,7 @@ impl Ram {
 
     /// A slot's bytes. They outlast the removal of its copy, until the next insert.
     pub fn content(&self, slot: u32, resident: Resident) -> Content<'_> {
-        let bytes = Bytes(&self.arena.as_chunks().0[slot as usize]);
+        let bytes = Bytes(self.memory.block(slot));
         Content { checksum: resident.checksum, bytes }
     }
 
@@ -153,23 +163,10 @@ impl Ram {
         bytes: &Block,
     ) -> bool {
         let rank = self.policy.offer(it.addr);
-        match self.room_for(it.addr, rank) {
-            Some(Room::InPlaceOf(victim)) => self.remove(net, victim),
-            Some(Room::Vacant) => {}
-            None => return false,
-        }
-        let slot = self.vacant.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() as u32 - 1
-        });
+        let Some(slot) = self.make_room(net, it.addr, rank) else { return false };
         let Resident { addr, token, version, .. } = it;
         net.observe(CopyEvent::Installed { addr, token, version, lease });
-        let old = self.slots[slot as usize].replace(it);
-        assert!(old.is_none(), "slot {slot} is in use");
-        self.index.insert(addr, slot);
-        self.quotas.count(addr, 1);
-        self.policy.place(slot, rank);
-        self.arena.as_chunks_mut().0[slot as usize] = *bytes;
+        self.occupy(slot, it, rank, bytes);
         true
     }
 
@@ -188,13 +185,14 @@ impl Ram {
 
     /// Takes in the volumes' limits. What is over them stays valid until it is swept.
     pub fn set_limits(&mut self, volumes: &Volumes) {
-        if self.quotas.adopt(volumes, self.capacity()) {
-            self.sweep.add_lap();
-        }
+        self.quotas.adopt(volumes);
+        self.sweep_excess();
     }
 
     /// Frees, among the next `slots`, those whose copies are void or over their volume's limit.
+    /// Also takes a step towards the lane's share of the server's RAM.
     pub fn sweep(&mut self, net: &mut dyn ServerNet, slots: usize) {
+        self.approach_target(net);
         let mut removals = 0;
         for _ in 0..slots {
             let Some(slot) = self.sweep.next_place() else { return };
@@ -208,6 +206,32 @@ impl Ram {
                 return;
             }
         }
+    }
+
+    fn sweep_excess(&mut self) {
+        if self.quotas.is_any_exceeded() {
+            self.sweep.add_lap();
+        }
+    }
+
+    /// A vacant slot, unless there is no room and the policy prefers what is here.
+    fn make_room(&mut self, net: &mut dyn ServerNet, addr: BlockAddr, rank: Rank) -> Option<u32> {
+        if let Room::InPlaceOf(victim) = self.room_for(addr, rank)? {
+            self.remove(net, victim);
+        }
+        Some(self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        }))
+    }
+
+    fn occupy(&mut self, slot: u32, it: Resident, rank: Rank, bytes: &Block) {
+        let old = self.slots[slot as usize].replace(it);
+        assert!(old.is_none(), "slot {slot} is in use");
+        self.index.insert(it.addr, slot);
+        self.quotas.count(it.addr, 1);
+        self.policy.place(slot, rank);
+        *self.memory.block_mut(slot) = *bytes;
     }
 
     /// A volume at its limit can only replace its own blocks.

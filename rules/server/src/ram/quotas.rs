@@ -1,42 +1,84 @@
-//! How much of RAM each volume has, and may have.
+//! How much of a lane's RAM each volume has, and may have.
 
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{BlockAddr, VolumeId};
 use rustc_hash::FxHashMap;
 
+use super::shares::{Claim, by_weight};
+
 /// In slots.
 #[derive(Default)]
 struct Quota {
+    /// The volume's limit in the whole server, if it has one.
+    whole: Option<usize>,
     limit: usize,
     taken: usize,
 }
 
-#[derive(Default)]
-pub(super) struct Quotas(FxHashMap<VolumeId, Quota>);
+pub(super) struct Quotas {
+    by_volume: FxHashMap<VolumeId, Quota>,
+    server_slots: usize,
+    /// Those of all lanes, by which a new limit is first divided.
+    weights: Vec<usize>,
+    lane: usize,
+}
 
 impl Quotas {
-    /// Takes in the volumes' limits in a RAM of `slots`. Says whether any volume is over its own.
-    /// One that is deleted, or has no victim cache, may have nothing.
-    pub fn adopt(&mut self, volumes: &Volumes, slots: usize) -> bool {
-        self.0.retain(|_, quota| quota.taken > 0);
-        self.0.values_mut().for_each(|quota| quota.limit = 0);
-        for volume in volumes.by_id.values().filter(|it| it.victim_cache) {
-            let limit = volume.ram_limit.map_or(usize::MAX, |limit| limit.of(slots));
-            self.0.entry(volume.id).or_default().limit = limit;
+    /// For the one lane of a server that has `slots`.
+    pub fn new(slots: usize) -> Self {
+        Self { by_volume: FxHashMap::default(), server_slots: slots, weights: vec![1], lane: 0 }
+    }
+
+    pub fn set_share(&mut self, server_slots: usize, weights: Vec<usize>, lane: usize) {
+        (self.server_slots, self.weights, self.lane) = (server_slots, weights, lane);
+    }
+
+    /// Takes in the volumes' limits. One that is deleted, or has no victim cache, may have nothing.
+    pub fn adopt(&mut self, volumes: &Volumes) {
+        let cached = |id: &VolumeId| volumes.by_id.get(id).filter(|it| it.victim_cache);
+        self.by_volume.retain(|id, quota| quota.taken > 0 || cached(id).is_some());
+        for (_, quota) in self.by_volume.iter_mut().filter(|(id, _)| cached(id).is_none()) {
+            (quota.whole, quota.limit) = (None, 0);
         }
-        self.0.values().any(|quota| quota.taken > quota.limit)
+        for volume in volumes.by_id.values().filter(|it| it.victim_cache) {
+            let quota = self.by_volume.entry(volume.id).or_default();
+            let whole = volume.ram_limit.map(|limit| limit.of(self.server_slots));
+            quota.limit = match whole {
+                None => usize::MAX,
+                Some(_) if quota.whole == whole => quota.limit,
+                Some(whole) => by_weight(whole, &self.weights, self.lane),
+            };
+            quota.whole = whole;
+        }
+    }
+
+    /// This lane's part of each limit.
+    pub fn claims(&self) -> impl Iterator<Item = (VolumeId, Claim)> {
+        let limited = self.by_volume.iter().filter(|(_, quota)| quota.whole.is_some());
+        limited.map(|(&id, quota)| (id, Claim { held: quota.limit, used: quota.taken }))
+    }
+
+    /// `part_of` is given a volume and its limit in the whole server.
+    pub fn share_limits(&mut self, part_of: impl Fn(VolumeId, usize) -> usize) {
+        for (&id, quota) in &mut self.by_volume {
+            quota.limit = quota.whole.map_or(quota.limit, |whole| part_of(id, whole));
+        }
+    }
+
+    pub fn is_any_exceeded(&self) -> bool {
+        self.by_volume.values().any(|quota| quota.taken > quota.limit)
     }
 
     pub fn is_spent(&self, addr: BlockAddr) -> bool {
-        self.0.get(&addr.volume()).is_none_or(|quota| quota.taken >= quota.limit)
+        self.by_volume.get(&addr.volume()).is_none_or(|quota| quota.taken >= quota.limit)
     }
 
     pub fn is_exceeded(&self, addr: BlockAddr) -> bool {
-        self.0.get(&addr.volume()).is_some_and(|quota| quota.taken > quota.limit)
+        self.by_volume.get(&addr.volume()).is_some_and(|quota| quota.taken > quota.limit)
     }
 
     pub fn count(&mut self, addr: BlockAddr, change: isize) {
-        let quota = self.0.get_mut(&addr.volume()).expect("a volume in RAM has a quota");
+        let quota = self.by_volume.get_mut(&addr.volume()).expect("a volume in RAM has a quota");
         quota.taken = quota.taken.strict_add_signed(change);
     }
 }

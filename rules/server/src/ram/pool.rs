@@ -1,0 +1,140 @@
+//! Moves a server's RAM between its lanes, and each volume's limit with it.
+//!
+//! Blocks are hashed to shards, so a lane's due is its part of the shards that the server leads. It
+//! lends what it leaves vacant. Each lane calls in at its own tick, and none waits for another.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::{BLOCK_SIZE, VolumeId};
+
+use super::shares::{Claim, by_weight, divide};
+use super::{Ram, ServerNet};
+use crate::{Arena, Server, ServerIo};
+
+/// Each lane's even share comes to between this many pieces and twice as many.
+const PIECES_PER_LANE: usize = 32;
+/// A lane keeps so small a part of its share of a volume's limit free, for the blocks to come.
+const QUOTA_SLACK: usize = 64;
+
+/// What a lane last said.
+#[derive(Clone, Default)]
+struct Account {
+    /// How many shards it leads.
+    leads: usize,
+    /// In pieces.
+    want: usize,
+    /// For each volume that has a limit, in slots.
+    quotas: BTreeMap<VolumeId, Claim>,
+}
+
+/// The pieces of a server's RAM that no lane has just now, and what each lane wants.
+pub struct RamPool {
+    spare: Vec<Arena>,
+    slots: usize,
+    pieces: usize,
+    piece_slots: usize,
+    accounts: Vec<Account>,
+}
+
+impl RamPool {
+    /// Divides `slots` into pieces, and gives the arena that each of the `lanes` starts with and
+    /// keeps. `allocate` is given a number of bytes. One lane gets all as one arena.
+    pub fn new<E>(
+        slots: usize,
+        lanes: usize,
+        mut allocate: impl FnMut(usize) -> Result<Arena, E>,
+    ) -> Result<(Self, Vec<Arena>), E> {
+        let piece_slots = 1 << (slots / lanes / PIECES_PER_LANE).max(1).ilog2();
+        let pieces = if lanes == 1 { 0 } else { (slots / piece_slots).saturating_sub(lanes) };
+        let base = |lane| by_weight(slots - pieces * piece_slots, &vec![1; lanes], lane);
+        let mut allocate = |slots: usize| allocate(slots * BLOCK_SIZE);
+        let bases = (0..lanes).map(|lane| allocate(base(lane))).collect::<Result<_, E>>()?;
+        let spare = (0..pieces).map(|_| allocate(piece_slots)).collect::<Result<_, E>>()?;
+        let accounts = vec![Account::default(); lanes];
+        Ok((Self { spare, slots, pieces, piece_slots, accounts }, bases))
+    }
+
+    /// The slots of the whole server.
+    pub fn slots(&self) -> usize {
+        self.slots
+    }
+
+    fn weights(&self) -> Vec<usize> {
+        let leads_none = self.accounts.iter().all(|it| it.leads == 0);
+        self.accounts.iter().map(|it| it.leads + usize::from(leads_none)).collect()
+    }
+
+    /// A lane's new part of a volume's `limit`. It gets only what the others have given up.
+    fn quota(&self, lane: usize, volume: VolumeId, limit: usize) -> usize {
+        let weights = self.weights();
+        let claim = |lane: usize| {
+            let unheard = Claim { held: by_weight(limit, &weights, lane), used: 0 };
+            self.accounts[lane].quotas.get(&volume).copied().unwrap_or(unheard)
+        };
+        let slack = (limit / weights.len()).div_ceil(QUOTA_SLACK);
+        let wants = Vec::from_iter((0..weights.len()).map(|lane| claim(lane).want(slack)));
+        let others = (0..weights.len()).filter(|&other| other != lane).map(claim);
+        let free = limit.saturating_sub(others.map(|it| it.held.max(it.used)).sum());
+        divide(limit, &weights, &wants)[lane].min(free.max(claim(lane).held))
+    }
+}
+
+impl Server {
+    /// Says how much RAM this lane is due. At a start, every lane does so before any takes its share.
+    pub fn claim_ram(&self, pool: &mut RamPool, lane: usize) {
+        // A shard that is about to be handed back brings its blocks along.
+        let me = self.host.me;
+        let entries = self.shards.by_id.values().map(|shard| &shard.entry);
+        let led = entries.filter(|it| it.primary == Some(me) || it.home[0] == me.server);
+        pool.accounts[lane].leads = led.count();
+    }
+
+    /// Takes pieces from the pool and gives some back. Call it at the start and after each tick.
+    /// It only keeps accounts, so the pool is soon free again, and the blocks move at later ticks.
+    pub fn share_ram(&mut self, pool: &mut RamPool, lane: usize) {
+        if pool.accounts.len() > 1 {
+            self.claim_ram(pool, lane);
+            self.host.ram.share(pool, lane);
+        }
+    }
+
+    /// Has a lane that has yet to serve use all of its first share.
+    pub fn settle_ram(&mut self, io: &mut ServerIo<'_>, pool: &RamPool) {
+        self.host.ram.settle(io.net, pool.slots / pool.accounts.len());
+        self.host.ram.set_limits(&self.host.volumes);
+    }
+}
+
+impl Ram {
+    fn share(&mut self, pool: &mut RamPool, lane: usize) {
+        let claim = Claim { held: self.memory.slots(), used: self.occupied() };
+        let beyond_base = claim.want(pool.piece_slots).saturating_sub(self.memory.slots_with(0));
+        pool.accounts[lane].want = beyond_base.div_ceil(pool.piece_slots);
+        let wants = Vec::from_iter(pool.accounts.iter().map(|it| it.want));
+        let due = divide(pool.pieces, &pool.weights(), &wants)[lane];
+        while self.memory.pieces() < due
+            && let Some(piece) = pool.spare.pop()
+        {
+            self.memory.push(piece);
+        }
+        self.target = self.memory.slots_with(due.min(self.memory.pieces()));
+        let needed = self.target.max(self.capacity);
+        pool.spare.extend(std::iter::from_fn(|| self.memory.pop_beyond(needed)));
+
+        self.quotas.set_share(pool.slots, pool.weights(), lane);
+        pool.accounts[lane].quotas = self.quotas.claims().collect();
+        self.quotas.share_limits(|volume, limit| pool.quota(lane, volume, limit));
+        pool.accounts[lane].quotas = self.quotas.claims().collect();
+        self.sweep_excess();
+    }
+
+    fn settle(&mut self, net: &mut dyn ServerNet, even_share: usize) {
+        assert_eq!(self.high_water(), 0, "it has yet to serve");
+        // The history keeps its size, so it gets at least that of an even share.
+        self.policy = onecopy_policy::RamPolicy::new(self.target.max(even_share));
+        self.policy.resize(self.capacity);
+        while self.capacity != self.target {
+            self.approach_target(net);
+        }
+    }
+}
