@@ -79,7 +79,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
         domain.is_some() || first.domain.is_none(),
         "the other servers have failure domains; say which this one is in with --domain"
     );
-    let entry = ServerEntry { id, address, domain, metrics };
+    let entry = ServerEntry { domain, metrics, ..ServerEntry::new(id, address) };
     if known.is_none() {
         file.servers.push(entry.clone());
         file.validate()?;

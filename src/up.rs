@@ -5,9 +5,9 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use onecopy_cluster::{parse_size, parse_time};
+use onecopy_cluster::{MAX_THREADS, parse_size, parse_time};
 use onecopy_inspect::Status;
-use onecopy_launch::{LaunchError, LocalCluster, Spec, Stop, cores};
+use onecopy_launch::{LaunchError, LocalCluster, Spec, Stop, Threads, cores};
 
 use crate::output::{remark, write_out};
 
@@ -33,6 +33,9 @@ pub struct Settings {
     /// Each server's cache RAM [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     ram: Option<u64>,
+    /// Each server's lanes [default: its share of the machine's cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=MAX_THREADS.into()))]
+    threads: Option<u32>,
     /// The least time that a read from flash takes, to imitate a slower device [default: 0]
     #[arg(long, value_name = "T", value_parser = parse_time)]
     flash_latency: Option<Duration>,
@@ -46,8 +49,9 @@ pub struct Settings {
 
 impl Settings {
     pub fn spec(&self) -> Spec {
-        let Self { ram, flash_latency, flash_cache, disk_latency } = *self;
-        Spec { servers: None, ram, flash_latency, flash_cache, disk_latency }
+        let Self { ram, threads, flash_latency, flash_cache, disk_latency } = *self;
+        let threads = threads.map(Threads::Each);
+        Spec { servers: None, ram, threads, flash_latency, flash_cache, disk_latency }
     }
 }
 

@@ -43,7 +43,7 @@ fn every_block_of_every_archive_reads_back_from_either_server() {
         let dir = scratch();
         tar(dir.path(), &["--extract", "--no-same-owner", "--file", archive.to_str().unwrap()]);
         let mut cluster =
-            LocalCluster::start(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
+            LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
         for id in [0, 1] {
             cluster.kill(server(id));
             assert_whole(&cluster);

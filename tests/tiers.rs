@@ -24,6 +24,7 @@ fn tiered_pair() -> (TestCluster, Volume) {
         flash_latency: Some(Duration::from_micros(250)),
         flash_cache: Some(4 << 20),
         disk_latency: Some(Duration::from_millis(5)),
+        ..Spec::default()
     });
     cluster.onecopy("volume create db --size 16MiB").ok();
     let volume = cluster.client(0).volume("db").unwrap();

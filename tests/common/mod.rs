@@ -14,7 +14,7 @@ use std::{fs, thread};
 use onecopy_client::{Client, Options, Placement, Volume};
 use onecopy_cluster::{ClusterFile, HostNotes};
 use onecopy_inspect::{Tier, audit, locate};
-use onecopy_launch::{LocalCluster, Process, Role, Spec};
+use onecopy_launch::{LocalCluster, Process, Role, Spec, Threads};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use tempfile::TempDir;
 
@@ -36,9 +36,11 @@ impl TestCluster {
         Self::with(&Spec { servers: Some(servers), ram: Some(16 << 20), ..Spec::default() })
     }
 
+    /// Unless `spec` says otherwise, the servers have several lanes, and unequal numbers of them.
     pub fn with(spec: &Spec) -> Self {
         let dir = scratch();
-        let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), spec);
+        let spec = Spec { threads: spec.threads.or(Some(Threads::Unequal)), ..*spec };
+        let cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &spec);
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}\n{}", logs(dir.path())));
         await_host_notes(cluster.file());
         Self { cluster, allowed_errors: Vec::new(), dir }
@@ -145,6 +147,11 @@ impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::SeqCst);
     }
+}
+
+/// The defaults, with several lanes on any machine.
+pub fn in_lanes() -> Spec {
+    Spec { threads: Some(Threads::Unequal), ..Spec::default() }
 }
 
 /// A temporary directory on the build's disk, which unlike /tmp is seldom in RAM.

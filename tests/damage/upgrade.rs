@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use onecopy_client::{Client, Options};
-use onecopy_launch::{LocalCluster, Spec};
+use onecopy_launch::LocalCluster;
 use onecopy_wire::{BLOCK_SIZE, crc32c};
 use tempfile::TempDir;
 
@@ -45,7 +45,7 @@ fn a_wrong_page_that_passes_its_crc_is_never_read_and_the_rest_are_confirmed() {
     forge(&dir.path().join("server-0"), 100);
     forge(&dir.path().join("server-1"), 101);
     let mut cluster =
-        LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default()).unwrap();
+        LocalCluster::prepare(Path::new(BINARY), dir.path(), &crate::common::in_lanes()).unwrap();
     cluster.start_all().unwrap();
 
     let volume = Client::connect(cluster.file(), Options::default()).unwrap().volume("db").unwrap();

@@ -192,7 +192,7 @@ fn a_backup_is_restored_after_shards_have_moved_to_a_server_that_it_lacks() {
     let mut cluster = filled(TestCluster::start(2));
     back_up(&cluster);
     let (address, mut file) = (cluster.provide(server(2)).unwrap(), cluster.file().clone());
-    file.servers.push(ServerEntry { id: ServerId(2), address, domain: None, metrics: None });
+    file.servers.push(ServerEntry::new(ServerId(2), address));
     Control::new(&file).change_servers(file.servers.last(), &[]).unwrap();
     cluster.set_file(file).unwrap();
     cluster.restart(server(2)).unwrap();

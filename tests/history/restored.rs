@@ -195,7 +195,7 @@ fn a_server_that_cannot_write_its_record_stops() {
     // The limit would fail the store's writes too, but a server without shards makes none.
     let (spare, mut file) = (server(2), cluster.file().clone());
     let address = cluster.provide(spare).unwrap();
-    file.servers.push(ServerEntry { id: ServerId(2), address, domain: None, metrics: None });
+    file.servers.push(ServerEntry::new(ServerId(2), address));
     cluster.set_file(file).unwrap();
     cluster.restart(spare).unwrap();
     let log = cluster.log_path(spare).to_owned();

@@ -20,6 +20,7 @@ const SMALL: Spec = Spec {
     flash_latency: None,
     flash_cache: None,
     disk_latency: None,
+    threads: Some(onecopy_launch::Threads::Unequal),
 };
 
 #[test]

@@ -13,12 +13,7 @@ use crate::common::{TestCluster, eventually};
 fn an_add_server_that_was_killed_after_its_order_is_finished_by_the_next() {
     let mut cluster = TestCluster::start(2);
     let port = Port::claim_any(1).unwrap().remove(0);
-    let entry = ServerEntry {
-        id: ServerId(2),
-        address: port.address().into(),
-        domain: None,
-        metrics: None,
-    };
+    let entry = ServerEntry::new(ServerId(2), port.address().into());
     Control::new(cluster.file()).change_servers(Some(&entry), &[]).unwrap();
 
     let line = format!("add-server {}", port.address());

@@ -41,6 +41,17 @@ impl Address {
         }
     }
 
+    /// Whether only its own machine can dial it.
+    pub fn is_loopback(&self) -> bool {
+        self.listen_on().ip().is_loopback()
+    }
+
+    /// Whether both name one machine, as far as can be told without a look-up.
+    pub fn shares_host(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| split(&it.0).map(|(host, _)| host));
+        own == others || self.is_loopback() && other.is_loopback()
+    }
+
     /// The usual address for its owner's metrics: 2,000 ports up, on its host or on loopback.
     pub fn for_metrics(&self, is_exposed: bool) -> Option<Self> {
         let (host, port) = split(&self.0)?;

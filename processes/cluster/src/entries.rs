@@ -29,9 +29,16 @@ pub struct ServerEntry {
     pub domain: Option<String>,
     /// Where it serves `/metrics`, `/livez` and `/readyz`, if it does.
     pub metrics: Option<Address>,
+    /// Its lanes, in place of the file's setting.
+    pub threads: Option<u32>,
 }
 
 impl ServerEntry {
+    /// One with nothing optional.
+    pub fn new(id: ServerId, address: Address) -> Self {
+        Self { id, address, domain: None, metrics: None, threads: None }
+    }
+
     /// Its section of a cluster file.
     pub fn to_toml(&self) -> String {
         format!("[[server]]\n{}", toml::to_string(self).expect("every field has a TOML form"))

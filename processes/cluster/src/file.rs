@@ -42,6 +42,8 @@ pub struct ClusterFile {
     /// Each server's cache RAM, in bytes.
     #[serde(default = "default_ram", with = "size_text")]
     pub ram: u64,
+    /// Each server's lanes. Without it, a server uses its share of its machine's cores.
+    pub threads: Option<u32>,
     /// The least time that a read from flash takes. Zero leaves the device as it is.
     #[serde(default, with = "time_text")]
     pub flash_latency: Duration,
@@ -111,8 +113,7 @@ impl ClusterFile {
         servers: impl IntoIterator<Item = Address>,
     ) -> Self {
         let coordinator = |(id, address)| CoordinatorEntry { id, address, metrics: None };
-        let server =
-            |(id, address)| ServerEntry { id: ServerId(id), address, domain: None, metrics: None };
+        let server = |(id, address)| ServerEntry::new(ServerId(id), address);
         Self {
             id: ClusterId(random::number()),
             credentials: default_credentials(),
@@ -121,6 +122,7 @@ impl ClusterFile {
             metrics_tokens: Vec::new(),
             open_metrics: false,
             ram: default_ram(),
+            threads: None,
             flash_latency: Duration::ZERO,
             flash_cache: 0,
             disk_latency: Duration::ZERO,
@@ -192,7 +194,7 @@ impl ClusterFile {
         for (&id, info) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
             if let Ok(address) = info.address.parse() {
                 let domain = info.domain.clone();
-                self.servers.push(ServerEntry { id, address, domain, metrics: None });
+                self.servers.push(ServerEntry { domain, ..ServerEntry::new(id, address) });
             }
         }
     }

@@ -20,6 +20,7 @@ mod race;
 mod relocation;
 mod roll_call;
 mod roster;
+mod threads;
 pub mod units;
 mod validation;
 
@@ -37,5 +38,6 @@ pub use self::identity::Identity;
 pub use self::link::{Interest, MapLink, OwnRun};
 pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::VoterSet;
+pub use self::threads::MAX_THREADS;
 pub use self::units::{format_size, parse_size, parse_time};
 pub use self::validation::FileError;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_protocol::map_rules::{self, PlacementError};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
-use crate::{Address, ClusterFile};
+use crate::{Address, ClusterFile, MAX_THREADS};
 
 /// Any less, and a takeover's fence would pass for an absence.
 const LEAST_REMIRROR_AFTER: Duration = Duration::from_secs(2);
@@ -39,6 +39,11 @@ pub enum FileError {
     MissingDomain(ServerId),
     #[error("`{key}` is {bytes} bytes, less than one block; write it with a unit, like \"64MiB\"")]
     UnderOneBlock { key: &'static str, bytes: u64 },
+    #[error(
+        "`threads` is {0}, and must be from 1 to {MAX_THREADS}; leave it out for a number that \
+         suits the machine"
+    )]
+    Threads(u32),
     #[error("`remirror_after` must be 2s or more, and should outlast a reboot, like \"10m\"")]
     HastyRemirror,
     #[error("{0:?} is not UTF-8, so a cluster file cannot name it; choose another directory")]
@@ -72,6 +77,10 @@ impl ClusterFile {
             if bytes < BLOCK_SIZE as u64 {
                 return Err(FileError::UnderOneBlock { key, bytes });
             }
+        }
+        let mut threads = self.servers.iter().filter_map(|it| it.threads).chain(self.threads);
+        if let Some(threads) = threads.find(|it| !(1..=MAX_THREADS).contains(it)) {
+            return Err(FileError::Threads(threads));
         }
         if self.remirror_after < LEAST_REMIRROR_AFTER {
             return Err(FileError::HastyRemirror);

@@ -59,7 +59,7 @@ fn sizes_and_times_take_any_usual_spelling() {
 
 #[test]
 fn a_mistake_is_named_with_its_place_or_its_remedy() {
-    let cases: [(_, _, &[&str]); 14] = [
+    let cases: [(_, _, &[&str]); 18] = [
         ("ram", "rma", &["line 2", "`rma`", "`ram`"]),
         ("domain = \"rack2\"", "domian = \"rack2\"", &["line 16", "`domian`"]),
         ("64GiB", "64 gigs", &["line 2", "64MiB"]),
@@ -68,6 +68,10 @@ fn a_mistake_is_named_with_its_place_or_its_remedy() {
         ("\"64GiB\"", "64", &["`ram` is 64 bytes", "unit"]),
         ("\"64GiB\"", "64GiB", &["line 2"]),
         ("ram", "poll = 50\nram", &["line 2", "250us"]),
+        ("ram", "threads = 0\nram", &["`threads` is 0", "from 1 to 64"]),
+        ("ram", "threads = -2\nram", &["line 2", "threads"]),
+        ("ram", "threads = 'many'\nram", &["line 2", "threads"]),
+        ("id = 1", "id = 1\nthreads = 65", &["`threads` is 65", "leave it out"]),
         ("db1:7400", "db1", &["line 6", "HOST:PORT"]),
         ("db1:7400", "DB1:7401", &["two processes have the address db1:7401"]),
         ("id = 1", "id = 0", &["two servers have id 0"]),

@@ -56,7 +56,7 @@ impl Stage {
     pub fn add_server(&mut self, replaced: &[ServerId]) -> Result<()> {
         let (id, mut file) = (ServerId(self.new_id()), self.cluster.file().clone());
         let address = self.cluster.provide(Role::Server(id))?;
-        file.servers.push(ServerEntry { id, address, domain: None, metrics: None });
+        file.servers.push(ServerEntry::new(id, address));
         Control::new(&file).change_servers(file.servers.last(), replaced)?;
         self.start_with(&file, Role::Server(id))?;
         self.adopt(file)?;

@@ -81,9 +81,16 @@ impl LocalOptions {
         let mut table = toml::Table::try_from(file)?;
         for setting in &self.set {
             let (key, value) = setting.split_once('=').context("write --set like sharing=move")?;
-            table.insert(key.trim().into(), value.trim().into());
+            let (key, value) = (key.trim(), value.trim());
+            let count = value.parse::<u32>().ok().filter(|_| key == "threads");
+            table.insert(key.into(), count.map_or(value.into(), Into::into));
         }
-        table.try_into().context("a --set is no setting of the cluster file")
+        let mut file: ClusterFile =
+            table.try_into().context("a --set is no setting of the cluster file")?;
+        if file.threads.is_some() {
+            file.servers.iter_mut().for_each(|server| server.threads = None);
+        }
+        Ok(file)
     }
 }
 

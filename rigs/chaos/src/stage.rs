@@ -51,6 +51,7 @@ impl Stage {
         let spec = Spec {
             servers: Some(options.servers),
             ram,
+            threads: Some(onecopy_launch::Threads::Unequal),
             flash_latency: Some(FLASH_LATENCY),
             ..Spec::default()
         };

@@ -24,12 +24,23 @@ pub struct Spec {
     pub servers: Option<u32>,
     /// Each server's cache RAM, in bytes.
     pub ram: Option<u64>,
+    /// Each server's lanes.
+    pub threads: Option<Threads>,
     /// The least time that a read from flash takes.
     pub flash_latency: Option<Duration>,
     /// How many bytes each server keeps on flash, with the rest on disk.
     pub flash_cache: Option<u64>,
     /// The least time that a read from that disk takes.
     pub disk_latency: Option<Duration>,
+}
+
+/// How many lanes the servers run.
+#[derive(Clone, Copy, Debug)]
+pub enum Threads {
+    /// So many each.
+    Each(u32),
+    /// From 1 to 4 whatever the machine, and never as many as the next server, to test lanes.
+    Unequal,
 }
 
 impl Spec {
@@ -39,6 +50,20 @@ impl Spec {
         file.flash_latency = self.flash_latency.unwrap_or(file.flash_latency);
         file.flash_cache = self.flash_cache.unwrap_or(file.flash_cache);
         file.disk_latency = self.disk_latency.unwrap_or(file.disk_latency);
+        match self.threads {
+            Some(Threads::Each(threads)) => {
+                file.threads = Some(threads);
+                file.servers.iter_mut().for_each(|server| server.threads = None);
+            }
+            Some(Threads::Unequal) => {
+                let counts = [3, 2, 1, 4].into_iter().cycle();
+                file.servers
+                    .iter_mut()
+                    .zip(counts)
+                    .for_each(|(it, count)| it.threads = Some(count));
+            }
+            None => {}
+        }
     }
 }
 

@@ -22,7 +22,7 @@ pub use onecopy_cluster::Role;
 use onecopy_cluster::{DataDirError, FileError};
 
 pub use self::cluster::LocalCluster;
-pub use self::directory::Spec;
+pub use self::directory::{Spec, Threads};
 pub use self::freeze::freeze;
 pub use self::ports::Port;
 pub use self::spawner::{Process, spawn_tied};
