@@ -4,7 +4,7 @@ use std::path::Path;
 
 use onecopy_client::{EngineOptions, EngineVolume, Placement};
 use onecopy_cluster::Control;
-use onecopy_wire::frame::{self, Caller};
+use onecopy_wire::frame::{self, Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query, Scope};
 use onecopy_wire::session::{Action, Failure, ToServer, Write};
 use onecopy_wire::{
@@ -75,7 +75,10 @@ fn only_an_administrator_changes_or_inspects_the_cluster() {
 
     // Server 1's credential cannot take the place of server 0.
     let mut wire = Wire::dial(&file, ServerId(1), &file.credential_of(server(1)).unwrap());
-    let caller = Caller::Server(Member { server: ServerId(0), incarnation: Incarnation(1) });
+    let caller = Caller::Server(PartnerHello::of(Member {
+        server: ServerId(0),
+        incarnation: Incarnation(1),
+    }));
     wire.send(&frame::Hello {
         version: frame::WIRE_VERSION,
         cluster: file.id,

@@ -85,8 +85,9 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
     let before = Control::new(&file).map().unwrap().shards;
     let mut readers = Vec::from_iter((0..4).map(|id| Wire::open(&file, ServerId(0), node(id, 1))));
+    let complaint = ToServer::CannotReach(ServerId(1), before.iter().map(|it| it.shard).collect());
     for _ in 0..20 {
-        readers.iter_mut().for_each(|wire| wire.send(&ToServer::CannotReach(ServerId(1))));
+        readers.iter_mut().for_each(|wire| wire.send(&complaint));
         thread::sleep(Duration::from_millis(100));
     }
     let terms = |shards: &[ShardEntry]| Vec::from_iter(shards.iter().map(|it| it.term));

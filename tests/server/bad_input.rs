@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 
 use onecopy_server::{MAX_STRANGERS, MAX_TOOLS};
-use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, WIRE_VERSION, framed};
+use onecopy_wire::frame::{Caller, Greeting, Hello, MAX_FRAME, PartnerHello, WIRE_VERSION, framed};
 use onecopy_wire::inspect::{Answer, PAGE, Query, Scope};
 use onecopy_wire::session::{Action, Request, ToServer};
 use onecopy_wire::{
@@ -21,7 +21,8 @@ fn a_wrong_hello_is_refused_by_its_cause() {
     let file = cluster.file();
     let hello =
         |cluster, caller| framed(&Hello { version: WIRE_VERSION, cluster, epoch: None, caller });
-    let server = |id| Caller::Server(Member { server: id, incarnation: Incarnation(1) });
+    let server =
+        |id| Caller::Server(PartnerHello::of(Member { server: id, incarnation: Incarnation(1) }));
     let cases = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "is over the limit"),
         (framed(&()), "malformed frame"),
@@ -118,7 +119,7 @@ fn well_formed_nonsense_is_answered_or_ignored() {
     let mut wire = Wire::open(cluster.file(), FIRST, node(1, 1));
     wire.send(&ToServer::Left(shard, SessionId(u64::MAX)));
     wire.send(&ToServer::Witness { shard, term: Term(u64::MAX), seen: version });
-    wire.send(&ToServer::CannotReach(ServerId(u32::MAX)));
+    wire.send(&ToServer::CannotReach(ServerId(u32::MAX), vec![shard]));
     wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
     let (term, action) = (Term(u64::MAX), Action::Reclaim { version, checksum: UNREAD });
     wire.send(&ToServer::Request(Request {

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use onecopy_auth::{Credential, Stream};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::{Incarnation, Member};
 
@@ -20,7 +20,7 @@ fn answer(listener: &TcpListener, credential: &Credential) -> Wire {
     });
     let mut wire = Wire::new(Stream::accept(accepted.unwrap().0, credential).unwrap());
     let hello: Hello = wire.receive();
-    assert!(matches!(hello.caller, Caller::Server(member) if member.server == FIRST));
+    assert!(matches!(hello.caller, Caller::Server(it) if it.member.server == FIRST));
     wire.send(&Greeting::Welcome(Member { server: SECOND, incarnation: Incarnation(1) }));
     expect_heartbeat(&mut wire);
     wire
@@ -59,7 +59,8 @@ fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
 fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
     let mut cluster = TestCluster::start(2);
     cluster.kill(server(0));
-    let caller = || Caller::Server(Member { server: FIRST, incarnation: Incarnation(1) });
+    let caller =
+        || Caller::Server(PartnerHello::of(Member { server: FIRST, incarnation: Incarnation(1) }));
     let file = cluster.file();
 
     let mut late = Wire::dial(file, SECOND, &file.credential_of(server(0)).unwrap());

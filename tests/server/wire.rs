@@ -39,7 +39,7 @@ impl Wire {
     /// Connects with a credential that fits `caller`, and says hello.
     pub fn greet(file: &ClusterFile, server: ServerId, caller: Caller) -> Self {
         let credential = match &caller {
-            Caller::Server(member) => file.credential_of(Role::Server(member.server)),
+            Caller::Server(it) => file.credential_of(Role::Server(it.member.server)),
             _ => file.client_credential(),
         };
         let mut wire = Self::dial(file, server, &credential.unwrap());
@@ -114,5 +114,5 @@ impl Wire {
 }
 
 pub fn node(id: u64, dial: u64) -> Caller {
-    Caller::Node { node: NodeId(id), dial, label: "a test".to_owned() }
+    Caller::Node { node: NodeId(id), dial, label: "a test".to_owned(), route: Default::default() }
 }

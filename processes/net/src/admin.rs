@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Holder};
-use onecopy_wire::frame::{self, Caller, MAX_FRAME};
+use onecopy_wire::frame::{self, Caller, MAX_FRAME, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{Member, ServerId};
 
@@ -44,7 +44,8 @@ impl ServerClient {
 /// Whether another process of `me`'s server answers at `host:port`. It learns of this one.
 pub fn runs_at(address: &str, me: Member, credential: &Credential, timeout: Duration) -> bool {
     // Only a process that has shown the server's credential gets as far as refusing.
-    let outcome = dial(address, me.server, Caller::Server(me), credential, timeout);
+    let outcome =
+        dial(address, me.server, Caller::Server(PartnerHello::of(me)), credential, timeout);
     matches!(outcome, Err(NetError::Refused(_)))
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use onecopy_auth::{AuthError, CredentialError};
 use onecopy_wire::ClusterId;
 use onecopy_wire::frame::{FrameError, WIRE_VERSION};
+use onecopy_wire::lanes::LaneTable;
 
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
@@ -41,12 +42,16 @@ pub enum NetError {
     /// Another process with this node's id is connected to the server.
     #[error("another process with this node's id is connected; was its machine cloned?")]
     Copy,
+    /// The server has these lanes, and the dial went by others.
+    #[error("the server has other lanes than the caller knew of; dial it again")]
+    OtherLanes(LaneTable),
     /// The other side closed an open link, for this reason.
     #[error("the other side closed the connection: {}", .0.escape_debug())]
     Dismissed(String),
     /// The dialler speaks another version.
     #[error(
-        "the caller speaks wire version {0} and this process {WIRE_VERSION}; \
+        "the caller speaks wire version {0} and this process {WIRE_VERSION};
+use onecopy_wire::lanes::LaneTable; \
          run the same onecopy release on both"
     )]
     WrongVersion(u16),

@@ -69,13 +69,15 @@ pub(crate) fn read_hello(
         return Err(NetError::OtherEpoch);
     }
     match (hello.caller, holder) {
-        (Caller::Node { node, dial, label }, Holder::Node(..) | Holder::Admin(_)) => {
-            Ok(Caller::Node { node: holder.node_id(node), dial, label })
+        (Caller::Node { node, dial, label, route }, Holder::Node(..) | Holder::Admin(_)) => {
+            Ok(Caller::Node { node: holder.node_id(node), dial, label, route })
         }
         (Caller::Node { .. }, _) => Err(holder.may_not("being a database node").into()),
-        (Caller::Server(it), Holder::Server(id)) if it.server == *id => Ok(Caller::Server(it)),
+        (Caller::Server(it), Holder::Server(id)) if it.member.server == *id => {
+            Ok(Caller::Server(it))
+        }
         (Caller::Server(it), _) => {
-            Err(holder.may_not(format!("being server {}", it.server)).into())
+            Err(holder.may_not(format!("being server {}", it.member.server)).into())
         }
         // The server lets it only list its own volumes.
         (Caller::Admin, Holder::Node(..)) => Ok(Caller::Admin),
@@ -93,6 +95,7 @@ pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, Net
             let [wanted, actual] = [wanted, member.server].map(Holder::Server);
             Err(AuthError::WrongPeer { wanted, actual }.into())
         }
+        Greeting::Lanes(table) => Err(NetError::OtherLanes(table)),
         Greeting::Copy => Err(NetError::Copy),
         Greeting::Refused(reason) => Err(NetError::Refused(reason)),
     }

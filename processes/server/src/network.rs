@@ -6,8 +6,9 @@ use std::sync::Arc;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, ServerNet};
-use onecopy_wire::ServerId;
+use onecopy_server_rules::{ConnId, LaneMessage, LaneReport, ServerNet};
+use onecopy_wire::LaneId;
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
@@ -21,7 +22,7 @@ pub enum Remote {
     /// It has yet to say hello.
     Stranger,
     Node,
-    Partner(ServerId),
+    Partner(ServerLane),
     Tool,
     /// A tool with a database node's credential.
     Lister,
@@ -55,22 +56,30 @@ impl ServerNet for Network {
         self.links.close(LinkId(conn.0));
     }
 
-    fn add_partner(&mut self, server: ServerId) {
-        self.partners.add(server);
+    fn add_partner(&mut self, server: ServerLane, route: Route) {
+        self.partners.add(server, route);
     }
 
-    fn remove_partner(&mut self, server: ServerId) {
+    fn remove_partner(&mut self, server: ServerLane) {
         self.partners.remove(server, &mut self.links);
     }
 
-    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {
+    fn to_peer(&mut self, server: ServerLane, message: &PeerMessage<'_>) {
         if let Some(link) = self.partners.open_link(server) {
             self.links.send(link, message);
         }
     }
 
-    fn close_peer(&mut self, server: ServerId) {
+    fn close_peer(&mut self, server: ServerLane) {
         self.partners.hang_up(server, &mut self.links);
+    }
+
+    fn report(&mut self, _: Arc<LaneReport>) {
+        unreachable!("the process has one lane")
+    }
+
+    fn to_lane(&mut self, _: LaneId, _: LaneMessage) {
+        unreachable!("the process has one lane")
     }
 
     fn propose(&mut self, proposals: &[Proposal]) {

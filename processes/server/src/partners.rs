@@ -1,4 +1,4 @@
-//! Keeps one link to each partner. The lower id dials.
+//! Keeps a lane's links, one with each lane of a partner that it needs. The lower id dials.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,8 +7,9 @@ use onecopy_cluster::ClusterFile;
 use onecopy_net::{LinkId, Links};
 use onecopy_os::clock;
 use onecopy_protocol::timing::REDIAL;
-use onecopy_wire::frame::Caller;
-use onecopy_wire::{Member, ServerId, Time};
+use onecopy_wire::frame::{Caller, PartnerHello};
+use onecopy_wire::lanes::{LaneTable, Route, ServerLane};
+use onecopy_wire::{LaneId, Member, ServerId, Time};
 
 use crate::network::Remote;
 
@@ -27,6 +28,7 @@ enum State {
 struct Partner {
     state: State,
     pause: Duration,
+    route: Route,
 }
 
 /// Why a server's dial is turned down.
@@ -35,7 +37,7 @@ pub enum Unwelcome {
     #[error(
         "server {me} expects no dial from server {caller}, as it knows of no shard that they share"
     )]
-    NoPartner { me: ServerId, caller: ServerId },
+    NoPartner { me: ServerId, caller: ServerLane },
     #[error("a later connection from the same server has replaced this one")]
     Overtaken,
 }
@@ -43,67 +45,68 @@ pub enum Unwelcome {
 /// The links to the servers that this one shares shards with.
 pub struct Partners {
     me: Member,
+    lane: (LaneId, LaneTable),
     /// With the addresses of the servers that have joined since it was written.
     pub file: ClusterFile,
-    by_id: BTreeMap<ServerId, Partner>,
+    by_id: BTreeMap<ServerLane, Partner>,
 }
 
 impl Partners {
-    pub fn new(me: Member, file: ClusterFile) -> Self {
-        Self { me, file, by_id: BTreeMap::new() }
+    pub fn new(me: Member, lane: (LaneId, LaneTable), file: ClusterFile) -> Self {
+        Self { me, lane, file, by_id: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, server: ServerId) {
+    pub fn add(&mut self, peer: ServerLane, route: Route) {
         let state = State::Down { dial_at: Time::ZERO };
-        self.by_id.insert(server, Partner { state, pause: Duration::ZERO });
+        self.by_id.insert(peer, Partner { state, pause: Duration::ZERO, route });
     }
 
-    pub fn remove(&mut self, server: ServerId, links: &mut Links<Remote>) {
-        self.hang_up(server, links);
-        self.by_id.remove(&server);
+    pub fn remove(&mut self, peer: ServerLane, links: &mut Links<Remote>) {
+        self.hang_up(peer, links);
+        self.by_id.remove(&peer);
     }
 
-    pub fn ids(&self) -> Vec<ServerId> {
+    pub fn ids(&self) -> Vec<ServerLane> {
         self.by_id.keys().copied().collect()
     }
 
-    /// The link to `server`, if its handshake is done.
-    pub fn open_link(&self, server: ServerId) -> Option<LinkId> {
-        match self.by_id.get(&server)?.state {
+    /// The link to `peer`, if its handshake is done.
+    pub fn open_link(&self, peer: ServerLane) -> Option<LinkId> {
+        match self.by_id.get(&peer)?.state {
             State::Up { link, .. } => Some(link),
             _ => None,
         }
     }
 
     /// Whether `caller` may come in on `link`.
-    pub fn check_caller(&self, caller: ServerId, link: LinkId) -> Result<(), Unwelcome> {
-        if caller >= self.me.server || !self.by_id.contains_key(&caller) {
+    pub fn check_caller(&self, caller: ServerLane, link: LinkId) -> Result<(), Unwelcome> {
+        if caller.server >= self.me.server || !self.by_id.contains_key(&caller) {
             return Err(Unwelcome::NoPartner { me: self.me.server, caller });
         }
         if self.open_link(caller) > Some(link) { Err(Unwelcome::Overtaken) } else { Ok(()) }
     }
 
-    /// Makes `link` the one to `server`, and closes any older one.
-    pub fn adopt(&mut self, server: ServerId, link: LinkId, links: &mut Links<Remote>) {
-        if let Some(older) = self.open_link(server) {
+    /// Makes `link` the one to `peer`, and closes any older one.
+    pub fn adopt(&mut self, peer: ServerLane, link: LinkId, links: &mut Links<Remote>) {
+        if let Some(older) = self.open_link(peer) {
             links.close(older);
         }
-        if let Some(partner) = self.by_id.get_mut(&server) {
+        if let Some(partner) = self.by_id.get_mut(&peer) {
             let now = clock::now();
             partner.state = State::Up { link, since: now, heard: now };
         }
     }
 
-    pub fn note_heard(&mut self, server: ServerId, now: Time) {
-        let state = self.by_id.get_mut(&server).map(|partner| &mut partner.state);
+    pub fn note_heard(&mut self, peer: ServerLane, now: Time) {
+        let state = self.by_id.get_mut(&peer).map(|partner| &mut partner.state);
         if let Some(State::Up { heard, .. }) = state {
             *heard = now;
         }
     }
 
-    /// Ends the link to `server` and plans the next dial. Says whether the link was open.
-    pub fn hang_up(&mut self, server: ServerId, links: &mut Links<Remote>) -> bool {
-        let Some(partner) = self.by_id.get_mut(&server) else { return false };
+    /// Ends the link to `peer` and plans the next dial. Says whether the link was open.
+    pub fn hang_up(&mut self, peer: ServerLane, links: &mut Links<Remote>) -> bool {
+        let Some(partner) = self.by_id.get_mut(&peer) else { return false };
         let now = clock::now();
         let (link, open_for) = match partner.state {
             State::Down { .. } => return false,
@@ -121,21 +124,23 @@ impl Partners {
     }
 
     /// A partner whose link has been silent for so long that a new one may do better.
-    pub fn find_silent(&self, now: Time) -> Option<ServerId> {
-        self.by_id.iter().find_map(|(&server, partner)| match partner.state {
-            State::Up { heard, .. } if now - heard >= REDIAL => Some(server),
+    pub fn find_silent(&self, now: Time) -> Option<ServerLane> {
+        self.by_id.iter().find_map(|(&peer, partner)| match partner.state {
+            State::Up { heard, .. } if now - heard >= REDIAL => Some(peer),
             _ => None,
         })
     }
 
     /// Starts the dials that are due.
     pub fn dial(&mut self, now: Time, links: &mut Links<Remote>) {
-        for (&server, partner) in self.by_id.range_mut(self.me.server..) {
+        for (&peer, partner) in self.by_id.range_mut(ServerLane::first_of(self.me.server)..) {
             if matches!(partner.state, State::Down { dial_at } if dial_at <= now)
-                && let Ok(entry) = self.file.server(server)
+                && let Ok(entry) = self.file.server(peer.server)
             {
-                let (caller, tag) = (Caller::Server(self.me), Remote::Partner(server));
-                let link = links.dial(entry.address.as_str(), server, caller, tag);
+                let ((lane, table), route) = (self.lane.clone(), partner.route);
+                let caller = Caller::Server(PartnerHello { member: self.me, table, lane, route });
+                let link =
+                    links.dial(entry.address.as_str(), peer.server, caller, Remote::Partner(peer));
                 partner.state = State::Dialling(link);
             }
         }

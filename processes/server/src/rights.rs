@@ -61,7 +61,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server.
-        ToServer::CannotReach(_) if access.read_only => return Decision::Ignore,
+        ToServer::CannotReach(..) if access.read_only => return Decision::Ignore,
         // A false version would stop the shard for every volume. So only a writer is believed, and
         // only about a disk that may really have been set back.
         ToServer::Witness { shard, seen, .. }
@@ -72,7 +72,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Attend(_)
         | ToServer::Answer { .. }
         | ToServer::Present(_)
-        | ToServer::CannotReach(_)
+        | ToServer::CannotReach(..)
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }
         | ToServer::Left(..)

@@ -108,7 +108,7 @@ pub fn start(
         is_ending,
     });
     let (links, (news, from_lanes)) = (Links::new(&poller, credential), mpsc::channel());
-    let partners = Partners::new(me, file.clone());
+    let partners = Partners::new(me, Default::default(), file.clone());
     let mut net = Network {
         links: links.sibling(&lane_poller),
         partners,
@@ -117,7 +117,7 @@ pub fn start(
     };
     net.partners.file.learn_servers(&map.servers);
     let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
-    let server = Server::new(&mut io, me, &map, file.server_settings(), arena);
+    let server = Server::new(&mut io, me, Default::default(), &map, file.server_settings(), arena);
     let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
     let to_front = ToFront { lane: 0, news, waker: poller.waker() };
     let lane = Lane::new(process.clone(), machine, lane_poller, letters, to_front)?;

@@ -23,7 +23,12 @@ fn samples() -> Vec<Vec<u8>> {
     let (addr, token) = (BlockAddr(1 << 40), Token(7));
     let (source, content) = (session::Source::Ram, Content::of(&ZERO_BLOCK));
     let reply = session::Reply::Block { version: Version(9), source, content };
-    let caller = Caller::Node { node: NodeId(1), dial: 1, label: "a node".into() };
+    let caller = Caller::Node {
+        node: NodeId(1),
+        dial: 1,
+        label: "a node".into(),
+        route: Default::default(),
+    };
     let map = ClusterFile::parse(files::CLUSTER).ok().and_then(|file| file.initial_map().ok());
     let map = map.expect("the sample is valid");
     vec![

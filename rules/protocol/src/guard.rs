@@ -198,6 +198,20 @@ pub enum Guard {
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
     NewcomerKeepsReplaced,
+    /// 55: a server lets in only callers who go by its own table of lanes.
+    CallerKnowsLanes,
+    /// 56: a lane judges who is deaf by what all the lanes of its process hear.
+    LanesShareHearing,
+    /// 56: a disk that hangs for one lane takes every lane out of service.
+    LanesShareDiskHealth,
+    /// 57: a lone primary's witness may be the partner of another lane.
+    WitnessOfAnyLane,
+    /// 57: a reminder reaches the lane that has the shard, whichever link it comes on.
+    ReminderCrossesLanes,
+    /// 58: a lane refuses a process of a partner while any lane hears another.
+    LanesKeepOnePartner,
+    /// 59: every lane rereads its blocks once the disk has shown damage to any of them.
+    LanesRereadTogether,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

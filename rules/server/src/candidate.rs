@@ -51,7 +51,8 @@ impl Candidate {
         }
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
             // An operator may yet give the partner's disk up too.
-            self.is_behind = cx.host.live_partner(entry.partner_of(cx.host.me.server)).is_none();
+            self.is_behind =
+                cx.host.live_partner(entry.shard, entry.partner_of(cx.host.me.server)).is_none();
             if partner_reported_role.is_some() {
                 self.merge.ask(cx, entry);
             }
@@ -104,9 +105,10 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_reported_role: Option<Repor
     let Some(other) = entry.in_sync().find(|member| !is_me(member)) else {
         // Cut off from all, this may be a copy, and a new term would put the original's disk behind.
         let partner = entry.partner_of(cx.host.me.server);
-        return cx.host.was_dialled || cx.host.live_partner(partner).is_some();
+        return cx.host.was_dialled || cx.host.live_partner(entry.shard, partner).is_some();
     };
-    let has_restarted = cx.host.live_partner(other.server).is_some_and(|live| live != other);
+    let has_restarted =
+        cx.host.live_partner(entry.shard, other.server).is_some_and(|live| live != other);
     let Some(ReportedRole::Outside { position: theirs }) =
         partner_reported_role.filter(|_| has_restarted)
     else {

@@ -16,6 +16,7 @@ use crate::failed_reads::FailedReads;
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
 use crate::rereading::Rereading;
+use crate::siblings::DiskHealth;
 
 /// Past this many loads, reads are pushed back.
 const MAX_LOADS: usize = 8192;
@@ -41,6 +42,9 @@ pub(crate) struct Device {
     /// When each kind of work last made progress, or began.
     writes_moved: Time,
     loads_moved: Time,
+    /// It has stopped doing this lane's work.
+    is_stuck: bool,
+    /// It has stopped doing that of any lane.
     pub is_hung: bool,
     pub failed_reads: FailedReads,
     pub rereading: Rereading,
@@ -49,6 +53,8 @@ pub(crate) struct Device {
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest work had waited at the last tick.
+    own_lag: Duration,
+    /// The same, of any lane.
     lag: Duration,
     probation_ends: Time,
     /// The disk may hold blocks of deleted volumes.
@@ -106,14 +112,15 @@ impl Device {
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.
-    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls) {
+    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskHealth) {
         if self.unsynced.back().is_none_or(|&(last, _)| last < self.staged) {
             self.unsynced.push_back((self.staged, now));
         }
         while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable).is_some() {}
         let loads = self.loads.values().map(|&(_, began)| began);
         let oldest = loads.chain(self.unsynced.front().map(|&(_, staged)| staged)).min();
-        self.lag = oldest.map_or(Duration::ZERO, |began| stalls.waited(began));
+        self.own_lag = oldest.map_or(Duration::ZERO, |began| stalls.waited(began));
+        self.lag = self.own_lag.max(elsewhere.lag);
         if self.lag > DISK_PATIENCE {
             self.probation_ends = now + PROBATION;
         }
@@ -133,12 +140,19 @@ impl Device {
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
-    pub fn check_progress(&mut self, stalls: &Stalls) -> bool {
+    pub fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskHealth) -> bool {
         let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
-        let is_hung = Guard::HungDiskFails.holds()
+        self.is_stuck = Guard::HungDiskFails.holds()
             && (stuck(self.staged > self.durable, self.writes_moved)
                 || stuck(!self.loads.is_empty(), self.loads_moved));
+        let is_hung = self.is_stuck || elsewhere.is_stuck;
         std::mem::replace(&mut self.is_hung, is_hung) != is_hung
+    }
+
+    /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
+    pub fn health(&self) -> DiskHealth {
+        let fails_reads = self.failed_reads.fails_now;
+        DiskHealth { lag: self.own_lag, is_stuck: self.is_stuck, fails_reads }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A mirror reads little, so one failure proves nothing and none may follow. Other blocks are
 //! therefore read on trial until one succeeds, and for as long as the disk counts as failing.
+//! Each lane comes to its own verdict, and makes trials too while another lane's reads fail.
 
 use std::time::Duration;
 
@@ -49,12 +50,13 @@ impl FailedReads {
         !self.fails_now && self.latest & 1 == 0
     }
 
-    /// A number to choose a block by, if a trial is due.
-    fn take_trial(&mut self, now: Time) -> Option<u64> {
-        if !self.is_failing && self.latest & 1 == 0 || now < self.next_trial {
+    /// A number to choose a block by, if a trial is due. `is_suspect`: it fails another lane's reads.
+    fn take_trial(&mut self, now: Time, is_suspect: bool) -> Option<u64> {
+        let has_failed = self.latest & 1 == 1;
+        if !(self.is_failing || has_failed || is_suspect) || now < self.next_trial {
             return None;
         }
-        self.next_trial = if self.is_failing { now + TRIAL_GAP } else { now };
+        self.next_trial = if has_failed && !self.is_failing { now } else { now + TRIAL_GAP };
         self.trials += 1;
         Some(mix(self.trials))
     }
@@ -78,7 +80,8 @@ impl Cx<'_> {
 
     /// Reads some block that is not known to be damaged, if a trial is due.
     pub fn read_on_trial<'a>(&mut self, entries: impl Iterator<Item = &'a ShardEntry>) {
-        let Some(choice) = self.host.device.failed_reads.take_trial(self.now) else { return };
+        let (reads, elsewhere) = (&mut self.host.device.failed_reads, self.host.siblings.disk());
+        let Some(choice) = reads.take_trial(self.now, elsewhere.fails_reads) else { return };
         let mut entries = Vec::from_iter(entries);
         entries.sort_by_key(|entry| mix(choice ^ u64::from(entry.shard.0)));
         let sound = |entry: &&'a ShardEntry| Some((*entry, self.sound_block(entry.shard, choice)?));

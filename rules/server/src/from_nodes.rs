@@ -100,10 +100,8 @@ impl Shards {
                 }
             }
             ToServer::Present(call) => cx.host.contests.note_answer(sender.conn, ConnId(call)),
-            ToServer::CannotReach(server) => {
-                if let Some(partner) = cx.host.partners.get_mut(&server) {
-                    partner.note_complaint(cx.now, sender.node);
-                }
+            ToServer::CannotReach(server, shards) => {
+                cx.host.partners.note_complaint(cx.now, sender.node, server, &shards);
             }
             // The process around this machine passes these on to the tool that asked.
             ToServer::Inspected(..) | ToServer::LastHeard(..) => {}

@@ -1,92 +1,45 @@
-//! The links between partners: heartbeats, leases, and routing what concerns one shard.
+//! What partners say: heartbeats, leases, and routing what concerns one shard.
 
-use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::{HEARTBEAT, REDIAL, SUSPECT};
+use onecopy_protocol::timing::SUSPECT;
+use onecopy_wire::Member;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{Beat, DiskSpeed, PeerMessage, ShardBeat, ToMirror};
-use onecopy_wire::{Member, ServerId};
 
 use crate::host::Cx;
 use crate::partner::Partner;
+use crate::witness::Witness;
 use crate::{Server, ServerIo, Shards};
 
 impl Server {
-    /// Whether a partner's dial may replace its link. If not, refuse it: either that link's end
-    /// is about to show, or the dialler is a copy of the partner.
-    pub fn may_link(&self, peer: ServerId) -> bool {
-        let has_spoken = self.host.partners.get(&peer).is_some_and(|it| it.heard > it.link_changed);
-        !(has_spoken && self.host.live_partner(peer).is_some() && Guard::LivePartnerStays.holds())
-    }
-
-    /// A link's handshake is done. It replaces any older link, of which no event may follow.
-    pub fn on_peer_up(&mut self, io: &mut ServerIo<'_>, peer: Member) {
-        self.handle(io, |shards, cx| shards.set_link(cx, peer.server, Some(peer)));
-    }
-
-    /// A link that was up has ended.
-    pub fn on_peer_down(&mut self, io: &mut ServerIo<'_>, peer: ServerId) {
-        self.handle(io, |shards, cx| shards.set_link(cx, peer, None));
-    }
-
     /// A partner sent a message.
     pub fn on_peer_message(
         &mut self,
         io: &mut ServerIo<'_>,
-        peer: ServerId,
+        peer: ServerLane,
         message: PeerMessage<'_>,
     ) {
         self.handle(io, |shards, cx| {
-            let Some(partner) = cx.host.partners.get_mut(&peer) else { return };
+            let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
             partner.heard = cx.now;
             if let Some(sender) = partner.link.filter(|_| !cx.host.device.is_hung) {
-                shards.on_peer_message(cx, sender, message);
+                shards.on_peer_message(cx, peer, sender, message);
             }
         });
     }
 }
 
 impl Shards {
-    /// Closes the links that are of no use, and has heartbeats sent on the rest.
-    pub(crate) fn tend_links(&mut self, cx: &mut Cx<'_>) {
-        let me = cx.host.me.server;
-        let is_unneeded = |&id: &_, _: &mut _| !self.needs_link(me, id);
-        for (id, _) in cx.host.partners.extract_if(.., is_unneeded) {
-            cx.net.remove_partner(id);
-        }
-        // A server whose disk hangs ignores its partners, so its links cannot go on afterwards.
-        let hang_changed = cx.host.device.check_progress(&cx.host.stalls);
-        if hang_changed && cx.host.device.is_hung {
-            tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
-        }
-        let (mut useless, mut is_in_doubt) = (Vec::new(), false);
-        for (&id, partner) in &mut cx.host.partners {
-            partner.expire_complaints(cx.now);
-            partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
-            if partner.link.is_some() && (hang_changed || partner.silence(&cx.host.stalls) > REDIAL)
-            {
-                useless.push(id);
-            }
-            is_in_doubt |= partner.is_missed(&cx.host.stalls) || partner.missed_since.is_some();
-        }
-        if is_in_doubt {
-            cx.probe_nodes();
-        }
-        for id in useless {
-            cx.net.close_peer(id);
-            self.set_link(cx, id, None);
-        }
-    }
-
     pub(crate) fn send_due_beats(&mut self, cx: &mut Cx<'_>) {
         let is_due = |partner: &Partner| partner.beat_due && partner.link.is_some();
-        while let Some((&id, _)) = cx.host.partners.iter().find(|(_, partner)| is_due(partner)) {
-            let beat = self.beat_for(cx, id);
-            cx.tell_partner(id, &PeerMessage::Beat(beat));
+        while let Some((&peer, _)) = cx.host.partners.links.iter().find(|(_, it)| is_due(it)) {
+            let beat = self.beat_for(cx, peer);
+            cx.tell_peer(peer, &PeerMessage::Beat(beat));
         }
     }
 
-    fn beat_for(&mut self, cx: &mut Cx<'_>, id: ServerId) -> Beat {
+    fn beat_for(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Beat {
         let roster_revision = cx.host.nodes.revision;
-        let partner = cx.host.partner_mut(id);
+        let partner = cx.host.partners.link_mut(peer);
         (partner.beat_due, partner.beat_sent) = (false, cx.now);
         let is_news = partner.roster_sent.replace(roster_revision) != Some(roster_revision);
         let (disk_full, is_leaving) = (cx.disk.is_full(), cx.host.leaving_since.is_some());
@@ -96,8 +49,10 @@ impl Shards {
             && !is_leaving
             && disk_speed == DiskSpeed::Normal
             && cx.now - cx.host.started > SUSPECT
-            && !self.all().any(|shard| shard.is_catching_up(cx));
-        let shards = self.shared_with(id).map(|it| ShardBeat {
+            && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
+            && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
+        let shared = self.by_id.values().filter(|shard| shard.travels_to(cx, peer));
+        let shards = shared.map(|it| ShardBeat {
             entry: it.entry,
             reported_role: it.reported_role(cx),
             damage: cx.disk.damage(it.entry.shard),
@@ -105,8 +60,8 @@ impl Shards {
         Beat {
             shards: shards.collect(),
             sent: cx.now,
-            nodes_heard: cx.host.nodes.heard_lately,
-            misses_you: cx.host.partners[&id].is_missed(&cx.host.stalls),
+            nodes_heard: cx.host.nodes_heard(),
+            misses_you: cx.host.partners.links[&peer].is_missed(&cx.host.stalls),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
@@ -117,29 +72,17 @@ impl Shards {
         }
     }
 
-    fn set_link(&mut self, cx: &mut Cx<'_>, id: ServerId, link: Option<Member>) {
-        let Some(partner) = cx.host.partners.get_mut(&id) else { return };
-        (partner.link, partner.link_changed) = (link, cx.now);
-        (partner.roster_sent, partner.missed_since, partner.fit_to_lead) = (None, None, false);
-        partner.leaving_since = None;
-        cx.host.beat_now(id);
-        for shard in self.shared_with(id) {
-            shard.on_link_changed(cx, id);
-        }
-        if link.is_some() {
-            self.all().for_each(|shard| shard.repairs.hurry());
-        }
-        if link.is_some() {
-            self.send_due_beats(cx);
-            cx.remind(id);
-        }
-    }
-
-    fn on_peer_message(&mut self, cx: &mut Cx<'_>, sender: Member, message: PeerMessage<'_>) {
+    fn on_peer_message(
+        &mut self,
+        cx: &mut Cx<'_>,
+        peer: ServerLane,
+        sender: Member,
+        message: PeerMessage<'_>,
+    ) {
         match message {
-            PeerMessage::Beat(beat) => self.on_beat(cx, sender, beat),
+            PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
             PeerMessage::Leased { asked, roster_revision, shards } => {
-                cx.host.partner_mut(sender.server).pace.note_round_trip(cx.now - asked);
+                cx.host.partners.link_mut(peer).pace.note_round_trip(cx.now - asked);
                 for (shard, term) in shards {
                     if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
                     {
@@ -149,10 +92,13 @@ impl Shards {
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
-            PeerMessage::Position(shard, position) => cx.witness(sender.server, shard, position),
+            PeerMessage::Position(shard, position) => cx.witness(peer, shard, position),
+            PeerMessage::Witnessed(shard, position) if !cx.host.has_shard(shard) => {
+                cx.pass_on_witnessed(shard, position);
+            }
             PeerMessage::Witnessed(shard, position) => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {
-                    shard.on_witnessed(cx, sender.server, position);
+                    shard.on_witnessed(cx, Witness::Partner(peer), position);
                 }
             }
             PeerMessage::ToMirror(shard, term, message) => {
@@ -184,8 +130,8 @@ impl Shards {
         }
     }
 
-    fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, mut beat: Beat) {
-        cx.host.partner_mut(sender.server).note_beat(cx.now, &mut beat);
+    fn on_beat(&mut self, cx: &mut Cx<'_>, peer: ServerLane, sender: Member, mut beat: Beat) {
+        cx.host.partners.link_mut(peer).note_beat(cx.now, &mut beat);
         cx.host.review_due = true;
         let mut shards = Vec::new();
         for part in beat.shards {
@@ -197,7 +143,7 @@ impl Shards {
         }
         if !shards.is_empty() {
             let (asked, roster_revision) = (beat.sent, beat.roster_revision);
-            cx.tell_partner(sender.server, &PeerMessage::Leased { asked, roster_revision, shards });
+            cx.tell_peer(peer, &PeerMessage::Leased { asked, roster_revision, shards });
         }
     }
 }

@@ -1,6 +1,4 @@
-//! The state that all of a server's shards share.
-
-use std::collections::BTreeMap;
+//! The state that all of a lane's shards share.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
@@ -9,9 +7,10 @@ use onecopy_protocol::timing::Stalls;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::block::mix;
 use onecopy_wire::inspect::Counters;
+use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volumes};
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{BlockAddr, Member, ServerId, SessionId, Time, Token};
+use onecopy_wire::{BlockAddr, LaneId, Member, ServerId, SessionId, ShardId, Time, Token};
 
 use crate::contests::Contests;
 use crate::device::Device;
@@ -19,12 +18,17 @@ use crate::disk::Disk;
 use crate::nodes::Nodes;
 use crate::pace::Budget;
 use crate::partner::Partner;
+use crate::partners::Partners;
 use crate::presence::Presence;
 use crate::ram::Ram;
+use crate::siblings::Siblings;
 use crate::{Arena, ServerNet};
 
 pub(crate) struct Host {
     pub me: Member,
+    pub lane: LaneId,
+    pub lanes: LaneTable,
+    pub siblings: Siblings,
     pub settings: ServerSettings,
     pub started: Time,
     /// Somebody has reached this process at its address.
@@ -43,7 +47,7 @@ pub(crate) struct Host {
     pub device: Device,
     pub nodes: Nodes,
     pub contests: Contests,
-    pub partners: BTreeMap<ServerId, Partner>,
+    pub partners: Partners,
     pub counters: Counters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
@@ -60,12 +64,18 @@ impl Host {
     pub fn new(
         now: Time,
         me: Member,
+        (lane, lanes): (LaneId, LaneTable),
         map: &ClusterMap,
         settings: ServerSettings,
         arena: Arena,
     ) -> Self {
+        assert!(usize::from(lane.0) < lanes.count(), "the table has the lane");
+        let name = u64::from(me.server.0) | u64::from(lane.0) << 32;
         Self {
             me,
+            lane,
+            siblings: Siblings::new(now, lanes.lanes().filter(|&other| other != lane)),
+            lanes,
             settings,
             started: now,
             was_dialled: false,
@@ -80,23 +90,29 @@ impl Host {
             device: Device::new(),
             nodes: Nodes::default(),
             contests: Contests::default(),
-            partners: BTreeMap::new(),
+            partners: Partners::default(),
             counters: Counters::default(),
             activity: Activity::default(),
             timed_hits: 0,
             stalls: Stalls::default(),
             resync_budget: Budget::default(),
             review_due: true,
-            last_token: Token(mix(mix(me.incarnation.0) ^ u64::from(me.server.0))),
+            last_token: Token(mix(mix(me.incarnation.0) ^ name)),
             last_session: SessionId(0),
         }
     }
 
     pub fn tick(&mut self, now: Time) {
         self.stalls.tick(now);
-        self.device.measure_lag(now, &self.stalls);
+        self.siblings.tick(now);
+        self.device.measure_lag(now, &self.stalls, self.siblings.disk());
         self.nodes.tick(now);
         self.review_due = true;
+    }
+
+    /// Whether the shard is this lane's to store, to free or to supply blocks of.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.lanes.lane_of(shard) == self.lane
     }
 
     pub fn next_token(&mut self) -> Token {
@@ -119,19 +135,15 @@ impl Host {
         self.volumes.attachment(addr.volume()).is_none() || !Guard::AttachedNeverReloaded.holds()
     }
 
-    /// Has a heartbeat sent to a partner as soon as this event is over.
-    pub fn beat_now(&mut self, partner: ServerId) {
-        self.partner_mut(partner).beat_due = true;
+    /// Has a heartbeat sent to a shard's other server as soon as this event is over.
+    pub fn beat_now(&mut self, shard: ShardId, partner: ServerId) {
+        self.partners.of_mut(shard, partner).beat_due = true;
         self.review_due = true;
     }
 
     pub fn beat_all_now(&mut self) {
-        self.partners.values_mut().for_each(|partner| partner.beat_due = true);
+        self.partners.links.values_mut().for_each(|partner| partner.beat_due = true);
         self.review_due = true;
-    }
-
-    pub fn partner_mut(&mut self, id: ServerId) -> &mut Partner {
-        self.partners.get_mut(&id).expect("a shard's other server is a partner")
     }
 }
 
@@ -156,18 +168,36 @@ impl Cx<'_> {
     /// Keeps a link with each server that a shard needs one with.
     pub fn meet_peers(&mut self, entry: &ShardEntry) {
         for id in entry.links_of(self.host.me.server) {
-            self.host.partners.entry(id).or_insert_with(|| {
-                self.net.add_partner(id);
-                Partner::met_at(self.now)
-            });
-            self.host.beat_now(id);
+            self.add_link(self.host.partners.lanes.locate(id, entry.shard), Partner::met_at);
+            self.host.beat_now(entry.shard, id);
         }
     }
 
-    /// Sends to a partner, unless this server plays dead because its disk hangs.
-    pub fn tell_partner(&mut self, partner: ServerId, message: &PeerMessage<'_>) {
+    /// Does nothing if there is one.
+    pub fn add_link(&mut self, peer: ServerLane, partner: impl FnOnce(Time) -> Partner) {
+        let Partners { links, lanes, .. } = &mut self.host.partners;
+        links.entry(peer).or_insert_with(|| {
+            self.net.add_partner(peer, lanes.route_to(peer));
+            partner(self.now)
+        });
+    }
+
+    /// Sends on the link that keeps all of a shard's messages to that server in order.
+    pub fn tell_partner(&mut self, shard: ShardId, partner: ServerId, message: &PeerMessage<'_>) {
+        self.tell_peer(self.host.partners.lanes.locate(partner, shard), message);
+    }
+
+    /// Sends on a link, unless this server plays dead because its disk hangs.
+    pub fn tell_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>) {
         if !self.host.device.is_hung {
-            self.net.to_peer(partner, message);
+            self.net.to_peer(peer, message);
         }
+    }
+
+    /// Whether any of the budget for resyncs is left. The lanes that draw on it share it equally.
+    pub fn may_copy(&mut self) -> bool {
+        let lanes = 1 + self.host.siblings.fresh().filter(|it| it.is_copying).count() as u32;
+        let rate = self.host.settings.resync_blocks_per_s.div_ceil(lanes);
+        self.host.resync_budget.allows(self.now, rate)
     }
 }

@@ -31,7 +31,7 @@ impl Server {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
             Query::LastHeard { server, by: None } => {
-                let heard = self.host.partners.get(&server).map(|partner| partner.heard);
+                let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();
                 Answer::LastHeard(heard.filter(|&at| at > Time::ZERO).map(|at| io.now - at))
             }
             Query::Kept(..) => Answer::Unavailable("only the store has a block's bytes".into()),
@@ -133,7 +133,9 @@ impl Server {
         let duty = match &shard.role {
             Role::Primary(primary) => primary.duty(io.now),
             Role::Mirror(_) if shard.entry.mirror == Some(self.host.me) => Duty::Mirroring,
-            Role::Mirror(_) if self.host.live_partner(shard.partner()).is_some() => {
+            Role::Mirror(_)
+                if self.host.live_partner(shard.entry.shard, shard.partner()).is_some() =>
+            {
                 Duty::CatchingUp
             }
             Role::Outside(candidate) if candidate.is_behind => Duty::Behind,

@@ -1,12 +1,16 @@
 //! What the server machine needs from the process around it.
 
+use std::sync::Arc;
+
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, Time};
+use onecopy_wire::{LaneId, Time};
 
 use crate::disk::Disk;
+use crate::siblings::{LaneMessage, LaneReport};
 
 /// A database node's connection. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,14 +22,18 @@ pub trait ServerNet {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
-    /// Keeps a link with this server from now on. The lower id dials.
-    fn add_partner(&mut self, server: ServerId);
+    /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.
+    fn add_partner(&mut self, peer: ServerLane, route: Route);
     /// Closes a partner's link for good. No event of it may follow.
-    fn remove_partner(&mut self, server: ServerId);
+    fn remove_partner(&mut self, peer: ServerLane);
     /// Sends to a partner, in order.
-    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>);
+    fn to_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>);
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.
-    fn close_peer(&mut self, server: ServerId);
+    fn close_peer(&mut self, peer: ServerLane);
+    /// Leaves a report for every other lane to take before its next tick, in place of the last.
+    fn report(&mut self, report: Arc<LaneReport>);
+    /// Sends to another lane, and wakes it. If too many wait for that lane, this is dropped.
+    fn to_lane(&mut self, lane: LaneId, message: LaneMessage);
     /// Tries once to get these to the coordinators; the machine repeats what still matters. The
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);

@@ -11,9 +11,9 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::{ServerId, Time};
+use onecopy_wire::{ServerId, ShardId, Time};
 
-use crate::host::Cx;
+use crate::host::{Cx, Host};
 use crate::primary::listing_time;
 use crate::{Server, ServerIo};
 
@@ -53,10 +53,17 @@ impl Server {
         let mut paired = self.shards.by_id.values().filter(|shard| {
             shard.entry.mirror.is_some() && shard.entry.in_sync().any(|member| member == host.me)
         });
-        let can_relieve = |id| host.live_partner(id).is_some() && !host.partners[&id].is_leaving();
         host.device.is_hung
             || now - since > PATIENCE + listing_time(&host.ram)
-            || !paired.any(|shard| can_relieve(shard.partner()))
+            || !paired.any(|shard| host.can_relieve(&shard.entry))
+    }
+}
+
+impl Host {
+    /// Whether the shard's other server is there, and stays.
+    fn can_relieve(&self, entry: &ShardEntry) -> bool {
+        let partner = self.partners.of(entry.shard, entry.partner_of(self.me.server));
+        partner.live(&self.stalls).is_some() && !partner.is_leaving()
     }
 }
 
@@ -65,22 +72,26 @@ impl Cx<'_> {
     /// partner that is away, whose disk is the better copy.
     pub fn may_propose(&self, entry: &ShardEntry, change: Change) -> bool {
         let partner = entry.partner_of(self.host.me.server);
-        let can_take_over = || {
-            self.host.live_partner(partner).is_some() && !self.host.partners[&partner].is_leaving()
-        };
         self.host.leaving_since.is_none()
             || matches!(change, Change::Floor(_))
-            || self.host.is_fileless && (!entry.has_in_sync(partner) || can_take_over())
+            || self.host.is_fileless
+                && (!entry.has_in_sync(partner) || self.host.can_relieve(entry))
     }
 
     /// Whether this server leaves while `partner` stays.
-    pub fn leaves_to(&self, partner: ServerId) -> bool {
-        self.leaves_first(self.host.leaving_since, self.host.partners[&partner].leaving_since)
+    pub fn leaves_to(&self, shard: ShardId, partner: ServerId) -> bool {
+        self.leaves_first(
+            self.host.leaving_since,
+            self.host.partners.of(shard, partner).leaving_since,
+        )
     }
 
     /// Whether `partner` leaves while this server stays.
-    pub fn is_left_by(&self, partner: ServerId) -> bool {
-        self.leaves_first(self.host.partners[&partner].leaving_since, self.host.leaving_since)
+    pub fn is_left_by(&self, shard: ShardId, partner: ServerId) -> bool {
+        self.leaves_first(
+            self.host.partners.of(shard, partner).leaving_since,
+            self.host.leaving_since,
+        )
     }
 
     /// Servers that are stopped together get a heartbeat's time to learn that.

@@ -4,6 +4,8 @@
 //! map says. A primary answers only under its mirror's lease, commits a write only when it is
 //! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
 //! cached copy is.
+//!
+//! A process has one [`Server`] for each of its lanes, each over its own share of the shards.
 
 mod attendance;
 mod candidate;
@@ -14,6 +16,7 @@ mod device;
 pub mod disk;
 mod failed_reads;
 mod fence;
+mod from_lanes;
 mod from_nodes;
 mod from_peers;
 mod host;
@@ -22,6 +25,7 @@ mod inspect;
 mod io;
 mod leaving;
 mod leftovers;
+mod linking;
 mod listing;
 mod loads;
 mod lookahead;
@@ -30,6 +34,7 @@ mod mirror;
 mod nodes;
 mod pace;
 mod partner;
+mod partners;
 mod presence;
 mod primary;
 mod purpose;
@@ -38,7 +43,9 @@ mod repair;
 mod rereading;
 mod shard;
 mod shards;
+mod siblings;
 mod supply;
+mod suspicion;
 mod sweep;
 mod torn;
 mod witness;
@@ -47,11 +54,14 @@ use std::ops::DerefMut;
 
 pub use contests::Ruling;
 pub use io::{ConnId, ServerIo, ServerNet};
+pub use linking::lane_for;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::ServerSettings;
+use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
-use onecopy_wire::{Member, NodeId, ShardId};
+use onecopy_wire::{LaneId, Member, NodeId, ShardId};
 pub use primary::{Contention, Readership};
+pub use siblings::{LaneMessage, LaneReport};
 
 use self::host::{Cx, Host};
 use self::shards::Shards;
@@ -60,22 +70,23 @@ use crate::disk::{Loaded, Ticket};
 /// The memory of storage RAM: a whole number of blocks, possibly none.
 pub type Arena = Box<dyn DerefMut<Target = [u8]> + Send>;
 
-/// One storage server.
+/// One lane of a storage server.
 pub struct Server {
     shards: Shards,
     host: Host,
 }
 
 impl Server {
-    /// Starts a new incarnation. Everything that the disk holds must be durable.
+    /// Starts a lane of a new incarnation. Everything that the disk holds must be durable.
     pub fn new(
         io: &mut ServerIo<'_>,
         me: Member,
+        lane: (LaneId, LaneTable),
         map: &ClusterMap,
         settings: ServerSettings,
         arena: Arena,
     ) -> Self {
-        let mut host = Host::new(io.now, me, map, settings, arena);
+        let mut host = Host::new(io.now, me, lane, map, settings, arena);
         let cx = &mut Cx { now: io.now, net: io.net, disk: io.disk, host: &mut host };
         Self { shards: Shards::new(cx, map), host }
     }
@@ -162,6 +173,7 @@ impl Server {
             }
             cx.close_silent_holders();
             shards.forget_departed_nodes(cx);
+            shards.report(cx);
         });
     }
 

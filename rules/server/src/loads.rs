@@ -23,7 +23,7 @@ impl Shards {
         {
             let supply = supply_of(loaded, is_confirmed);
             if to != cx.host.me.server {
-                cx.tell_partner(to, &PeerMessage::Supply(addr, version, supply));
+                cx.tell_partner(self.id_of(addr), to, &PeerMessage::Supply(addr, version, supply));
             } else if let Some(shard) = self.of(addr) {
                 shard.on_supply(cx, to, (addr, version), supply);
             }
@@ -123,7 +123,7 @@ impl Shard {
         cx.disk.damage(shard).unconfirmed > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))
-            && sources.any(|id| cx.host.live_partner(id).is_some())
+            && sources.any(|id| cx.host.live_partner(shard, id).is_some())
             && Guard::UnconfirmedIsCompared.holds()
     }
 

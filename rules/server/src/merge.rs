@@ -55,7 +55,11 @@ impl Merge {
         let digest = cx.disk.digests(entry.shard)[region];
         let step = MergeStep::List { region: region as u16, from, digest };
         let partner = entry.partner_of(cx.host.me.server);
-        cx.tell_partner(partner, &PeerMessage::Merge(entry.shard, entry.revision, step));
+        cx.tell_partner(
+            entry.shard,
+            partner,
+            &PeerMessage::Merge(entry.shard, entry.revision, step),
+        );
     }
 
     pub fn on_listed(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, listing: MergeListing) {
@@ -104,7 +108,11 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         blocks: blocks.collect(),
         next: (has_news && after.region == at.region).then_some(after.from),
     };
-    cx.tell_partner(heir, &PeerMessage::Merge(shard, entry.revision, MergeStep::Listed(listing)));
+    cx.tell_partner(
+        entry.shard,
+        heir,
+        &PeerMessage::Merge(shard, entry.revision, MergeStep::Listed(listing)),
+    );
 }
 
 /// The block as a listing shows it. A version whose bytes never landed here must not hide an older

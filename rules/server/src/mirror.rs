@@ -82,12 +82,13 @@ impl Mirror {
     ) -> Option<Change> {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
-        let has_failed =
-            cx.host.has_failed(primary) || cx.host.partners[&self.primary].is_shunned();
+        let has_failed = cx.host.has_failed(self.shard, primary)
+            || cx.host.partners.of(self.shard, self.primary).is_shunned();
         (has_failed || primary_reported_role == Some(ReportedRole::Yielded)).then(|| {
             Change::Members {
                 primary: cx.host.me,
-                mirror: (!has_failed && !cx.is_left_by(self.primary)).then_some(primary),
+                mirror: (!has_failed && !cx.is_left_by(self.shard, self.primary))
+                    .then_some(primary),
                 position: cx.disk.state(self.shard).position,
             }
         })
@@ -98,7 +99,8 @@ impl Mirror {
         match reported_role {
             ReportedRole::Leading { committed } => {
                 self.note_committed(cx, committed);
-                self.previous_term.note_lease(cx.now, &cx.host.partners[&self.primary].roster);
+                self.previous_term
+                    .note_lease(cx.now, &cx.host.partners.of(self.shard, self.primary).roster);
                 return true;
             }
             ReportedRole::Yielded => {
@@ -246,7 +248,11 @@ impl Mirror {
     }
 
     pub fn tell(&self, cx: &mut Cx<'_>, message: ToPrimary) {
-        cx.tell_partner(self.primary, &PeerMessage::ToPrimary(self.shard, self.term, message));
+        cx.tell_partner(
+            self.shard,
+            self.primary,
+            &PeerMessage::ToPrimary(self.shard, self.term, message),
+        );
     }
 
     fn tell_of_sync(&self, cx: &mut Cx<'_>, reply: SyncReply) {

@@ -17,6 +17,7 @@ const QUEUED: Duration = Duration::from_millis(25);
 /// How many copies a busy server sends together.
 const SLICE: f64 = 4.0;
 
+#[derive(Clone)]
 pub(crate) struct Pace {
     /// For each shard.
     pub window: u32,
@@ -59,6 +60,11 @@ impl Budget {
             self.due = wait.ok().map(|wait| now + wait);
         }
         self.blocks > 0.0
+    }
+
+    /// Whether it was asked since the last tick or two.
+    pub fn is_in_use(&self, now: Time) -> bool {
+        self.counted > Time::ZERO && now - self.counted < 2 * TICK
     }
 
     pub fn spend(&mut self, blocks: f64) {

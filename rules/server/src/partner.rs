@@ -1,4 +1,4 @@
-//! What a server knows of each partner, and when it takes one for failed.
+//! What a lane knows of the far end of one of its links.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use onecopy_protocol::timing::{SUSPECT, Stalls};
 use onecopy_wire::peer::{Beat, DiskSpeed, ReportedRole};
-use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time, Version};
+use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
-use crate::host::Host;
 use crate::pace::Pace;
+use crate::siblings::Hearing;
 
-/// How much longer a server waits that is likely the one cut off.
-const DEFERENCE: Duration = Duration::from_millis(500);
 /// After this much silence, both sides start to find out which of them is cut off.
 const DOUBT: Duration = Duration::from_millis(250);
 /// How long a node's complaint counts. It must lapse before the node ceases to count as heard
@@ -23,7 +21,7 @@ const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
 /// What each peer last said of a shard on the present link, knowing the present entry.
 pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Partner {
     /// Who is at the other end, while the link is up.
     pub link: Option<Member>,
@@ -44,13 +42,11 @@ pub(crate) struct Partner {
     pub missed_since: Option<Time>,
     pub disk_full: bool,
     pub fails_reads: bool,
-    disk_speed: DiskSpeed,
+    pub disk_speed: DiskSpeed,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
     pub pace: Pace,
-    /// How far its disk has got in the shards that it has led with no mirror.
-    pub positions: BTreeMap<ShardId, Version>,
     /// The nodes that cannot reach it, and when each last said so.
     complaints: FxHashMap<NodeId, Time>,
 }
@@ -58,6 +54,27 @@ pub(crate) struct Partner {
 impl Partner {
     pub fn met_at(met: Time) -> Self {
         Self { met, ..Self::default() }
+    }
+
+    /// The link has come up, with this process at its other end, or gone down.
+    pub fn set_link(&mut self, now: Time, link: Option<Member>) {
+        (self.link, self.link_changed, self.beat_due) = (link, now, true);
+        (self.roster_sent, self.missed_since, self.fit_to_lead) = (None, None, false);
+        self.leaving_since = None;
+    }
+
+    /// Its process, if it is linked and speaks.
+    pub fn live(&self, stalls: &Stalls) -> Option<Member> {
+        self.link.filter(|_| stalls.waited(self.heard) <= SUSPECT)
+    }
+
+    /// The same, if it has spoken on the present link.
+    pub fn speaker(&self, stalls: &Stalls) -> Option<Member> {
+        self.live(stalls).filter(|_| self.heard > self.link_changed)
+    }
+
+    pub fn away_since(&self) -> Time {
+        self.met.max(self.heard)
     }
 
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
@@ -96,13 +113,19 @@ impl Partner {
         self.silence(stalls) > DOUBT
     }
 
-    /// Whether it has fallen silent, as opposed to hanging up, however long ago.
-    fn has_faded(&self, stalls: &Stalls) -> bool {
-        self.is_missed(stalls) || self.link.is_none() && self.link_changed - self.heard > SUSPECT
+    pub fn hearing(&self, server: ServerId, stalls: &Stalls) -> Hearing {
+        let is_missed = self.is_missed(stalls);
+        Hearing {
+            server,
+            speaker: self.speaker(stalls),
+            is_missed,
+            has_faded: is_missed || self.link.is_none() && self.link_changed - self.heard > SUSPECT,
+            is_in_doubt: is_missed || self.missed_since.is_some(),
+        }
     }
 
     /// Whether it hears neither this server nor any node.
-    fn is_deaf(&self, stalls: &Stalls) -> bool {
+    pub fn is_deaf(&self, stalls: &Stalls) -> bool {
         self.nodes_heard == 0
             && self.missed_since.is_some_and(|since| DOUBT + stalls.waited(since) > SUSPECT)
     }
@@ -110,51 +133,5 @@ impl Partner {
     /// Whether most of the nodes that want it cannot reach it.
     pub fn is_shunned(&self) -> bool {
         self.complaints.len() > self.nodes_heard as usize
-    }
-}
-
-impl Host {
-    /// The partner's process, if it is linked and speaks.
-    pub fn live_partner(&self, id: ServerId) -> Option<Member> {
-        let partner = &self.partners[&id];
-        partner.link.filter(|_| self.stalls.waited(partner.heard) <= SUSPECT)
-    }
-
-    /// Whether it has been silent for so long that nothing waits for it any more.
-    pub fn has_stayed_away(&self, id: ServerId, now: Time) -> bool {
-        let Partner { met, heard, .. } = self.partners[&id];
-        self.live_partner(id).is_none() && now - met.max(heard) > self.settings.remirror_after
-    }
-
-    fn misses_several_partners(&self) -> bool {
-        self.partners.values().filter(|partner| partner.is_missed(&self.stalls)).count() > 1
-    }
-
-    /// Whether every node and all of several partners are silent. Then this server is likely the
-    /// deaf one, and has nobody to serve if it is not.
-    fn hears_nobody(&self) -> bool {
-        self.nodes.heard_lately == 0
-            && self.partners.len() > 1
-            && self.partners.values().all(|partner| partner.has_faded(&self.stalls))
-    }
-
-    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
-    pub fn has_failed(&self, member: Member) -> bool {
-        let partner = &self.partners[&member.server];
-        // A server that hears a link end is not deaf, but silence may be its own fault.
-        let hears_no_node = self.nodes.heard_lately == 0;
-        let defers = match partner.link {
-            Some(_) => hears_no_node || self.misses_several_partners(),
-            None => hears_no_node && partner.nodes_heard > 0,
-        };
-        let grace = if defers { DEFERENCE } else { Duration::ZERO };
-        match partner.link {
-            Some(linked) if linked != member => true,
-            _ if self.hears_nobody() => false,
-            Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
-            Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
-            Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
-            None => self.stalls.waited(partner.link_changed) >= grace,
-        }
     }
 }

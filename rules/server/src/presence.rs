@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onecopy_wire::map::{Change, Proposal, Servers};
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 
 use crate::host::Cx;
 
@@ -34,7 +34,11 @@ impl Presence {
 impl Cx<'_> {
     pub fn object_to_absence(&mut self) {
         let presence = &mut self.host.presence;
-        let is_fit = !self.host.device.is_hung && !self.disk.is_full();
+        // One lane speaks for all, as any of them may be given the shards.
+        let is_fit = self.host.lane == LaneId(0)
+            && self.host.siblings.all_run()
+            && !self.host.device.is_hung
+            && !self.disk.is_full();
         if presence.is_called_absent && is_fit && self.now >= presence.next_objection {
             presence.next_objection = self.now + GAP;
             let change = Change::Returned(self.host.me.server);

@@ -105,7 +105,7 @@ impl Repairs {
         while cx.now >= self.next_walk
             && self.searches.len() < WALK_BELOW
             && cx.disk.damage(entry.shard).owed > 0
-            && cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            && cx.may_copy()
             && Guard::OwedIsAskedAgain.holds()
         {
             self.walked = cx.disk.owed(entry.shard, self.walked, 1).pop();
@@ -165,7 +165,11 @@ impl Repairs {
             Supply::Confirmed(content) => Some(content),
             Supply::Unconfirmed(_) if condition.is_disputed() => {
                 if sender != cx.host.me.server {
-                    cx.tell_partner(sender, &PeerMessage::Supply(addr, version, Supply::Disputed));
+                    cx.tell_partner(
+                        entry.shard,
+                        sender,
+                        &PeerMessage::Supply(addr, version, Supply::Disputed),
+                    );
                 }
                 None
             }
@@ -269,10 +273,11 @@ impl Repairs {
 impl Search {
     fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) {
         let sources = entry.sources_of(cx.host.me.server);
-        self.asked = sources.filter(|&id| cx.host.live_partner(id).is_some()).collect();
+        self.asked =
+            sources.filter(|&id| cx.host.live_partner(entry.shard, id).is_some()).collect();
         (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + PATIENCE));
         for &source in &self.asked {
-            cx.tell_partner(source, &PeerMessage::Want(wanted.0, wanted.1));
+            cx.tell_partner(entry.shard, source, &PeerMessage::Want(wanted.0, wanted.1));
         }
         // Its own disk may have the version from before an undone write. If only a CRC vouches for
         // that, the others' copies come first.
@@ -307,9 +312,9 @@ impl Search {
     ) -> LoadFailure {
         let host = &*cx.host;
         let silent = || entry.sources_of(host.me.server).filter(|id| !self.refused.contains(id));
-        let is_lost = silent().all(|id| host.has_stayed_away(id, cx.now));
-        let may_answer =
-            silent().any(|id| entry.has_in_sync(id) || host.live_partner(id).is_some());
+        let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
+        let may_answer = silent()
+            .any(|id| entry.has_in_sync(id) || host.live_partner(entry.shard, id).is_some());
         if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
             && is_current
             && is_lost != flaw.is_lost

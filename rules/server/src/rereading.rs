@@ -12,6 +12,7 @@ use crate::pace::Budget;
 use crate::purpose::{Load, Purpose};
 use crate::shard::Shard;
 use crate::shards::Shards;
+use crate::siblings::{LaneReport, RereadingProgress, Siblings};
 
 /// How many failed reads start a pass.
 const FAILURES: u32 = 8;
@@ -24,7 +25,10 @@ const BACKLOG: u64 = 32;
 pub(crate) struct Rereading {
     /// Since the last pass ended.
     failures: u32,
-    is_under_way: bool,
+    /// The last pass that this lane has begun, that it has finished, and that all lanes have.
+    begun: u32,
+    read: u32,
+    ended: u32,
     /// Its own, so that it holds up no resync.
     budget: Budget,
 }
@@ -42,26 +46,60 @@ impl Rereading {
 
     /// Whether the disk is likely to have damage that nobody has met.
     pub fn is_due(&self) -> bool {
-        self.failures >= FAILURES && Guard::DamagedDiskIsReread.holds()
+        (self.failures >= FAILURES || self.is_under_way()) && Guard::DamagedDiskIsReread.holds()
+    }
+
+    pub fn progress(&self) -> RereadingProgress {
+        let failures = if self.is_under_way() { 0 } else { self.failures };
+        RereadingProgress { failures, begun: self.begun, read: self.read }
+    }
+
+    fn is_under_way(&self) -> bool {
+        self.begun > self.ended
+    }
+
+    /// Whether another lane has begun the next pass, or all of them together have failures enough.
+    fn should_begin(&self, siblings: &Siblings) -> bool {
+        let others = || siblings.last().flatten().filter(|_| Guard::LanesRereadTogether.holds());
+        let idle = others().filter(|it| it.rereading.begun == self.begun);
+        let failures =
+            idle.map(|it| it.rereading.failures).fold(self.failures, u32::saturating_add);
+        (failures >= FAILURES || others().any(|it| it.rereading.begun > self.begun))
+            && Guard::DamagedDiskIsReread.holds()
+    }
+
+    /// Whether every lane has read its blocks. Until then each keeps the store's note.
+    fn has_ended(&self, siblings: &Siblings) -> bool {
+        let has_read =
+            |it: Option<&LaneReport>| it.is_some_and(|it| it.rereading.read >= self.begun);
+        self.read == self.begun
+            && (siblings.last().all(has_read) || !Guard::LanesRereadTogether.holds())
     }
 }
 
 impl Shards {
     pub(crate) fn reread(&mut self, cx: &mut Cx<'_>) {
         let rereading = &mut cx.host.device.rereading;
-        if !rereading.is_due() {
-            return;
-        }
-        if !std::mem::replace(&mut rereading.is_under_way, true) {
+        if !rereading.is_under_way() {
+            if !rereading.should_begin(&cx.host.siblings) {
+                return;
+            }
             tracing::warn!("the disk has several damaged blocks; reading all the others");
+            rereading.begun += 1;
             cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
         }
         self.all().for_each(|shard| shard.reread(cx));
-        if self.all().all(|shard| shard.unread.is_none()) && !cx.host.device.is_rereading() {
+        let has_read = self.all().all(|it| it.unread.is_none()) && !cx.host.device.is_rereading();
+        let rereading = &mut cx.host.device.rereading;
+        if has_read {
+            rereading.read = rereading.begun;
+        }
+        if rereading.has_ended(&cx.host.siblings) {
             tracing::info!("every block of the disk has been read");
             cx.disk.set_needs_rereading(false);
-            cx.host.device.rereading = Rereading::default();
+            (rereading.ended, rereading.failures) = (rereading.begun, 0);
+            rereading.budget = Budget::default();
         }
     }
 }
@@ -73,10 +111,12 @@ impl Shard {
         let damage = cx.disk.damage(shard);
         // Lost blocks are no work under way, unless the disk would only go on to fail the rest.
         let lost = if cx.host.device.failed_reads.fails_now { 0 } else { damage.lost };
+        let reading = cx.host.siblings.fresh().filter(|it| it.rereading.read < it.rereading.begun);
+        let rate = cx.host.settings.resync_blocks_per_s.div_ceil(1 + reading.count() as u32);
         while let Some(cursor) = self.unread
             && damage.owed - lost < BACKLOG
             && cx.host.device.has_time()
-            && cx.host.device.rereading.budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            && cx.host.device.rereading.budget.allows(cx.now, rate)
         {
             let blocks;
             (blocks, self.unread) = cursor.take(cx, shard, BATCH);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::known_map::merge_entry;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::peer::{MergeStep, ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
@@ -18,6 +19,7 @@ use crate::nodes::Caller;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
+use crate::witness::Witness;
 
 /// How soon a proposal that had no effect is made again.
 const PROPOSAL_GAP: Duration = Duration::from_millis(200);
@@ -63,8 +65,10 @@ impl Shard {
         self.entry.partner_of(self.me)
     }
 
-    pub fn is_shared_with(&self, server: ServerId) -> bool {
-        self.entry.peers_of(self.me).any(|peer| peer == server)
+    /// Whether that link carries its heartbeats and its writes.
+    pub fn travels_to(&self, cx: &Cx<'_>, peer: ServerLane) -> bool {
+        self.entry.peers_of(self.me).any(|id| id == peer.server)
+            && cx.host.partners.lanes.locate(peer.server, self.entry.shard) == peer
     }
 
     pub fn primary(&self) -> Option<&Primary> {
@@ -95,7 +99,9 @@ impl Shard {
     pub fn is_catching_up(&self, cx: &Cx<'_>) -> bool {
         self.entry.home.contains(&self.me)
             && !self.entry.in_sync().any(|member| member == cx.host.me)
-            && self.entry.primary.is_some_and(|it| cx.host.live_partner(self.partner()) == Some(it))
+            && self.entry.primary.is_some_and(|it| {
+                cx.host.live_partner(self.entry.shard, self.partner()) == Some(it)
+            })
     }
 
     /// Takes in an entry, and changes role if it says so.
@@ -116,7 +122,7 @@ impl Shard {
             self.was_paired = true;
             self.witnesses.forget_versions();
         }
-        let is_planned = cx.host.partners[&old.partner_of(self.me)].is_leaving();
+        let is_planned = cx.host.partners.of(old.shard, old.partner_of(self.me)).is_leaving();
         if entry.primary == me && entry.mirror.is_none() && old.mirror.is_some() && !is_planned {
             cx.host.counters.failovers += u64::from(old.in_sync().any(|it| Some(it) == me));
         }
@@ -199,10 +205,10 @@ impl Shard {
     }
 
     /// A partner has heard that this server's disk holds `position`, perhaps from an earlier run.
-    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, partner: ServerId, position: Version) {
+    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Witness, position: Version) {
         self.witnesses.note_seen(position);
         if let Some(primary) = self.primary_mut() {
-            primary.on_witnessed(cx, Some(partner), position);
+            primary.on_witnessed(cx, Some(by), position);
         }
         cx.host.review_due |= !self.was_paired;
     }

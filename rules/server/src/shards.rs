@@ -1,6 +1,7 @@
-//! The shards that a server stores, and how that set follows the map.
+//! The shards that a lane stores, and how that set follows the map.
 
 use onecopy_protocol::known_map::merge_entry;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 use rustc_hash::FxHashMap;
@@ -25,6 +26,9 @@ impl Shards {
         let (by_id, leftovers) = Default::default();
         let mut shards = Self { by_id, entries: map.shards.clone(), leftovers };
         for entry in &map.shards {
+            if !cx.host.has_shard(entry.shard) {
+                continue;
+            }
             if entry.involves(cx.host.me.server) {
                 shards.take_up(cx, entry);
             } else if map.servers.revision > 0 {
@@ -39,14 +43,14 @@ impl Shards {
         self.by_id.values_mut()
     }
 
-    pub fn shared_with(&mut self, partner: ServerId) -> impl Iterator<Item = &mut Shard> {
-        self.all().filter(move |shard| shard.is_shared_with(partner))
-    }
-
-    /// Whether some shard needs a link between `me` and `other`.
-    pub fn needs_link(&self, me: ServerId, other: ServerId) -> bool {
-        let mut entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
-        entries.any(|entry| entry.links_of(me).any(|id| id == other))
+    /// The link with `other` that each of this lane's shards needs, if it needs one.
+    pub fn links_with(&self, cx: &Cx<'_>, other: ServerId) -> impl Iterator<Item = ServerLane> {
+        let host = &*cx.host;
+        let entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
+        entries
+            .filter(move |entry| entry.links_of(host.me.server).any(|id| id == other))
+            .filter(|entry| host.has_shard(entry.shard))
+            .map(move |entry| host.partners.lanes.locate(other, entry.shard))
     }
 
     pub fn primaries(&mut self) -> impl Iterator<Item = &mut Primary> {
@@ -79,7 +83,9 @@ impl Shards {
                 self.by_id.remove(&heard.shard);
                 self.leftovers.note(cx, known);
             }
-        } else if let Some(old) = merge_entry(known, heard) {
+        } else if let Some(old) = merge_entry(known, heard)
+            && cx.host.has_shard(heard.shard)
+        {
             if heard.involves(cx.host.me.server) {
                 self.take_up(cx, &heard);
             } else if !(old.former.is_empty() && heard.former.is_empty()) {
@@ -89,6 +95,7 @@ impl Shards {
     }
 
     fn take_up(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        assert!(cx.host.has_shard(entry.shard), "a shard has one lane");
         cx.meet_peers(entry);
         self.leftovers.spare(entry.shard);
         self.by_id.insert(entry.shard, Shard::new(cx.host.me.server, *entry));

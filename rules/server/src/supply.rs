@@ -16,9 +16,17 @@ impl Cx<'_> {
         let purpose = if let Some(replaced) = self.replaced(entry, (addr, version)) {
             Purpose::SupplyReplaced { to, is_confirmed: !replaced.is_unconfirmed }
         } else if self.disk.version(entry.shard, addr) != version || self.is_ahead_of(entry) {
-            return self.tell_partner(to, &PeerMessage::Supply(addr, version, Supply::Nothing));
+            return self.tell_partner(
+                entry.shard,
+                to,
+                &PeerMessage::Supply(addr, version, Supply::Nothing),
+            );
         } else if condition.is_disputed() {
-            return self.tell_partner(to, &PeerMessage::Supply(addr, version, Supply::Disputed));
+            return self.tell_partner(
+                entry.shard,
+                to,
+                &PeerMessage::Supply(addr, version, Supply::Disputed),
+            );
         } else {
             Purpose::Supply { to, is_confirmed: !condition.is_unconfirmed }
         };

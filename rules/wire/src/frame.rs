@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::history::Epoch;
-use crate::{ClusterId, Member, NodeId};
+use crate::lanes::{LaneTable, Route, ServerLane};
+use crate::{ClusterId, LaneId, Member, NodeId};
 
 /// The version of every message format, the coordinators' too.
 pub const WIRE_VERSION: u16 = 3;
@@ -90,11 +91,38 @@ pub enum Caller {
         dial: u64,
         /// What operators see it as.
         label: String,
+        /// The lane that it wants.
+        route: Route,
     },
     /// A partner, speaking [`crate::peer`].
-    Server(Member),
+    Server(PartnerHello),
     /// A tool, speaking [`crate::inspect`].
     Admin,
+}
+
+/// What a server says of itself when it dials another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartnerHello {
+    /// Its process.
+    pub member: Member,
+    /// Its lanes.
+    pub table: LaneTable,
+    /// The one that dials.
+    pub lane: LaneId,
+    /// The lane that it wants.
+    pub route: Route,
+}
+
+impl PartnerHello {
+    /// That of a server with one lane, to another such.
+    pub fn of(member: Member) -> Self {
+        Self { member, table: LaneTable::ONE, lane: LaneId(0), route: Route::default() }
+    }
+
+    /// The dialler's end of the link.
+    pub fn origin(&self) -> ServerLane {
+        ServerLane { server: self.member.server, lane: self.lane }
+    }
 }
 
 /// The answer to a [`Hello`].
@@ -106,4 +134,6 @@ pub enum Greeting {
     Welcome(Member),
     /// Another process with the dialling node's id is connected, and has just answered.
     Copy,
+    /// The dialler goes by other lanes than these, and should dial again.
+    Lanes(LaneTable),
 }

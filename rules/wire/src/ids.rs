@@ -29,6 +29,10 @@ id!(
     ServerId(u32), "{}"
 );
 id!(
+    /// One of a server's lanes, counted from zero.
+    LaneId(u8), "{}"
+);
+id!(
     /// One run of a server's process, drawn at random when it starts.
     Incarnation(u64), "{:016x}"
 );
@@ -49,7 +53,7 @@ id!(
     Term(u64), "{}"
 );
 id!(
-    /// One node's leased hold on one shard. Unique within a server's incarnation.
+    /// One node's leased hold on one shard. Unique within a lane of a server's incarnation.
     SessionId(u64), "{}"
 );
 id!(

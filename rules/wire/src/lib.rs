@@ -14,6 +14,7 @@ pub mod frame;
 pub mod history;
 pub mod ids;
 pub mod inspect;
+pub mod lanes;
 pub mod map;
 pub mod peer;
 pub mod receipts;
@@ -23,7 +24,7 @@ pub mod time;
 pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK};
 pub use checksum::{Checksum, UNREAD, checksum, crc32c};
 pub use ids::{
-    ClusterId, Incarnation, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term, Token,
-    Version, VolumeId,
+    ClusterId, Incarnation, LaneId, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term,
+    Token, Version, VolumeId,
 };
 pub use time::{LogicalTime, Time};

@@ -50,8 +50,8 @@ pub enum ToServer<'a> {
         /// The highest version that it has seen, to expose a disk that was set back.
         seen: Version,
     },
-    /// The node gets no answer from this partner of the server.
-    CannotReach(ServerId),
+    /// The node gets no answer from this partner of the server, on the lane that has these shards.
+    CannotReach(ServerId, Vec<ShardId>),
     /// Answers [`ToNode::Inspect`].
     Inspected(u64, FramePage),
     /// Answered by [`ToNode::Attended`].

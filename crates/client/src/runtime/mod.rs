@@ -23,9 +23,10 @@ use onecopy_os::{Jump, LeaseClock, clock};
 use onecopy_pool::Page;
 use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, NodeNet};
 use onecopy_protocol::timing::TICK;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{MapUpdate, Volumes};
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, Time, VolumeId, frame};
+use onecopy_wire::{Time, VolumeId, frame};
 pub(crate) use recipient::Recipient;
 pub(crate) use remainder::Remainder;
 use waiting::Waiting;
@@ -246,7 +247,12 @@ impl Runtime {
     }
 }
 
-fn on_event(node: &mut Node<AnyFrames>, world: &mut World, server: ServerId, event: LinkEvent<'_>) {
+fn on_event(
+    node: &mut Node<AnyFrames>,
+    world: &mut World,
+    server: ServerLane,
+    event: LinkEvent<'_>,
+) {
     let error = match event {
         LinkEvent::Frame(body) => match frame::decode(body) {
             Ok(message) => {
@@ -256,13 +262,17 @@ fn on_event(node: &mut Node<AnyFrames>, world: &mut World, server: ServerId, eve
             Err(error) => NetError::from(error),
         },
         LinkEvent::Connected(_) => {
-            world.note_connected(server);
+            world.note_connected(server.server);
             return node.on_connected(&mut world.io(), server);
         }
         LinkEvent::Closed(error @ NetError::Copy) => {
             world.note_lost(server, &error);
             world.calls.is_copy |= node.on_refused_as_copy(&mut world.io(), server);
             return;
+        }
+        LinkEvent::Closed(NetError::OtherLanes(table)) => {
+            world.disconnect(server);
+            return node.on_lanes(&mut world.io(), server, table);
         }
         LinkEvent::Closed(error) => error,
         LinkEvent::Hello(_) => unreachable!("a node accepts no connection"),

@@ -11,6 +11,7 @@ use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
 use onecopy_wire::frame::Caller;
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
 use onecopy_wire::{NodeId, ServerId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,16 +30,16 @@ pub(crate) struct Identity {
 }
 
 pub(super) struct World {
-    pub links: Links<ServerId>,
+    pub links: Links<ServerLane>,
     pub calls: Calls,
     pub counters: Counters,
     pub closed: bool,
     /// Servers that were dialled before their address was heard. The node has yet to hear that it failed.
-    pub undialled: Vec<ServerId>,
+    pub undialled: Vec<ServerLane>,
     /// With the addresses of the servers that have joined since it was written.
     pub file: ClusterFile,
     identity: Identity,
-    link_to: FxHashMap<ServerId, LinkId>,
+    link_to: FxHashMap<ServerLane, LinkId>,
     /// Servers whose outage is in the log already.
     reported: FxHashSet<ServerId>,
     refusals: Refusals,
@@ -72,8 +73,9 @@ impl World {
         }
     }
 
-    pub fn note_lost(&mut self, server: ServerId, error: &NetError) {
-        self.disconnect(server);
+    pub fn note_lost(&mut self, lane: ServerLane, error: &NetError) {
+        let server = lane.server;
+        self.disconnect(lane);
         self.counters.disconnections += 1;
         let is_news = self.reported.insert(server);
         if matches!(error, NetError::Refused(_) | NetError::Auth(AuthError::Expired)) {
@@ -106,7 +108,7 @@ impl World {
     }
 
     /// Counts a message that is about to be sent, and finds its link.
-    fn route(&mut self, server: ServerId, message: &ToServer<'_>) -> Option<LinkId> {
+    fn route(&mut self, server: ServerLane, message: &ToServer<'_>) -> Option<LinkId> {
         if let ToServer::Notice(Notice {
             reason: Reason::Evicted | Reason::Scanned, bytes, ..
         }) = message
@@ -119,32 +121,32 @@ impl World {
 }
 
 impl NodeNet<Page> for World {
-    fn connect(&mut self, server: ServerId, dial: u64) {
+    fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
         self.disconnect(server);
-        if let Ok(entry) = self.file.server(server) {
+        if let Ok(entry) = self.file.server(server.server) {
             let Identity { seed, label, .. } = &self.identity;
-            let caller = Caller::Node { node: *seed, dial, label: label.clone() };
-            let link = self.links.dial(entry.address.as_str(), server, caller, server);
+            let caller = Caller::Node { node: *seed, dial, label: label.clone(), route };
+            let link = self.links.dial(entry.address.as_str(), server.server, caller, server);
             self.link_to.insert(server, link);
         } else {
             self.undialled.push(server);
         }
     }
 
-    fn disconnect(&mut self, server: ServerId) {
+    fn disconnect(&mut self, server: ServerLane) {
         self.undialled.retain(|other| *other != server);
         if let Some(link) = self.link_to.remove(&server) {
             self.links.close(link);
         }
     }
 
-    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration) {
+    fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
         if let Some(link) = self.route(server, message) {
             self.links.send_within(link, message, patience);
         }
     }
 
-    fn is_backed_up(&self, server: ServerId) -> bool {
+    fn is_backed_up(&self, server: ServerLane) -> bool {
         self.link_to.get(&server).is_some_and(|link| self.links.backlog(*link) > 0)
     }
 

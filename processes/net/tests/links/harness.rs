@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use onecopy_auth::{Authority, Credential, Encryption, Holder, Stream};
 use onecopy_net::{Inbox, LinkEvent, LinkId, Links, NetError, Poller};
 use onecopy_os::clock;
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION, framed};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, WIRE_VERSION, framed};
 use onecopy_wire::{ClusterId, Incarnation, Member, NodeId, ServerId};
 
 const CLUSTER: ClusterId = ClusterId(7);
@@ -120,7 +120,12 @@ impl Loop {
         let (admin, deadline) = (self.admin.clone(), Instant::now() + PATIENCE);
         let greeted = thread::spawn(move || {
             let stream = Stream::dial(socket, &admin, Holder::Server(SERVER.server), deadline)?;
-            let caller = Caller::Node { node: NodeId(1), dial: 1, label: String::new() };
+            let caller = Caller::Node {
+                node: NodeId(1),
+                dial: 1,
+                label: String::new(),
+                route: Default::default(),
+            };
             stream.send(&framed(&Hello {
                 version: WIRE_VERSION,
                 cluster: CLUSTER,
@@ -141,7 +146,8 @@ impl Loop {
     /// Dials its own listener by `host`, and gives the dialled and the accepted link.
     pub fn dial_self(&mut self, host: &str, server: ServerId) -> [LinkId; 2] {
         let address = format!("{host}:{}", self.listener.local_addr().unwrap().port());
-        let dialled = self.links.dial(&address, server, Caller::Server(SERVER), ());
+        let dialled =
+            self.links.dial(&address, server, Caller::Server(PartnerHello::of(SERVER)), ());
         self.run_until(|this| this.links.remote_address(dialled).is_some());
         [dialled, self.accept()]
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use onecopy_auth::{AuthError, Encryption};
 use onecopy_net::{NetError, Poller};
 use onecopy_os::clock;
-use onecopy_wire::frame::{Caller, MAX_FRAME, framed};
+use onecopy_wire::frame::{Caller, MAX_FRAME, PartnerHello, framed};
 use onecopy_wire::{ServerId, Time};
 
 use crate::harness::{Event, Loop, PATIENCE, SERVER};
@@ -197,7 +197,7 @@ fn a_dial_that_gets_no_greeting_times_out() {
 fn both_ends_learn_of_another_cluster() {
     let (mut node, mut server) = (Loop::new(), Loop::new());
     let address = server.listener.local_addr().unwrap().to_string();
-    node.links.dial(&address, SERVER.server, Caller::Server(SERVER), ());
+    node.links.dial(&address, SERVER.server, Caller::Server(PartnerHello::of(SERVER)), ());
     server.accept();
     node.run_until(|node| {
         server.round();

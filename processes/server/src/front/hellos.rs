@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use onecopy_auth::Holder;
 use onecopy_net::LinkId;
 use onecopy_protocol::runs::Reach;
-use onecopy_wire::frame::Caller;
+use onecopy_server_rules::lane_for;
+use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
+use onecopy_wire::lanes::LaneTable;
 
 use super::Front;
 use crate::mail::Letter;
@@ -17,8 +19,18 @@ impl Front {
     pub(super) fn on_hello(&mut self, link: LinkId, caller: Caller) {
         match caller {
             Caller::Admin => self.admit_tool(link),
-            Caller::Server(copy) if copy.server == self.process.me.server => self.refuse_copy(link),
-            Caller::Node { .. } | Caller::Server(_) => self.send_on(link, caller, 0),
+            Caller::Server(copy) if copy.member.server == self.process.me.server => {
+                self.refuse_copy(link)
+            }
+            Caller::Node { route, .. } | Caller::Server(PartnerHello { route, .. }) => {
+                match lane_for(&LaneTable::ONE, route) {
+                    Some(lane) => self.send_on(link, caller, lane.0.into()),
+                    None => {
+                        self.links.send(link, &Greeting::Lanes(LaneTable::ONE));
+                        self.links.close(link);
+                    }
+                }
+            }
         }
     }
 

@@ -5,12 +5,16 @@ use std::fmt::Display;
 use onecopy_net::{LinkId, NetError, Released};
 use onecopy_protocol::runs::Reach;
 use onecopy_server_rules::{ConnId, Ruling};
-use onecopy_wire::frame::{Caller, Greeting};
-use onecopy_wire::{Member, NodeId, ServerId};
+use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::{Member, NodeId};
 
 use super::Lane;
 use crate::network::{Network, Remote};
 use crate::places::DISPLACED;
+
+const STILL_LINKED: &str =
+    "another process of that server is still linked; if this lasts, one is a copy";
 
 impl Lane {
     /// Takes over a link from the front.
@@ -34,8 +38,8 @@ impl Lane {
 
     fn admit(&mut self, link: LinkId, caller: Caller) {
         match caller {
-            Caller::Node { node, dial, label } => self.admit_node(link, node, dial, &label),
-            Caller::Server(partner) => self.admit_partner(link, partner),
+            Caller::Node { node, dial, label, .. } => self.admit_node(link, node, dial, &label),
+            Caller::Server(partner) => self.admit_partner(link, &partner),
             Caller::Admin => unreachable!("tools stay with the front"),
         }
     }
@@ -73,18 +77,20 @@ impl Lane {
         }
     }
 
-    fn admit_partner(&mut self, link: LinkId, partner: Member) {
-        if let Err(unwelcome) = self.machine.net.partners.check_caller(partner.server, link) {
+    fn admit_partner(&mut self, link: LinkId, hello: &PartnerHello) {
+        let peer = hello.origin();
+        if !self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, &hello.table)) {
+            return self.refuse(link, &STILL_LINKED);
+        }
+        if let Err(unwelcome) = self.machine.net.partners.check_caller(peer, link) {
             return self.refuse(link, &unwelcome);
         }
-        if !self.machine.server.may_link(partner.server) {
-            let reason =
-                "another process of that server is still linked; if this lasts, one is a copy";
-            return self.refuse(link, &reason);
+        if !self.machine.server.may_link(hello.member, peer.lane) {
+            return self.refuse(link, &STILL_LINKED);
         }
         self.note_reach(Reach::Others);
-        self.machine.net.links.welcome(link, self.process.me, Remote::Partner(partner.server));
-        self.on_partner_up(link, partner);
+        self.machine.net.links.welcome(link, self.process.me, Remote::Partner(peer));
+        self.on_partner_up(link, peer, hello.member);
     }
 
     /// Refuses the caller if there is none.
@@ -110,17 +116,29 @@ impl Lane {
         self.process.complaints.refuse(&mut self.machine.net.links, link, reason);
     }
 
-    pub(super) fn on_partner_up(&mut self, link: LinkId, partner: Member) {
-        tracing::info!("linked to server {}", partner.server);
+    /// A partner has let this lane's dial in.
+    pub(super) fn on_welcome(&mut self, link: LinkId, remote: Remote, member: Member) {
+        let Remote::Partner(peer) = remote else { unreachable!("a lane dials only partners") };
+        match self.machine.server.may_link(member, peer.lane) {
+            true => self.on_partner_up(link, peer, member),
+            false => self.lose_partner(peer, &STILL_LINKED),
+        }
+    }
+
+    fn on_partner_up(&mut self, link: LinkId, peer: ServerLane, member: Member) {
+        tracing::info!("linked to server {peer}");
         let Network { partners, links, .. } = &mut self.machine.net;
-        partners.adopt(partner.server, link, links);
-        self.greet_partner(partner.server);
-        self.machine.apply(|server, io| server.on_peer_up(io, partner));
+        partners.adopt(peer, link, links);
+        self.greet_partner(peer);
+        self.machine.apply(|server, io| server.on_peer_up(io, member, peer.lane));
     }
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
         self.process.complaints.note_end(remote, self.origins.at(link), error);
         self.forget(link, remote, error);
+        if let (Remote::Partner(peer), NetError::OtherLanes(table)) = (remote, error) {
+            self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, table));
+        }
     }
 
     /// Tells all who knew of a link that it is closed.
@@ -135,7 +153,7 @@ impl Lane {
         }
     }
 
-    pub(super) fn lose_partner(&mut self, partner: ServerId, cause: &dyn Display) {
+    pub(super) fn lose_partner(&mut self, partner: ServerLane, cause: &dyn Display) {
         let Network { partners, links, .. } = &mut self.machine.net;
         if partners.hang_up(partner, links) {
             tracing::info!("lost the link to server {partner}: {cause}");

@@ -9,10 +9,11 @@ use std::time::Duration;
 use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::ServerNet;
+use onecopy_wire::Time;
 use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{ServerId, Time};
 
 use super::Lane;
 
@@ -26,7 +27,7 @@ pub struct Marks {
     /// The latest mark that a partner of the same epoch has told of.
     pub awaited: Mark,
     /// The partners whose mark is of another epoch, and since when.
-    foreign: BTreeMap<ServerId, (Mark, Time)>,
+    foreign: BTreeMap<ServerLane, (Mark, Time)>,
 }
 
 impl Lane {
@@ -39,12 +40,12 @@ impl Lane {
     }
 
     /// Call it before anything else is sent on a new link.
-    pub(super) fn greet_partner(&mut self, partner: ServerId) {
+    pub(super) fn greet_partner(&mut self, partner: ServerLane) {
         self.marks.foreign.remove(&partner);
         self.tell_mark(partner);
     }
 
-    pub(super) fn on_mark(&mut self, partner: ServerId, mark: Mark) {
+    pub(super) fn on_mark(&mut self, partner: ServerLane, mark: Mark) {
         let link = &self.process.map_link;
         if mark.epoch != link.mark().epoch {
             self.marks.foreign.entry(partner).or_insert((mark, clock::now())).0 = mark;
@@ -70,7 +71,7 @@ impl Lane {
         }
     }
 
-    fn tell_mark(&mut self, partner: ServerId) {
+    fn tell_mark(&mut self, partner: ServerLane) {
         self.machine.net.to_peer(partner, &PeerMessage::Seen(self.process.map_link.mark()));
     }
 }

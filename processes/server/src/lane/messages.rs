@@ -2,9 +2,9 @@
 
 use onecopy_net::{Inbox, LinkEvent, LinkId};
 use onecopy_server_rules::ConnId;
-use onecopy_wire::ServerId;
 use onecopy_wire::frame::decode;
 use onecopy_wire::inspect::Answer;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::peer::{PeerMessage, ToMirror};
 use onecopy_wire::session::ToServer;
 
@@ -70,7 +70,7 @@ impl Lane {
         }
     }
 
-    fn on_peer_message(&mut self, partner: ServerId, message: PeerMessage<'_>) {
+    fn on_peer_message(&mut self, partner: ServerLane, message: PeerMessage<'_>) {
         if let PeerMessage::Seen(mark) = message {
             return self.on_mark(partner, mark);
         }

@@ -148,7 +148,7 @@ impl Lane {
             match event {
                 LinkEvent::Frame(body) => self.on_frame(link, remote, body),
                 LinkEvent::Hello(_) => unreachable!("only the front accepts"),
-                LinkEvent::Connected(partner) => self.on_partner_up(link, partner),
+                LinkEvent::Connected(partner) => self.on_welcome(link, remote, partner),
                 LinkEvent::Closed(error) => self.on_closed(link, remote, &error),
             }
             // A long round must not make a read from flash late.

@@ -1,15 +1,17 @@
 //! A server's connections: who is at the far end of each, and the handshakes that decide it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, ServerNet};
-use onecopy_wire::frame::Caller;
+use onecopy_server_rules::{ConnId, LaneMessage, LaneReport, ServerNet};
+use onecopy_wire::frame::{Caller, PartnerHello};
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
-use onecopy_wire::{Member, ServerId, Time};
+use onecopy_wire::{LaneId, Member, Time};
 use rustc_hash::FxHashMap;
 
 use super::network::End;
@@ -23,20 +25,20 @@ const DIAL_PATIENCE: Duration = ms(1000);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Node,
-    Dialling(ServerId),
-    Peer(ServerId),
+    Dialling(ServerLane),
+    Peer(ServerLane),
 }
 
 #[derive(Default)]
 pub struct Links {
     roles: FxHashMap<End, Role>,
-    peers: BTreeMap<ServerId, End>,
+    peers: BTreeMap<ServerLane, End>,
     /// The partners, and when this server last dialled each. The lower id dials.
-    dialled: BTreeMap<ServerId, Time>,
+    dialled: BTreeMap<ServerLane, Time>,
 }
 
 impl Links {
-    pub fn expects(&self, peer: ServerId) -> bool {
+    pub fn expects(&self, peer: ServerLane) -> bool {
         self.dialled.contains_key(&peer)
     }
 
@@ -72,15 +74,19 @@ impl Links {
     /// Dials the partners that have no link.
     pub fn redial(&mut self, world: &mut World, host: Host, me: Member) {
         let now = world.timeline.now();
-        let is_due = |&(peer, &last): &(&ServerId, &Time)| match self.peers.get(peer) {
+        let is_due = |&(peer, &last): &(&ServerLane, &Time)| match self.peers.get(peer) {
             None => now - last >= DIAL_GAP,
             Some(end) => self.roles[end] != Role::Peer(*peer) && now - last >= DIAL_PATIENCE,
         };
-        let due: Vec<_> =
-            self.dialled.range(me.server..).filter(is_due).map(|(&peer, _)| peer).collect();
+        let due: Vec<_> = self
+            .dialled
+            .range(ServerLane::first_of(me.server)..)
+            .filter(is_due)
+            .map(|(&peer, _)| peer)
+            .collect();
         for peer in due {
             self.dialled.insert(peer, now);
-            let end = world.dial(host, peer.into(), Caller::Server(me));
+            let end = world.dial(host, peer.server.into(), Caller::Server(PartnerHello::of(me)));
             self.assign(world, end, Role::Dialling(peer));
         }
     }
@@ -117,27 +123,31 @@ impl ServerNet for ServerWires<'_> {
         }
     }
 
-    fn add_partner(&mut self, server: ServerId) {
+    fn add_partner(&mut self, server: ServerLane, _: Route) {
         self.links.dialled.insert(server, Time::ZERO);
     }
 
-    fn remove_partner(&mut self, server: ServerId) {
+    fn remove_partner(&mut self, server: ServerLane) {
         self.close_peer(server);
         self.links.dialled.remove(&server);
     }
 
-    fn to_peer(&mut self, server: ServerId, message: &PeerMessage<'_>) {
+    fn to_peer(&mut self, server: ServerLane, message: &PeerMessage<'_>) {
         let link = self.links.peers.get(&server);
         if let Some(&end) = link.filter(|end| self.links.roles[end] == Role::Peer(server)) {
             self.world.send(end, message);
         }
     }
 
-    fn close_peer(&mut self, server: ServerId) {
+    fn close_peer(&mut self, server: ServerLane) {
         if let Some(&end) = self.links.peers.get(&server) {
             self.links.close(self.world, end);
         }
     }
+
+    fn report(&mut self, _: Arc<LaneReport>) {}
+
+    fn to_lane(&mut self, _: LaneId, _: LaneMessage) {}
 
     fn propose(&mut self, proposals: &[Proposal]) {
         self.world.propose(self.host, proposals);

@@ -13,8 +13,9 @@ use onecopy_protocol::node::{
 };
 use onecopy_wire::frame::{Caller, Greeting};
 use onecopy_wire::inspect::{FramePage, Scope};
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{Bytes, NodeId, ServerId, Time};
+use onecopy_wire::{Bytes, NodeId, Time};
 
 use super::engine::Engine;
 use super::network::{End, Packet, decode};
@@ -37,12 +38,12 @@ struct Connection {
 #[derive(Default)]
 struct Outputs {
     id: NodeId,
-    connections: BTreeMap<ServerId, Connection>,
+    connections: BTreeMap<ServerLane, Connection>,
     completed: Vec<(OpId, Outcome<Page>)>,
     /// The writes whose callers have left.
     abandoned: Vec<OpId>,
     engine: Option<Engine>,
-    kept_notice: Option<(ServerId, Notice<'static>, Option<Stamp>)>,
+    kept_notice: Option<(ServerLane, Notice<'static>, Option<Stamp>)>,
 }
 
 pub struct NodeHost {
@@ -122,9 +123,8 @@ impl NodeHost {
 
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
         let from = world.network.host_of(end.far());
-        let Host::Server(index) = from else { unreachable!("nodes dial only servers") };
-        let server = ServerId(index as u32);
-        let connection = self.outputs.connections.get_mut(&server).expect("its end is open");
+        let found = self.outputs.connections.iter_mut().find(|(_, it)| it.end == end);
+        let (&server, connection) = found.expect("its end is open");
         match packet {
             Packet::Frame(bytes) if connection.welcomed => {
                 let message = decode(&bytes);
@@ -144,6 +144,13 @@ impl NodeHost {
                     is_copy = node.on_refused_as_copy(io, server);
                 });
                 self.is_copy = is_copy;
+            }
+            Packet::Frame(bytes) if let Greeting::Lanes(table) = decode(&bytes) => {
+                world.trace(self.host, format_args!("{from:?} has {table:?}"));
+                self.drive(world, |node, io| {
+                    io.net.disconnect(server);
+                    node.on_lanes(io, server, table);
+                });
             }
             _ => {
                 world.trace(self.host, format_args!("<- {from:?} closed"));
@@ -176,7 +183,7 @@ struct NodeWires<'a> {
 }
 
 impl NodeWires<'_> {
-    fn send_after(&mut self, hold: Duration, server: ServerId, message: &ToServer<'_>) {
+    fn send_after(&mut self, hold: Duration, server: ServerLane, message: &ToServer<'_>) {
         let connection = self.outputs.connections.get(&server).filter(|it| it.welcomed);
         let end = connection.expect("a node sends only to connected servers").end;
         if let ToServer::Notice(notice @ Notice { reason: Reason::Evicted, .. }) = *message {
@@ -192,20 +199,20 @@ impl NodeWires<'_> {
 }
 
 impl NodeNet<Page> for NodeWires<'_> {
-    fn connect(&mut self, server: ServerId, dial: u64) {
-        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new() };
-        let end = self.world.dial(self.host, server.into(), caller);
+    fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
+        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new(), route };
+        let end = self.world.dial(self.host, server.server.into(), caller);
         let older = self.outputs.connections.insert(server, Connection { end, welcomed: false });
-        assert!(older.is_none(), "a node has one connection to a server at most");
+        assert!(older.is_none(), "a node has one connection to a lane at most");
     }
 
-    fn disconnect(&mut self, server: ServerId) {
+    fn disconnect(&mut self, server: ServerLane) {
         if let Some(connection) = self.outputs.connections.remove(&server) {
             self.world.close(connection.end);
         }
     }
 
-    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration) {
+    fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
         let hold = match patience {
             Duration::ZERO => patience,
             _ => self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND),
@@ -213,7 +220,7 @@ impl NodeNet<Page> for NodeWires<'_> {
         self.send_after(hold, server, message);
     }
 
-    fn is_backed_up(&self, server: ServerId) -> bool {
+    fn is_backed_up(&self, server: ServerLane) -> bool {
         let backlog = |connection: &Connection| self.world.network.backlog(connection.end);
         let waiting = self.outputs.connections.get(&server).map_or(0, backlog);
         waiting >= self.world.config.backed_up_bytes

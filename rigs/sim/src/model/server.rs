@@ -8,6 +8,7 @@ use onecopy_server_rules::disk::Loaded;
 use onecopy_server_rules::{Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, Hello};
 use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, Incarnation, Member, ServerId};
 
 use super::disk::SimDisk;
@@ -103,7 +104,7 @@ impl ServerHost {
         world.trace(host, format_args!("runs as {:?}", Short(Some(me))));
         let net = &mut ServerWires { host, world, links: &mut self.links };
         let io = &mut ServerIo { now, net, disk: &mut self.disk };
-        let server = Server::new(io, me, &map, settings, arena);
+        let server = Server::new(io, me, Default::default(), &map, settings, arena);
         self.disk_users.push(me.incarnation);
         let since = Some(world.timeline.now().0);
         self.running = Some((Run { since, ..Run::starting(me, self.address.clone()) }, server));
@@ -192,7 +193,9 @@ impl ServerHost {
             None => self.greet(world, end, decode::<Hello>(&bytes).caller),
             Some(Role::Dialling(_)) => match decode(&bytes) {
                 Greeting::Welcome(peer) => self.link_up(world, end, peer),
-                Greeting::Refused(_) | Greeting::Copy => self.links.close(world, end),
+                Greeting::Refused(_) | Greeting::Copy | Greeting::Lanes(_) => {
+                    self.links.close(world, end)
+                }
             },
             Some(Role::Node) => {
                 let message = decode(&bytes);
@@ -264,8 +267,8 @@ impl ServerHost {
 
     fn admit(&mut self, world: &mut World, end: End, caller: Caller) {
         let (_, server) = self.running.as_ref().expect("it runs");
-        if let Caller::Server(Member { server: peer, .. }) = caller
-            && !(self.links.expects(peer) && server.may_link(peer))
+        if let Caller::Server(peer) = &caller
+            && !(self.links.expects(peer.origin()) && server.may_link(peer.member, peer.lane))
         {
             return self.links.close(world, end);
         }
@@ -273,8 +276,8 @@ impl ServerHost {
         self.note_reach(if is_node { Reach::Nodes } else { Reach::Others });
         world.send(end, &Greeting::Welcome(self.member().expect("it runs")));
         match caller {
-            Caller::Server(peer) => self.link_up(world, end, peer),
-            Caller::Node { node, dial, label } => {
+            Caller::Server(peer) => self.link_up(world, end, peer.member),
+            Caller::Node { node, dial, label, .. } => {
                 self.links.assign(world, end, Role::Node);
                 let up =
                     self.drive(world, |it, io| it.on_node_up(io, end.into(), node, dial, &label));
@@ -288,8 +291,8 @@ impl ServerHost {
 
     fn link_up(&mut self, world: &mut World, end: End, peer: Member) {
         world.trace(self.host, format_args!("linked to {:?}", Short(Some(peer))));
-        self.links.assign(world, end, Role::Peer(peer.server));
-        self.drive(world, |server, io| server.on_peer_up(io, peer));
+        self.links.assign(world, end, Role::Peer(ServerLane::first_of(peer.server)));
+        self.drive(world, |server, io| server.on_peer_up(io, peer, Default::default()));
     }
 
     fn finish_read(&mut self, world: &mut World, tag: u64) {

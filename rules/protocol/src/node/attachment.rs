@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use onecopy_wire::attachment::{Attend, Attended};
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::session::ToServer;
-use onecopy_wire::{ServerId, ShardId, Time, VolumeId};
+use onecopy_wire::{ShardId, Time, VolumeId};
 
 use super::{Frames, Io, Node};
 use crate::guard::Guard;
@@ -133,7 +134,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    pub(super) fn on_attended(&mut self, io: &mut Io<'_, F>, server: ServerId, answer: Attended) {
+    pub(super) fn on_attended(&mut self, io: &mut Io<'_, F>, server: ServerLane, answer: Attended) {
         let shards = &self.shards;
         let Some(it) = self.attaching.as_mut().filter(|it| answer.revision >= it.revision) else {
             return;
@@ -186,7 +187,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.tend_attachment(io);
     }
 
-    fn attend(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn attend(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         if self.reach(io, server)
             && let Some(it) = &self.attaching
         {

@@ -1,8 +1,9 @@
 //! Frames coming and going: installs, evictions and recalls.
 
 use onecopy_wire::inspect::{FramePage, FrameRow, Scope};
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Demand, Notice, Reason, ToServer};
-use onecopy_wire::{Block, BlockAddr, Bytes, ServerId, Time, Token, UNREAD, checksum};
+use onecopy_wire::{Block, BlockAddr, Bytes, Time, Token, UNREAD, checksum};
 
 use super::{Frame, Frames, Grant, Io, Node, NodeIo};
 use crate::copies::{CopyEvent, scan_slots};
@@ -15,7 +16,7 @@ type Removed<F> = Option<(Frame, Option<<F as Frames>::Page>, u8)>;
 /// Gives back a grant that has no frame.
 pub(super) fn release<P>(
     io: &mut NodeIo<'_, P>,
-    server: ServerId,
+    server: ServerLane,
     addr: BlockAddr,
     token: Token,
     reason: Reason,
@@ -153,7 +154,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn on_recall(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         token: Token,
         demand: Demand,

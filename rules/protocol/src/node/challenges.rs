@@ -1,7 +1,8 @@
 //! Keeps a write that nobody waits for any more from being sent, or vouched for.
 
+use onecopy_wire::BlockAddr;
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Failure, ToServer};
-use onecopy_wire::{BlockAddr, ServerId};
 
 use super::queue::{Queue, Waiter};
 use super::{Frames, Io, Node, Operation, Outcome};
@@ -12,7 +13,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn on_challenge(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         (id, addr): (u64, BlockAddr),
     ) {
         let waiter = self.queues.get(&addr).and_then(|queue| {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Failure, Placement, Source, ToServer};
-use onecopy_wire::{ServerId, Time, Version};
+use onecopy_wire::{Time, Version};
 
 use super::Grant;
 use crate::copies::CopyEvent;
@@ -61,19 +62,20 @@ pub enum Outcome<P> {
 
 /// The node's outputs. None blocks or calls back.
 pub trait NodeNet<P> {
-    /// Dials a server and says hello with `dial`. Its welcome is reported as `on_connected`, and
-    /// any failure, then or later, as `on_disconnected`.
-    fn connect(&mut self, server: ServerId, dial: u64);
+    /// Dials a server and says hello with `dial` and `route`. Its welcome is reported as
+    /// `on_connected`, its table of lanes as `on_lanes`, and any failure, then or later, as
+    /// `on_disconnected`.
+    fn connect(&mut self, server: ServerLane, dial: u64, route: Route);
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
-    fn disconnect(&mut self, server: ServerId);
+    fn disconnect(&mut self, server: ServerLane);
     /// Sends to a connected server, in order.
-    fn send(&mut self, server: ServerId, message: &ToServer<'_>) {
+    fn send(&mut self, server: ServerLane, message: &ToServer<'_>) {
         self.send_within(server, message, Duration::ZERO);
     }
     /// As `send`, and in order with it, but it may be held this long to ride with a later message.
-    fn send_within(&mut self, server: ServerId, message: &ToServer<'_>, patience: Duration);
+    fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration);
     /// Whether so much is waiting to be sent that evicted bytes should be shed.
-    fn is_backed_up(&self, server: ServerId) -> bool;
+    fn is_backed_up(&self, server: ServerLane) -> bool;
     /// Whether the caller of a write has gone. Asked before each send of it, and for each challenge.
     fn is_abandoned(&self, _op: OpId) -> bool {
         false

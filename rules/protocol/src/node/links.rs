@@ -1,8 +1,9 @@
 //! The node's connections: dialling, renewing leases, and noticing a server that does not answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Request, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
@@ -37,7 +38,7 @@ enum State {
 
 #[derive(Default)]
 pub(super) struct Link {
-    /// The shards that the server stores.
+    /// The shards that the server stores in this lane.
     pub shards: Vec<ShardId>,
     state: State,
     /// It was dialled for a purpose, not just to know it.
@@ -99,7 +100,12 @@ impl Link {
         self.is_hurried = true;
     }
 
-    pub fn send_request<P>(&mut self, io: &mut NodeIo<'_, P>, to: ServerId, request: Request<'_>) {
+    pub fn send_request<P>(
+        &mut self,
+        io: &mut NodeIo<'_, P>,
+        to: ServerLane,
+        request: Request<'_>,
+    ) {
         // A caller who asks one thing at a time would wait in vain.
         let may_wait = !std::mem::take(&mut self.is_hurried) && self.requests > 0;
         let patience = if may_wait { self.congestion.patience(io.now) } else { Duration::ZERO };
@@ -118,7 +124,7 @@ impl Link {
     fn renew<P>(
         &mut self,
         io: &mut NodeIo<'_, P>,
-        (server, volumes_revision): (ServerId, u64),
+        (server, volumes_revision): (ServerLane, u64),
         patience: Duration,
     ) {
         (self.renewed, self.is_in_doubt, self.first_lapse) = (io.now, false, None);
@@ -129,7 +135,7 @@ impl Link {
 
 impl<F: Frames + ?Sized> Node<F> {
     /// A server welcomed the dial.
-    pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
@@ -138,11 +144,11 @@ impl<F: Frames + ?Sized> Node<F> {
             io.net.observe(CopyEvent::Accepts(shard, entry.term, entry.primary));
             io.net.send(server, &self.shard(shard).witness());
         }
-        self.send_waiting(io, |entry| entry.home.contains(&server));
+        self.send_waiting(io, |entry| entry.home.contains(&server.server));
     }
 
     /// A dial failed or a connection ended.
-    pub fn on_disconnected(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    pub fn on_disconnected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
         let was_up = link.state == State::Up;
         let away = io.now - *link.silent_since.get_or_insert(io.now);
@@ -174,7 +180,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// A dial failed as another process has this node's id there. If this returns true, this one
     /// is the copy and must be closed. Where each got to some servers first, the one that has the
     /// lowest stays.
-    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
+    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
         self.on_disconnected(io, server);
         let lower = self.links.iter_mut().filter(|(id, it)| **id < server && it.state == State::Up);
         // A copy also believes in the original's connections, until it tries them.
@@ -184,13 +190,16 @@ impl<F: Frames + ?Sized> Node<F> {
     /// How long ago it sent the last renewal that `server` answered. An idle connection carries
     /// none, so this also has it tried, for the next question.
     pub(super) fn last_heard(&mut self, now: Time, server: ServerId) -> Option<Duration> {
-        let link = self.links.get_mut(&server)?;
-        link.is_in_doubt = true;
-        (link.answered > Time::ZERO).then(|| now - link.answered)
+        let mut answered = Time::ZERO;
+        for lane in self.links_with(server) {
+            let link = self.link(lane);
+            (link.is_in_doubt, answered) = (true, answered.max(link.answered));
+        }
+        (answered > Time::ZERO).then(|| now - answered)
     }
 
     /// Whether the server is connected. If it was never needed before, it is dialled.
-    pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerId) -> bool {
+    pub(super) fn reach(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
         let link = self.link(server);
         link.is_needed = true;
         let state = link.state;
@@ -207,8 +216,12 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node
         // that stays comes to know every server, one in each tick.
-        if let Some((&server, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {
-            self.dial(io, server);
+        if let Some((first, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {
+            for lane in self.links_with(first.server) {
+                if !self.links[&lane].is_wanted() {
+                    self.dial(io, lane);
+                }
+            }
         }
         let wanted =
             self.links.iter().filter(|(_, link)| link.is_wanted() && !link.is_calm(io.now));
@@ -229,25 +242,25 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    fn led_by(&self, server: ServerId) -> Vec<ShardId> {
+    pub(super) fn led_by(&self, server: ServerLane) -> Vec<ShardId> {
         let stored = self.links[&server].shards.iter().copied();
         stored.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server)).collect()
     }
 
-    fn dial(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let dial = self.next_number();
         let link = self.link(server);
         link.state = State::Dialling(io.now);
         link.asked(io.now);
-        io.net.connect(server, dial);
+        io.net.connect(server, dial, self.lanes.route_to(server));
     }
 
-    fn hang_up(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn hang_up(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         io.net.disconnect(server);
         self.on_disconnected(io, server);
     }
 
-    fn tend_leases(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn tend_leases(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = &self.links[&server];
         if io.now - link.renewed < RENEW_GAP {
             return;
@@ -280,20 +293,20 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
-    fn complain(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    fn complain(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
         if !link.is_needed || io.now - link.complained < COMPLAINT_GAP {
             return;
         }
         link.complained = io.now;
-        let stored = self.links[&server].shards.iter();
-        let mut partners: Vec<_> =
-            stored.map(|shard| self.shards[shard.0 as usize].entry.partner_of(server)).collect();
-        partners.sort_unstable();
-        partners.dedup();
-        for partner in partners {
+        let mut partners = BTreeMap::<ServerLane, Vec<ShardId>>::new();
+        for &shard in &self.links[&server].shards {
+            let partner = self.shards[shard.0 as usize].entry.partner_of(server.server);
+            partners.entry(self.lanes.locate(partner, shard)).or_default().push(shard);
+        }
+        for (partner, shards) in partners {
             if self.reach(io, partner) {
-                io.net.send(partner, &ToServer::CannotReach(server));
+                io.net.send(partner, &ToServer::CannotReach(server.server, shards));
             }
         }
     }

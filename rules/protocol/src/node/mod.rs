@@ -13,6 +13,7 @@ mod congestion;
 mod deadlines;
 mod frames;
 mod io;
+mod lanes;
 mod links;
 mod queue;
 mod reclaim;
@@ -27,9 +28,10 @@ use std::time::Duration;
 pub use attachment::AttachmentState;
 pub use frames::{Frame, Frames, Grant};
 pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
+use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
-use onecopy_wire::{Block, BlockAddr, ServerId, ShardId, Time};
+use onecopy_wire::{Block, BlockAddr, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use self::attachment::Attaching;
@@ -67,7 +69,8 @@ pub struct Node<F: Frames + ?Sized> {
     frames: Box<F>,
     volumes: Volumes,
     shards: Vec<Shard>,
-    links: FxHashMap<ServerId, Link>,
+    links: FxHashMap<ServerLane, Link>,
+    lanes: KnownLanes,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Those that have turned a write away since their waiters were last sent.
@@ -86,9 +89,9 @@ pub struct Node<F: Frames + ?Sized> {
 impl<F: Frames + ?Sized> Node<F> {
     /// Starts with empty `frames`.
     pub fn new(map: ClusterMap, settings: NodeSettings, frames: Box<F>) -> Self {
-        let mut links = FxHashMap::<ServerId, Link>::default();
+        let mut links = FxHashMap::<ServerLane, Link>::default();
         for entry in &map.shards {
-            for server in entry.home {
+            for server in entry.home.map(ServerLane::first_of) {
                 links.entry(server).or_default().shards.push(entry.shard);
             }
         }
@@ -98,6 +101,7 @@ impl<F: Frames + ?Sized> Node<F> {
             volumes: map.volumes,
             shards: map.shards.into_iter().map(Shard::new).collect(),
             links,
+            lanes: KnownLanes::default(),
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),
             deadlines: Deadlines::default(),
@@ -126,7 +130,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// A server sent a message.
-    pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerId, message: ToNode<'_>) {
+    pub fn on_message(&mut self, io: &mut Io<'_, F>, server: ServerLane, message: ToNode<'_>) {
         self.link(server).hear(&message);
         match message {
             ToNode::Reply { id, addr, grant, reply, .. } => {
@@ -215,27 +219,22 @@ impl<F: Frames + ?Sized> Node<F> {
     fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
         let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
         let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
-        for server in old.home.into_iter().filter(|it| !entry.home.contains(it)) {
-            self.link(server).shards.retain(|&shard| shard != entry.shard);
-        }
-        for server in entry.home.into_iter().filter(|it| !old.home.contains(it)) {
-            self.link(server).shards.push(entry.shard);
-        }
+        shard.has_changed_term |= old.term != entry.term;
+        self.relink(&old);
         if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
-            self.link(newcomer.server).is_in_doubt = true;
+            self.link(self.lanes.locate(newcomer.server, entry.shard)).is_in_doubt = true;
         }
         if old.term == entry.term {
             return false;
         }
         self.forget_primary(io, &[entry.shard]);
         io.net.observe(CopyEvent::Accepts(entry.shard, entry.term, entry.primary));
-        let in_touch =
-            entry.home.iter().chain(&old.home).any(|server| self.links[server].is_wanted());
-        if let Some(primary) = entry.primary
+        let in_touch = entry.home.iter().chain(&old.home).any(|&server| self.is_in_touch(server));
+        if let Some(primary) = self.shard(entry.shard).primary()
             && in_touch
-            && self.reach(io, primary.server)
+            && self.reach(io, primary)
         {
-            io.net.send(primary.server, &self.shard(entry.shard).witness());
+            io.net.send(primary, &self.shard(entry.shard).witness());
         }
         true
     }
@@ -253,7 +252,7 @@ impl<F: Frames + ?Sized> Node<F> {
         &mut self.shards[id.0 as usize]
     }
 
-    fn link(&mut self, server: ServerId) -> &mut Link {
+    fn link(&mut self, server: ServerLane) -> &mut Link {
         self.links.entry(server).or_default()
     }
 }

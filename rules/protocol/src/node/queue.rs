@@ -1,7 +1,8 @@
 //! The callers who wait for one block, and the one request that is in flight for them.
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::Failure;
-use onecopy_wire::{Checksum, ServerId, Time, Version};
+use onecopy_wire::{Checksum, Time, Version};
 use smallvec::SmallVec;
 
 use super::checks::Check;
@@ -47,7 +48,7 @@ impl<P> Waiter<P> {
 #[derive(Clone, Copy)]
 pub(super) struct InFlight {
     pub id: u64,
-    pub server: ServerId,
+    pub server: ServerLane,
     pub sent: Time,
     /// How many of the first waiters it is for. Those behind them asked too late for its answer.
     pub covers: usize,

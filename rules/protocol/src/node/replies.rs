@@ -1,7 +1,8 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Failure, LeasedGrant, Reason, Reply, Source};
-use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, UNREAD, Version, ZERO_BLOCK};
+use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version, ZERO_BLOCK};
 
 use super::cache::release;
 use super::queue::{InFlight, Queue};
@@ -24,7 +25,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn on_reply(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         (id, addr): (u64, BlockAddr),
         grant: Option<LeasedGrant>,
         reply: Reply<'_>,

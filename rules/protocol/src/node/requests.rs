@@ -1,8 +1,9 @@
 //! Turns callers' operations into requests, and sends them again until they are answered.
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Failure, Placement, Request, Source, Write};
-use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Time, checksum};
+use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, Time, checksum};
 
 use super::queue::{InFlight, Queue, SentWrite, Waiter};
 use super::window::Direction;
@@ -94,7 +95,11 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// The shard's primary, if it is connected.
-    pub(super) fn reach_primary(&mut self, io: &mut Io<'_, F>, shard: ShardId) -> Option<ServerId> {
+    pub(super) fn reach_primary(
+        &mut self,
+        io: &mut Io<'_, F>,
+        shard: ShardId,
+    ) -> Option<ServerLane> {
         self.shard(shard).primary().filter(|&server| self.reach(io, server))
     }
 
@@ -121,7 +126,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn send_request(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         action: Action<'_>,
         covers: usize,
@@ -143,7 +148,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn send_action(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         action: Action<'_>,
     ) -> u64 {
@@ -184,7 +189,7 @@ impl<F: Frames + ?Sized> Node<F> {
     fn send_read(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         readers: &[Waiter<F::Page>],
     ) -> InFlight {
@@ -206,7 +211,7 @@ impl<F: Frames + ?Sized> Node<F> {
     fn send_write(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         waiter: &mut Waiter<F::Page>,
     ) -> InFlight {

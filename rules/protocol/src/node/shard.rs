@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Lease, ToServer};
-use onecopy_wire::{ServerId, SessionId, ShardId, Time, Version};
+use onecopy_wire::{SessionId, ShardId, Time, Version};
 
 use super::reclaim::Hidden;
 use super::{Frames, Io, Node};
@@ -14,7 +15,7 @@ use crate::guard::Guard;
 
 #[derive(Clone, Copy)]
 pub(super) struct Session {
-    pub server: ServerId,
+    pub server: ServerLane,
     pub id: SessionId,
     /// Past this its frames are suspended. A renewal makes them readable again.
     pub until: Time,
@@ -22,6 +23,10 @@ pub(super) struct Session {
 
 pub(super) struct Shard {
     pub entry: ShardEntry,
+    /// The lane that leads it.
+    pub primary: Option<ServerLane>,
+    /// It has had a new term since the node started.
+    pub has_changed_term: bool,
     pub session: Option<Session>,
     /// The last session that ended. Grants for it may still be on their way, and are void.
     ended: Option<SessionId>,
@@ -40,6 +45,8 @@ impl Shard {
     pub fn new(entry: ShardEntry) -> Self {
         Self {
             entry,
+            primary: entry.primary.map(|it| ServerLane::first_of(it.server)),
+            has_changed_term: false,
             session: None,
             ended: None,
             epoch: 1,
@@ -50,8 +57,8 @@ impl Shard {
         }
     }
 
-    pub fn primary(&self) -> Option<ServerId> {
-        self.entry.primary.map(|member| member.server)
+    pub fn primary(&self) -> Option<ServerLane> {
+        self.primary
     }
 
     pub fn lease_key(&self) -> LeaseKey {
@@ -70,7 +77,7 @@ impl Shard {
 }
 
 impl<F: Frames + ?Sized> Node<F> {
-    pub(super) fn has_session(&self, shard: ShardId, server: ServerId, id: SessionId) -> bool {
+    pub(super) fn has_session(&self, shard: ShardId, server: ServerLane, id: SessionId) -> bool {
         let session = self.shards.get(shard.0 as usize).and_then(|shard| shard.session);
         session.is_some_and(|session| (session.server, session.id) == (server, id))
     }
@@ -79,7 +86,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn join_session(
         &mut self,
         io: &mut Io<'_, F>,
-        (server, shard): (ServerId, ShardId),
+        (server, shard): (ServerLane, ShardId),
         asked: Time,
         lease: Lease,
     ) -> bool {

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Action, Failure};
-use onecopy_wire::{BlockAddr, ServerId, Time};
+use onecopy_wire::{BlockAddr, Time};
 
 use super::queue::Queue;
 use super::{Frames, Io, Node, Operation, Outcome};
@@ -126,7 +127,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn defer(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         queue: &mut Queue<F::Page>,
     ) -> bool {
@@ -147,7 +148,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// Sends deferred requests while there is room.
-    pub(super) fn send_deferred(&mut self, io: &mut Io<'_, F>, server: ServerId) {
+    pub(super) fn send_deferred(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         for direction in [Direction::In, Direction::Out] {
             while let window = &mut self.link(server).window
                 && !window.flows[direction as usize].deferred.is_empty()
@@ -165,7 +166,7 @@ impl<F: Frames + ?Sized> Node<F> {
     fn take_turn(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerId,
+        server: ServerLane,
         addr: BlockAddr,
         direction: Direction,
     ) {

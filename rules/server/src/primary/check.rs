@@ -114,7 +114,7 @@ impl Primary {
         while let Some(pass) = &mut self.check.pass
             && pass.batch.as_ref().is_none_or(|batch| cx.now - batch.began > PATIENCE)
             && cx.host.device.has_time()
-            && cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
+            && cx.may_copy()
         {
             let (mut blocks, end) = pass.done.take(cx, self.shard, BATCH);
             blocks
@@ -153,7 +153,8 @@ impl Primary {
         let own = cx.disk.damage(self.shard);
         let mirrored = if self.followers.is_empty() { own } else { mirrored? };
         let fails_reads = cx.host.device.failed_reads.is_failing
-            || !self.followers.is_empty() && cx.host.partners[&self.partner].fails_reads;
+            || !self.followers.is_empty()
+                && cx.host.partners.of(self.shard, self.partner).fails_reads;
         let is_whole = own.owed + mirrored.owed == 0 && !fails_reads;
         let has_asked = finished.is_some_and(|at| cx.now - at >= LAST_CHANCE)
             && (own.owed == own.lost || mirrored.owed == 0);

@@ -24,7 +24,7 @@ impl Primary {
         {
             self.phase = Phase::Open;
             self.arrivals.note_opening(cx.host.nodes.advance_time());
-            cx.host.beat_now(self.partner);
+            cx.host.beat_now(self.shard, self.partner);
             cx.resume(self.shard);
         }
         while let Some(write) = self.log.unexamined()

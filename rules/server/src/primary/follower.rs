@@ -7,7 +7,7 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
-use onecopy_wire::{Member, ServerId, Time, Version};
+use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
 use super::resync::Resync;
 use super::{Phase, Primary};
@@ -57,12 +57,14 @@ impl Follower {
     }
 
     /// Whether it has no space for the writes that it takes.
-    pub fn is_full(&self, cx: &Cx<'_>) -> bool {
-        self.takes_writes() && cx.host.partners[&self.member.server].disk_full
+    pub fn is_full(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
+        self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
     }
 
-    fn has_failed(&self, cx: &Cx<'_>) -> bool {
-        self.has_diverged || cx.host.has_failed(self.member) || cx.is_left_by(self.member.server)
+    fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
+        self.has_diverged
+            || cx.host.has_failed(shard, self.member)
+            || cx.is_left_by(shard, self.member.server)
     }
 }
 
@@ -80,7 +82,7 @@ impl Primary {
         self.followers.iter().any(|it| {
             it.is_in_sync()
                 && !it.has_diverged
-                && cx.host.live_partner(self.partner) == Some(it.member)
+                && cx.host.live_partner(self.shard, self.partner) == Some(it.member)
         })
     }
 
@@ -138,10 +140,11 @@ impl Primary {
                 )
                 && self.may_cache(cx.now)
                 && cx.now >= self.next_resync
-                && cx.host.partners[&peer].can_take_resync()
-                && (!cx.host.partners[&peer].disk_full || peer == self.partner && self.may_relieve)
+                && let partner = cx.host.partners.of(self.shard, peer)
+                && partner.can_take_resync()
+                && (!partner.disk_full || peer == self.partner && self.may_relieve)
                 && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
-                && let Some(member) = cx.host.live_partner(peer)
+                && let Some(member) = cx.host.live_partner(self.shard, peer)
             {
                 self.begin_resync(cx, entry, member);
             }
@@ -151,22 +154,27 @@ impl Primary {
     /// Drops the followers that have failed, and says how the in-sync set should change.
     pub(super) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
         while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
-            true => it.has_failed(cx) && !Guard::DropMirrorInMap.holds(),
-            false => it.has_failed(cx) || it.is_full(cx),
+            true => it.has_failed(cx, self.shard) && !Guard::DropMirrorInMap.holds(),
+            false => it.has_failed(cx, self.shard) || it.is_full(cx, self.shard),
         }) {
             self.give_up(cx, hopeless.member.server);
         }
         let in_map = || self.followers.iter().filter(|it| it.may_be_in_map());
-        if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx)) {
+        if in_map().all(|it| it.is_in_sync() && !it.has_failed(cx, self.shard)) {
             return None;
         }
-        let best = in_map().filter(|it| !it.has_failed(cx)).min_by_key(|it| it.is_in_sync());
+        let best =
+            in_map().filter(|it| !it.has_failed(cx, self.shard)).min_by_key(|it| it.is_in_sync());
         let position = cx.disk.state(self.shard).position;
         Some(Change::Members { primary: cx.host.me, mirror: best.map(|it| it.member), position })
     }
 
     pub(super) fn tell(&self, cx: &mut Cx<'_>, follower: ServerId, message: ToMirror<'_>) {
-        cx.tell_partner(follower, &PeerMessage::ToMirror(self.shard, self.term, message));
+        cx.tell_partner(
+            self.shard,
+            follower,
+            &PeerMessage::ToMirror(self.shard, self.term, message),
+        );
     }
 
     pub(super) fn append(&self, cx: &mut Cx<'_>, after: Version, record: Record<'_>) {

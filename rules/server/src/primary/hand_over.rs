@@ -74,9 +74,9 @@ impl HandOver {
 
 impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
-        let partner = &cx.host.partners[&self.partner];
+        let partner = cx.host.partners.of(self.shard, self.partner);
         // A partner that none of this server's nodes has found may be a copy, at another address.
-        let is_found = !partner.roster.is_empty() || cx.host.nodes.heard_lately == 0;
+        let is_found = !partner.roster.is_empty() || cx.host.nodes_heard() == 0;
         // The server that can read should lead, except in a move, which only the first can make.
         let fails_reads = cx.host.device.failed_reads.is_failing;
         let should_lead = match fails_reads != partner.fails_reads && entry.newcomer.is_none() {
@@ -84,7 +84,7 @@ impl Primary {
             false => entry.home[0] == self.partner,
         };
         let is_wanted = (should_lead && partner.fit_to_lead && is_found
-            || cx.leaves_to(self.partner))
+            || cx.leaves_to(self.shard, self.partner))
             && !partner.is_shunned()
             && self.has_mirror(cx)
             && self.may_cache(cx.now);
@@ -100,7 +100,7 @@ impl Primary {
             Step::Draining if self.log.is_empty() => {
                 assert!(self.sessions.is_empty() || !Guard::all_hold(), "no session is left");
                 self.end_lease(cx);
-                cx.host.beat_now(self.partner);
+                cx.host.beat_now(self.shard, self.partner);
                 Step::Yielded(cx.now)
             }
             Step::Listing(_) | Step::Releasing | Step::Draining => return,
@@ -134,7 +134,7 @@ impl Primary {
         hand_over.not_before =
             cx.now + FIRST_BACK_OFF * (1 << hand_over.failures.min(MAX_DOUBLINGS));
         hand_over.failures += 1;
-        cx.host.beat_now(self.partner);
+        cx.host.beat_now(self.shard, self.partner);
         cx.resume(self.shard);
     }
 }

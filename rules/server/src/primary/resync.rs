@@ -84,8 +84,8 @@ impl Primary {
         let (position, receipts) = (state.position, state.receipts.clone());
         let (attempt, to) = (cx.host.next_token().0, newcomer.server);
         // What an idle link could carry says nothing of a busy one.
-        cx.host.partner_mut(self.partner).pace = Pace::default();
-        let is_relief = cx.host.partners[&to].disk_full;
+        cx.host.partners.of_mut(self.shard, self.partner).pace = Pace::default();
+        let is_relief = cx.host.partners.of(self.shard, to).disk_full;
         self.may_relieve &= !is_relief;
         // These are neither on the stream nor yet in the digests. An earlier write to the same block
         // could replace the newcomer's copy of the last, which may be the only good one.
@@ -124,7 +124,7 @@ impl Primary {
                 }
                 // From now its lease is extended only with the newcomer's consent.
                 self.follower(to).expect("it is copying").sync_state = SyncState::Proposed;
-                cx.host.beat_now(to);
+                cx.host.beat_now(self.shard, to);
             }
         }
         self.pump_resync(cx, attempt);
@@ -152,10 +152,8 @@ impl Primary {
                 }
                 return;
             }
-            let window = cx.host.partners[&partner].pace.window;
-            if resync.in_flight >= window
-                || !cx.host.resync_budget.allows(cx.now, cx.host.settings.resync_blocks_per_s)
-            {
+            let window = cx.host.partners.of(shard, partner).pace.window;
+            if resync.in_flight >= window || !cx.may_copy() {
                 return;
             }
             if let Some(addr) = resync.differing.pop_front() {

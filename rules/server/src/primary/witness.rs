@@ -9,11 +9,11 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::TICK;
 use onecopy_protocol::versions;
-use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{ServerId, Time, Version};
+use onecopy_wire::{Time, Version};
 
 use super::{Phase, Primary};
 use crate::host::Cx;
+use crate::witness::Witness;
 
 /// How long a commit waits for a witness.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -27,7 +27,7 @@ pub(super) struct Witnessing {
     /// Since when an answer is owed.
     waiting_since: Option<Time>,
     /// The partner that was the first to answer last time.
-    witness: Option<ServerId>,
+    witness: Option<Witness>,
     /// No partner is likely to answer.
     needs_coordinators: bool,
     is_given_up: bool,
@@ -60,14 +60,13 @@ impl Primary {
         }
         it.told = position;
         it.waiting_since.get_or_insert(cx.now);
-        match it.witness.filter(|&id| is_live(cx, id)) {
-            Some(id) => cx.tell_partner(id, &PeerMessage::Position(self.shard, position)),
-            None => self.tell_everyone(cx),
+        if !it.witness.is_some_and(|witness| cx.tell_witness(witness, self.shard, position)) {
+            self.tell_everyone(cx);
         }
     }
 
     /// A partner, or else the coordinators, have heard of `position`.
-    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Option<ServerId>, position: Version) {
+    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Option<Witness>, position: Version) {
         if self.check_not_set_back(position) {
             return;
         }
@@ -108,15 +107,8 @@ impl Primary {
     }
 
     fn tell_everyone(&mut self, cx: &mut Cx<'_>) {
-        let live = Vec::from_iter(cx.host.partners.keys().copied().filter(|&id| is_live(cx, id)));
-        for &id in &live {
-            cx.tell_partner(id, &PeerMessage::Position(self.shard, self.witnessing.told));
+        if !cx.tell_all_witnesses((self.shard, self.partner), self.witnessing.told) {
+            (self.witnessing.needs_coordinators, cx.host.review_due) = (true, true);
         }
-        self.witnessing.needs_coordinators |= live.is_empty();
-        cx.host.review_due |= live.is_empty();
     }
-}
-
-fn is_live(cx: &Cx<'_>, id: ServerId) -> bool {
-    cx.host.partners.contains_key(&id) && cx.host.live_partner(id).is_some()
 }

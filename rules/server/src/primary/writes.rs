@@ -125,6 +125,6 @@ impl Primary {
     }
 
     fn is_out_of_space(&self, cx: &Cx<'_>) -> bool {
-        cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx))
+        cx.disk.is_full() || self.followers.iter().any(|follower| follower.is_full(cx, self.shard))
     }
 }

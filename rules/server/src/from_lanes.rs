@@ -1,0 +1,57 @@
+//! What a lane tells the other lanes of its server, and takes from them.
+
+use std::sync::Arc;
+
+use onecopy_wire::{LaneId, Time};
+
+use crate::host::Cx;
+use crate::shards::Shards;
+use crate::siblings::{LaneMessage, LaneReport};
+use crate::witness::Witness;
+use crate::{Server, ServerIo};
+
+impl Server {
+    /// The latest report of another lane. Pass each on before a tick.
+    pub fn on_report(&mut self, report: Arc<LaneReport>) {
+        self.host.was_dialled |= report.was_dialled;
+        self.host.siblings.note(report);
+    }
+
+    /// Another lane sent a message.
+    pub fn on_lane_message(&mut self, io: &mut ServerIo<'_>, from: LaneId, message: LaneMessage) {
+        self.handle(io, |shards, cx| match message {
+            LaneMessage::Position(shard, position) => _ = cx.tell_position(shard, position),
+            LaneMessage::Witnessed(shard, position) => {
+                if let Some(shard) = shards.by_id.get_mut(&shard) {
+                    shard.on_witnessed(cx, Witness::Through(from), position);
+                }
+            }
+        });
+    }
+
+    /// The other lanes that hang, as far as this one can tell.
+    pub fn silent_lanes(&self, now: Time) -> Vec<LaneId> {
+        self.host.siblings.silent(now).collect()
+    }
+}
+
+impl Shards {
+    pub(crate) fn report(&self, cx: &mut Cx<'_>) {
+        let host = &*cx.host;
+        if host.siblings.is_empty() {
+            return;
+        }
+        let report = LaneReport {
+            lane: host.lane,
+            made: cx.now,
+            was_dialled: host.was_dialled,
+            nodes_heard: host.nodes.heard_lately,
+            partners: host.own_hearing().collect(),
+            disk: host.device.health(),
+            rereading: host.device.rereading.progress(),
+            is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
+            is_copying: host.resync_budget.is_in_use(cx.now),
+        };
+        cx.net.report(Arc::new(report));
+    }
+}

@@ -1,0 +1,133 @@
+//! What the lanes of one server know of each other.
+//!
+//! Each lane is a whole [`Server`](crate::Server) over its own shards. What is true of the process
+//! or of its disk, it learns from the reports that the others make at every tick. Those may come
+//! late or never, and then it goes by what it sees itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::SUSPECT;
+use onecopy_wire::{LaneId, Member, ServerId, ShardId, Time, Version};
+
+/// An older report says nothing of the present.
+const FRESH: Duration = Duration::from_millis(250);
+
+/// What one lane sees. A later report replaces it.
+#[derive(Debug)]
+pub struct LaneReport {
+    pub(crate) lane: LaneId,
+    pub(crate) made: Time,
+    pub(crate) was_dialled: bool,
+    pub(crate) nodes_heard: u32,
+    pub(crate) partners: Vec<Hearing>,
+    pub(crate) disk: DiskHealth,
+    pub(crate) rereading: RereadingProgress,
+    pub(crate) is_catching_up: bool,
+    /// It draws on the budget for resyncs.
+    pub(crate) is_copying: bool,
+}
+
+/// How a lane hears one of its links.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hearing {
+    pub server: ServerId,
+    /// The process that speaks on it.
+    pub speaker: Option<Member>,
+    /// Its last heartbeats have not come.
+    pub is_missed: bool,
+    /// It has fallen silent, as opposed to hanging up, however long ago.
+    pub has_faded: bool,
+    /// One side misses the other.
+    pub is_in_doubt: bool,
+}
+
+/// How the disk does one lane's work.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DiskHealth {
+    /// How long its oldest work has waited.
+    pub lag: Duration,
+    pub is_stuck: bool,
+    pub fails_reads: bool,
+}
+
+/// The passes over the whole disk are numbered, so that the lanes begin and end each together.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RereadingProgress {
+    /// The reads that have failed since the last pass. Zero during one.
+    pub failures: u32,
+    /// The last pass that the lane has begun, and the last in which it has read all its blocks.
+    pub begun: u32,
+    pub read: u32,
+}
+
+/// From one lane to another. It may be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LaneMessage {
+    /// The sender has no mirror for the shard, and wants the receiver's partners to hear of this
+    /// position.
+    Position(ShardId, Version),
+    /// A partner has heard of this position of one of the receiver's shards.
+    Witnessed(ShardId, Version),
+}
+
+/// The last report of each other lane.
+pub(crate) struct Siblings {
+    reports: Vec<(LaneId, Option<Arc<LaneReport>>)>,
+    started: Time,
+    /// That of the last tick.
+    now: Time,
+}
+
+impl Siblings {
+    pub fn new(now: Time, lanes: impl Iterator<Item = LaneId>) -> Self {
+        Self { reports: lanes.map(|lane| (lane, None)).collect(), started: now, now }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reports.is_empty()
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// Ignores the lane's own.
+    pub fn note(&mut self, report: Arc<LaneReport>) {
+        if let Some((_, last)) = self.reports.iter_mut().find(|(lane, _)| *lane == report.lane) {
+            *last = Some(report);
+        }
+    }
+
+    /// Each one's last report, however old, if it has made one.
+    pub fn last(&self) -> impl Iterator<Item = Option<&LaneReport>> {
+        self.reports.iter().map(|(_, report)| report.as_deref())
+    }
+
+    /// The reports of those that run.
+    pub fn fresh(&self) -> impl Iterator<Item = &LaneReport> {
+        self.last().flatten().filter(|report| self.now - report.made < FRESH)
+    }
+
+    pub fn all_run(&self) -> bool {
+        self.fresh().count() == self.reports.len()
+    }
+
+    /// Those that have been silent for so long that their partners take them for failed.
+    pub fn silent(&self, now: Time) -> impl Iterator<Item = LaneId> {
+        self.reports.iter().filter_map(move |(lane, report)| {
+            (now - report.as_ref().map_or(self.started, |it| it.made) > SUSPECT).then_some(*lane)
+        })
+    }
+
+    /// The worst that any of them sees of the disk.
+    pub fn disk(&self) -> DiskHealth {
+        let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
+        reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
+            lag: worst.lag.max(report.disk.lag),
+            is_stuck: worst.is_stuck || report.disk.is_stuck,
+            fails_reads: worst.fails_reads || report.disk.fails_reads,
+        })
+    }
+}

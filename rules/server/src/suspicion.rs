@@ -1,0 +1,79 @@
+//! When a lane takes a partner for failed, and when it suspects its own server of being cut off.
+//!
+//! A lane may have one partner and no node. So it asks what the whole process hears.
+
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::SUSPECT;
+use onecopy_wire::peer::DiskSpeed;
+use onecopy_wire::{Member, ServerId, ShardId, Time};
+
+use crate::host::Host;
+use crate::siblings::{Hearing, LaneReport};
+
+/// How much longer a server waits that is likely the one cut off.
+const DEFERENCE: Duration = Duration::from_millis(500);
+
+impl Host {
+    /// The process of a shard's other server, if it is linked and speaks.
+    pub fn live_partner(&self, shard: ShardId, id: ServerId) -> Option<Member> {
+        self.partners.of(shard, id).live(&self.stalls)
+    }
+
+    /// Whether it has been silent for so long that nothing waits for it any more.
+    pub fn has_stayed_away(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
+        self.live_partner(shard, id).is_none()
+            && now - self.partners.of(shard, id).away_since() > self.settings.remirror_after
+    }
+
+    /// How many nodes spoke lately to the lane that heard the most.
+    pub fn nodes_heard(&self) -> u32 {
+        self.listeners().map(|report| report.nodes_heard).fold(self.nodes.heard_lately, u32::max)
+    }
+
+    pub fn own_hearing(&self) -> impl Iterator<Item = Hearing> {
+        self.partners.links.iter().map(|(peer, it)| it.hearing(peer.server, &self.stalls))
+    }
+
+    /// That of every link of the process.
+    pub fn hearing(&self) -> impl Iterator<Item = Hearing> {
+        self.own_hearing().chain(self.listeners().flat_map(|it| it.partners.iter().copied()))
+    }
+
+    /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
+    pub fn has_failed(&self, shard: ShardId, member: Member) -> bool {
+        let partner = self.partners.of(shard, member.server);
+        // A server that hears a link end is not deaf, but silence may be its own fault.
+        let hears_no_node = self.nodes_heard() == 0;
+        let defers = match partner.link {
+            Some(_) => hears_no_node || spans_servers(self.hearing().filter(|it| it.is_missed)),
+            None => hears_no_node && partner.nodes_heard > 0,
+        };
+        let grace = if defers { DEFERENCE } else { Duration::ZERO };
+        match partner.link {
+            Some(linked) if linked != member => true,
+            _ if self.hears_nobody() => false,
+            Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
+            Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
+            Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
+            None => self.stalls.waited(partner.link_changed) >= grace,
+        }
+    }
+
+    /// Whether every node and all of several partners are silent. Then this server is likely the
+    /// deaf one, and has nobody to serve if it is not.
+    fn hears_nobody(&self) -> bool {
+        self.nodes_heard() == 0
+            && spans_servers(self.hearing())
+            && self.hearing().all(|it| it.has_faded)
+    }
+
+    fn listeners(&self) -> impl Iterator<Item = &LaneReport> {
+        self.siblings.fresh().filter(|_| Guard::LanesShareHearing.holds())
+    }
+}
+
+fn spans_servers(mut links: impl Iterator<Item = Hearing>) -> bool {
+    links.next().is_some_and(|first| links.any(|other| other.server != first.server))
+}
