@@ -96,17 +96,17 @@ impl<'a> Site<'a> {
         self.setting.builds().map(contender).collect()
     }
 
-    fn bare(&self, label: &str, pace: &str) -> Contender<'a> {
+    fn bare(&self, pace: &str) -> Contender<'a> {
         let (Self { nodes, servers, .. }, duration) = (self, self.setting.duration_flag());
         let cipher = if self.layout.is_encrypted { " --encrypted" } else { "" };
         let flags = format!("--nodes {nodes} --servers {servers} {duration} {pace}{cipher}");
-        (format!("bare{label}"), Box::new(move |_| programs::bare(&flags)))
+        ("bare".into(), Box::new(move |_| programs::bare(&flags)))
     }
 
     fn beside_bare(&self, rate: u32, note: &str) -> Contest<'a> {
         let pace = format!("--rate {rate}");
         let mut contenders = self.builds("", &pace);
-        contenders.push(self.bare("", &pace));
+        contenders.push(self.bare(&pace));
         let conditions = self.conditions(&format!("{rate} reads/s{note}"));
         Contest { conditions, columns: WAITS, contenders }
     }
@@ -178,7 +178,7 @@ pub fn flat_out(setting: &Setting) -> Contest<'_> {
     let [usual, deep] = [1, 16].map(|factor| format!("--depth {}", factor * FLAT_OUT_DEPTH));
     let mut contenders = site.builds("", &usual);
     contenders.extend(site.builds(" x16", &deep));
-    contenders.extend([site.bare("", &usual), site.bare(" x16", &deep)]);
+    contenders.push(site.bare(&usual));
     Contest { conditions: site.conditions(&usual), columns: RATES, contenders }
 }
 
