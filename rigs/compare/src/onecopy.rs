@@ -3,17 +3,18 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::{fmt, fs};
+use std::time::Duration;
+use std::{fmt, fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_compare::Report;
-use onecopy_launch::{Process, spawn_tied};
+use onecopy_launch::{Process, Stop, spawn_tied};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::programs::{command, command_on, output};
 
-pub const TMPFS: &str = "/dev/shm";
+const TMPFS: &str = "/dev/shm";
 
 #[derive(Clone)]
 pub struct Build {
@@ -62,7 +63,7 @@ impl Build {
 
     pub fn up(&self, layout: &Layout) -> Result<Cluster> {
         let parent = layout.disk.as_deref().unwrap_or(Path::new(TMPFS));
-        let dir = TempDir::with_prefix_in("onecopy-compare-", parent)?;
+        let dir = TempDir::with_prefix_in(dir_prefix(), parent)?;
         let file = dir.path().join("cluster.toml");
         let mut flags = format!("up {}", layout.flags);
         if let Some(threads) = layout.threads
@@ -95,6 +96,30 @@ impl fmt::Display for Build {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(format!("{} {}", self.path.display(), self.up_flags).trim_end())
     }
+}
+
+fn dir_prefix() -> String {
+    format!("onecopy-compare-{}-", process::id())
+}
+
+/// Has SIGINT and SIGTERM delete the clusters' data, which can fill tmpfs, before they end this
+/// process and with it the clusters.
+pub fn clean_up_on_signal(disk: PathBuf) -> Result<()> {
+    let stop = Stop::on_signal()?;
+    thread::spawn(move || {
+        while !stop.is_asked() {
+            thread::sleep(Duration::from_millis(200));
+        }
+        let entries =
+            [PathBuf::from(TMPFS), disk].into_iter().flat_map(fs::read_dir).flatten().flatten();
+        for entry in
+            entries.filter(|it| it.file_name().to_string_lossy().starts_with(&dir_prefix()))
+        {
+            let _ = fs::remove_dir_all(entry.path());
+        }
+        process::exit(1);
+    });
+    Ok(())
 }
 
 /// Its remarks go to `log`, as it tells at length of each server that a goal stops.

@@ -122,3 +122,46 @@ impl Link {
         Ok(room.first_chunk().copied())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    fn pair(encrypted: bool) -> [Link; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialled = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let accepted = listener.accept().unwrap().0;
+        [Link::new(dialled, (0, 1), encrypted), Link::new(accepted, (1, 0), encrypted)]
+    }
+
+    #[test]
+    fn messages_arrive_whole_however_the_reads_cut_them() {
+        for encrypted in [false, true] {
+            let [mut sender, mut receiver] = pair(encrypted);
+            let sent = [vec![1; FRAME], vec![2; HEADER], vec![3; FRAME]];
+            sent.iter().for_each(|message| sender.queue(message));
+            assert_eq!(sender.out.windows(HEADER).any(|it| it == sent[1]), !encrypted);
+            sender.flush();
+            let (mut received, mut message) = (Vec::new(), Vec::new());
+            while received.len() < sent.len() {
+                let mut room = vec![0; receiver.partial.len() + 3];
+                let mut bytes = receiver.receive(&mut room);
+                while receiver
+                    .open(&mut bytes, |length| resized(&mut message, length))
+                    .unwrap()
+                    .is_some()
+                {
+                    received.push(message.clone());
+                }
+            }
+            assert_eq!(received, sent);
+        }
+    }
+
+    fn resized(message: &mut Vec<u8>, length: usize) -> &mut [u8] {
+        message.resize(length, 0);
+        message
+    }
+}

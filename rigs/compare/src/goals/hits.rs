@@ -15,8 +15,9 @@ use crate::peers::{Dialect, Peer};
 use crate::{laps, programs};
 
 const SERVER_CORES_OF_32: usize = 8;
-/// At each node, and in each batch of a caller of memcached.
-const DEPTH: usize = 64;
+/// Requests in flight at each caller, for each of the server's threads. With many more, nodes
+/// find their links backed up and shed the evicted bytes.
+const DEPTH_PER_THREAD: usize = 16;
 const ONE_AT_A_TIME: &str = "--workload ram-hits --nodes 1 --depth 1";
 
 /// The server has its cores to itself, and each of the others runs a caller.
@@ -65,8 +66,9 @@ fn lone_server(
         thread::sleep(Duration::from_millis(50));
     }
     // The caches have many more frames than requests in flight, so that every hit is granted.
-    let (nodes, duration) = (others.len(), setting.duration_flag());
-    let flags = format!("--nodes {nodes} --depth {DEPTH} --cache 4MiB --size 512MiB {duration}");
+    let (nodes, depth, duration) =
+        (others.len(), DEPTH_PER_THREAD * threads, setting.duration_flag());
+    let flags = format!("--nodes {nodes} --depth {depth} --cache 4MiB --size 512MiB {duration}");
     let run = cluster.start_bench(others, &format!("--workload ram-hits --seed {seed} {flags}"))?;
     let mut report = Report::of(run.wait_with_output()?)?;
     let status = cluster.status()?;
@@ -86,7 +88,7 @@ fn memcached(
     let mut callers = others.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
     let duration = setting.options.duration;
     let (reads, [node, server]) =
-        laps::cycle(&mut callers, others, DEPTH, duration, server.0.id())?;
+        laps::cycle(&mut callers, others, DEPTH_PER_THREAD * threads, duration, server.0.id())?;
     let seconds = duration.as_secs_f64();
     Ok(Report::from(json!({
         "seconds": seconds,

@@ -18,7 +18,7 @@ use onecopy_compare::Report;
 use onecopy_launch::cores;
 
 use self::table::Column;
-use crate::onecopy::Build;
+use crate::onecopy::{Build, clean_up_on_signal};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -120,11 +120,12 @@ impl Setting {
     }
 }
 
-/// No other thread may run yet, as some goals move the process to a network of its own.
+/// Nothing may have been started yet, as some goals first move to a network of their own.
 pub fn run(mut options: Options) -> Result<()> {
     if options.builds.is_empty() {
         options.builds.push(Build::at(env::current_exe()?.with_file_name("onecopy")));
     }
+    clean_up_on_signal(options.disk.clone())?;
     let setting = Setting { options, cores: cores::left_by([])? };
     let Options { runs, ref only, .. } = setting.options;
     let Contest { conditions, columns, mut contenders } = contest(&setting)?;
