@@ -27,17 +27,34 @@ pub struct Staged {
     pub commit: u64,
 }
 
+/// What belongs to no shard.
+#[derive(Default)]
+pub struct Facts {
+    pub stamps: BTreeMap<StampKind, Stamp>,
+    /// See [`Entry::Salvaged`].
+    pub is_salvaged: bool,
+    /// See [`Entry::Rereading`].
+    pub needs_rereading: bool,
+}
+
+impl Facts {
+    /// The entries that repeat them.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
+        let rereading = self.needs_rereading.then_some(Entry::Rereading(true));
+        let stamps = self.stamps.iter().map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
+        salvaged.into_iter().chain(rereading).chain(stamps)
+    }
+}
+
 #[derive(Default)]
 pub struct Catalog {
     pub index: Index,
     /// As of the last staged record, like the journal.
     pub replaced: Replaced,
     pub states: BTreeMap<ShardId, ShardState>,
-    pub stamps: BTreeMap<StampKind, Stamp>,
-    /// See [`Entry::Salvaged`].
-    pub is_salvaged: bool,
-    /// See [`Entry::Rereading`].
-    pub needs_rereading: bool,
+    /// Until the store has opened. From then on its lanes share them.
+    pub facts: Facts,
     /// As found at this start or an earlier one.
     pub torn: Vec<(ShardId, Torn)>,
     staged: FxHashMap<Ticket, Staged>,
@@ -68,9 +85,9 @@ impl Catalog {
                 self.replaced.drop_volume(VolumeId(volume), drop);
                 while self.index.reap().is_some() {}
             }
-            Entry::Stamp(kind, stamp) => drop(self.stamps.insert(kind, stamp)),
-            Entry::Salvaged(is_salvaged) => self.is_salvaged = is_salvaged,
-            Entry::Rereading(is_needed) => self.needs_rereading = is_needed,
+            Entry::Stamp(kind, stamp) => drop(self.facts.stamps.insert(kind, stamp)),
+            Entry::Salvaged(is_salvaged) => self.facts.is_salvaged = is_salvaged,
+            Entry::Rereading(is_needed) => self.facts.needs_rereading = is_needed,
             Entry::Committed { shard, from, to } => {
                 self.replaced.release(shard.id(), Version(from)..=Version(to), drop);
             }
@@ -105,6 +122,18 @@ impl Catalog {
             replaced: it.replaced.0,
         };
         self.torn.iter().map(entry).collect()
+    }
+
+    /// Takes the chosen shards out.
+    pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
+        assert!(self.staged.is_empty(), "a ticket stays with its lane");
+        Self {
+            index: self.index.extract(&is_chosen),
+            replaced: self.replaced.extract(&is_chosen),
+            states: self.states.extract_if(.., |&shard, _| is_chosen(shard)).collect(),
+            torn: self.torn.extract_if(.., |(shard, _)| is_chosen(*shard)).collect(),
+            ..Self::default()
+        }
     }
 
     pub fn stage(&mut self, ticket: Ticket, block: Staged) {
@@ -146,7 +175,6 @@ impl Catalog {
 
     /// The entries that repeat all that [`Self::repeat_stripes`] may miss.
     pub fn preamble(&self) -> impl Iterator<Item = Entry> {
-        let stamps = self.stamps.iter().map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
         let states = (self.states.iter()).map(|(&shard, state)| Entry::State {
             shard: shard.into(),
             state: Box::new(state.into()),
@@ -157,10 +185,7 @@ impl Catalog {
             let place = |at| self.index.get(shard, BlockAddr(first.0 + at as u64));
             self.repeat(shard, first, std::array::from_fn(place))
         });
-        let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
-        let rereading = self.needs_rereading.then_some(Entry::Rereading(true));
-        let flags = salvaged.into_iter().chain(rereading);
-        flags.chain(stamps).chain(states).chain(staged).chain(self.replaced.entries())
+        self.facts.entries().chain(states).chain(staged).chain(self.replaced.entries())
     }
 
     /// The entries that repeat the index's stripes, from the one at `from` on.

@@ -14,7 +14,7 @@ use crate::error::{StoreError, Unusable};
 use crate::format::{HEAD_MAGIC, Location, PAGE_MAGIC, claimed_format};
 use crate::recovery::{self, Found, Recovered, read_heads};
 use crate::scrub::bad_copies;
-use crate::store::SEAL_DELAY;
+use crate::shared::SEAL_DELAY;
 
 /// Something in a store's file.
 #[derive(Clone, Copy, Debug)]
@@ -158,7 +158,7 @@ fn spoil(device: &dyn Device, slots: &[Slot]) -> Result<usize, Unusable> {
     for &slot in slots {
         let mut bytes = load(device, slot)?;
         bytes.0[..64].iter_mut().for_each(|byte| *byte = byte.wrapping_add(1));
-        device.write(&[slot], &[*bytes])?;
+        device.write(&[(slot, bytes.into())])?;
     }
     device.sync()?;
     Ok(slots.len())

@@ -1,5 +1,6 @@
 //! Faults for tests to inject. A release build has none.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use onecopy_os::random;
@@ -26,11 +27,13 @@ pub fn file_beside(path: &Path) -> PathBuf {
     path.with_file_name("fault")
 }
 
-pub fn fails_read(file: &Path, slot: Slot) -> bool {
-    match injected(file) {
+/// The error that a read of `slot` should give, if any.
+pub fn check_read(file: &Path, slot: Slot) -> io::Result<()> {
+    let fails = match injected(file) {
         Some(Fault::FailReads(percent)) => random::number() % 100 < percent,
         other => other == Some(Fault::BadSlot(slot)),
-    }
+    };
+    if fails { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
 }
 
 /// The fault that `file` names now.

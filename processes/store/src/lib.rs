@@ -13,8 +13,12 @@
 //!   in proportion to the data stored.
 //! - After a failed write or flush, nothing more is written or reported durable.
 //!
+//! Each lane of a server has a [`Store`] with its own shards' index and its own reads. The lanes share
+//! the file, the journal and the free space, and take a lock only to change those.
+//!
 //! [`Tiers`] puts one store in front of another, as a flash cache for a disk.
 
+mod buffers;
 mod catalog;
 mod damage;
 mod device;
@@ -24,13 +28,16 @@ mod format;
 mod format1;
 mod index;
 mod journal;
+mod lanes;
 mod reads;
 mod recovery;
 mod replaced;
 mod scrub;
+mod shared;
 mod slot_set;
 mod space;
 mod store;
+mod sync;
 #[cfg(test)]
 mod tests;
 mod tiers;

@@ -95,6 +95,10 @@ impl Replaced {
         self.0.append(&mut other.0);
     }
 
+    pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
+        Self(self.0.extract_if(.., |key, _| is_chosen(key.0)).collect())
+    }
+
     /// Where that version can be read. Of two copies, one that has not failed is preferred.
     pub fn find(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Place> {
         let places = self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place);

@@ -115,8 +115,13 @@ impl Scrub {
         check
     }
 
-    /// Returns the part if it is damaged.
-    pub fn finish(&mut self, now: Time, journal: &Journal, check: Check) -> Option<Part> {
+    /// Returns the part if it is damaged, with a warning if that is news.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        journal: &Journal,
+        check: Check,
+    ) -> Option<(Part, Option<String>)> {
         self.rest(now, journal);
         if !self.knows_damaged_head() {
             self.head_found = now;
@@ -124,11 +129,12 @@ impl Scrub {
         self.is_grace_over = now - self.head_found >= self.head_grace;
         let is_damaged =
             check.bad_copies > 0 && check.part.settled(journal) == Some(check.expected);
-        if is_damaged && self.damaged.insert(check.part, check).is_none() {
-            let slots = check.expected.slots;
-            tracing::warn!(?slots, "mending the store's bookkeeping: a copy of it is damaged");
-        }
-        is_damaged.then_some(check.part)
+        let is_news = is_damaged && self.damaged.insert(check.part, check).is_none();
+        let slots = check.expected.slots;
+        let warning = is_news.then(|| {
+            format!("mending the store's bookkeeping: a copy of it is damaged, in slots {slots:?}")
+        });
+        is_damaged.then_some((check.part, warning))
     }
 
     /// Whether commits must go round the ring, to write a head again.

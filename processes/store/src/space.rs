@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
-use crate::device::{Buffer, Device, Slot};
+use crate::device::{Device, Slot};
 use crate::format::Copies;
+use crate::journal::Group;
 use crate::slot_set::{SlotSet, Used};
 
 /// Free slots that the file keeps for writes on their way.
@@ -55,8 +54,6 @@ pub struct Space {
     holes: SlotSet,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
-    /// Counts the unfinished reads of a slot.
-    pins: FxHashMap<Slot, u32>,
 }
 
 impl Space {
@@ -69,18 +66,16 @@ impl Space {
         for run in holes {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
-        let (retired, pins) = Default::default();
-        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired, pins })
+        let retired = VecDeque::new();
+        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired })
     }
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.
     pub fn take(&mut self) -> Slot {
-        let slot = self.free.pop_first().unwrap_or_else(|| {
+        self.free.pop_first().unwrap_or_else(|| {
             self.frontier += 1;
             self.frontier - 1
-        });
-        assert!(!self.pins.contains_key(&slot), "slot {slot} is taken while it is read");
-        slot
+        })
     }
 
     /// The slots for one or more pages. Fewer are held back when space is about to run out.
@@ -99,7 +94,7 @@ impl Space {
         self.frontier..self.prepared
     }
 
-    /// Notes that the journal has no use for `slot` from `commit` on.
+    /// Notes that the journal has no use for `slot` from `commit` on. No read of it is under way.
     pub fn retire(&mut self, slot: Slot, commit: u64) {
         self.retired.push_back((commit, slot));
     }
@@ -113,27 +108,10 @@ impl Space {
         self.retired.front().is_some_and(|&(commit, _)| commit < durable)
     }
 
-    /// Frees some of those slots. One that is being read waits for another commit.
+    /// Frees some of those slots.
     pub fn release(&mut self, durable: u64) {
-        for _ in 0..RELEASES_PER_TURN {
-            match self.retired.pop_front_if(|&mut (commit, _)| commit < durable) {
-                None => return,
-                Some((_, slot)) if self.pins.contains_key(&slot) => self.retire(slot, durable),
-                Some((_, slot)) => self.free.insert(slot),
-            }
-        }
-    }
-
-    /// Keeps a slot from being reused until it is unpinned.
-    pub fn pin(&mut self, slot: Slot) {
-        *self.pins.entry(slot).or_default() += 1;
-    }
-
-    pub fn unpin(&mut self, slot: Slot) {
-        let pins = self.pins.remove(&slot).expect("a read unpins its slot once");
-        if pins > 1 {
-            self.pins.insert(slot, pins - 1);
-        }
+        let next = || self.retired.pop_front_if(|&mut (commit, _)| commit < durable);
+        std::iter::from_fn(next).take(RELEASES_PER_TURN).for_each(|(_, it)| self.free.insert(it));
     }
 
     pub fn capacity(&self) -> Slot {
@@ -155,8 +133,9 @@ impl Space {
         self.spare() < RESERVE as i64
     }
 
-    pub fn has_room(&self) -> bool {
-        self.spare() > JOURNAL_RESERVE
+    /// Whether a block may take a slot once that many others have.
+    pub fn has_room_after(&self, others: usize) -> bool {
+        self.spare() > JOURNAL_RESERVE + others as i64
     }
 
     /// Whether the journal may take entries that could wait.
@@ -229,7 +208,9 @@ impl Resize {
                 if device.is_memory() {
                     return Ok(());
                 }
-                device.write(slots, &vec![Buffer::ZERO; slots.len()])
+                let mut zeros = Group::default();
+                zeros.add_zeros(slots.iter().copied());
+                device.write(&zeros.writes)
             }
         }
     }

@@ -1,22 +1,33 @@
-//! Linux AIO, to have a commit's writes at the device together, and to poll for their end.
+//! Linux AIO: has a commit's writes at the device together, and lets a lane read without waiting.
 //!
-//! The crate's only `unsafe`.
+//! The crate's only `unsafe`. Its rule is that a buffer is owned here, and not touched, for as long
+//! as the kernel has it.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 use std::{io, mem, ptr};
 
 use libc::{c_long, c_ulong};
-use onecopy_os::spin;
+use onecopy_os::{Bell, spin};
+use onecopy_wire::BLOCK_SIZE;
 
-use super::{Buffer, Slot, byte_offset};
-use crate::space::runs;
+use slab::Slab;
 
-/// Writes in flight. All processes on a machine share 65,536.
-const DEPTH: usize = 64;
-const IOCB_CMD_PWRITE: u16 = 1;
+use super::{Buffer, Slot, Write, byte_offset};
+
+/// The most requests in flight in one context. All processes on a machine share 65,536.
+pub const DEPTH: usize = 64;
+/// The most slots in one write.
+const LONGEST_RUN: usize = 256;
+const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_FDSYNC: u16 = 3;
+const IOCB_CMD_PWRITEV: u16 = 8;
+const IOCB_FLAG_RESFD: u32 = 1;
+const RING_MAGIC: u32 = 0xa10a_10a1;
 
 /// The kernel's `struct io_event`.
 #[derive(Clone, Copy, Default)]
@@ -28,32 +39,119 @@ struct Event {
     result2: i64,
 }
 
+impl Event {
+    fn outcome(self, wanted_bytes: u64) -> io::Result<()> {
+        match self.result {
+            ..0 => Err(io::Error::from_raw_os_error(-self.result as i32)),
+            bytes if bytes as u64 == wanted_bytes => Ok(()),
+            _ => Err(io::Error::other("the device took or gave only part of the bytes")),
+        }
+    }
+}
+
+/// The kernel's `struct aio_ring`, which the events follow. A context's id is its address.
+#[repr(C)]
+struct Ring {
+    id: AtomicU32,
+    length: AtomicU32,
+    head: AtomicU32,
+    tail: AtomicU32,
+    magic: AtomicU32,
+    compatible_features: AtomicU32,
+    incompatible_features: AtomicU32,
+    header_bytes: AtomicU32,
+}
+
+struct Context(c_ulong);
+
+impl Context {
+    fn new(depth: usize) -> io::Result<Self> {
+        let mut id: c_ulong = 0;
+        // SAFETY: the kernel writes one word to `id`.
+        check(unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut id) })?;
+        Ok(Self(id))
+    }
+
+    /// Says how many of the first requests the kernel took. An error is that of the very first.
+    ///
+    /// # Safety
+    /// Their buffers must stay, untouched, until their events have come or the context is dropped.
+    unsafe fn submit(&self, requests: &mut [libc::iocb]) -> io::Result<usize> {
+        let mut pointers = [ptr::null_mut(); DEPTH];
+        let count = requests.len().min(DEPTH);
+        pointers.iter_mut().zip(requests).for_each(|(to, request)| *to = ptr::from_mut(request));
+        // SAFETY: the kernel copies `count` requests, and the caller vouches for their buffers.
+        check(unsafe { libc::syscall(libc::SYS_io_submit, self.0, count, pointers.as_ptr()) })
+    }
+
+    /// Takes the requests that have ended, once there are `at_least` or a signal has come.
+    fn collect(&self, at_least: usize, room: &mut [Event]) -> usize {
+        let (at_most, into) = (room.len(), room.as_mut_ptr());
+        let forever = ptr::null::<libc::timespec>();
+        // SAFETY: the kernel writes at most `at_most` events.
+        let got = unsafe {
+            libc::syscall(libc::SYS_io_getevents, self.0, at_least, at_most, into, forever)
+        };
+        check(got).unwrap_or_else(|cause| {
+            // Any other error means a bad argument, and the kernel still has the buffers.
+            assert_eq!(cause.kind(), io::ErrorKind::Interrupted);
+            0
+        })
+    }
+
+    /// A request that has ended. It takes no system call, if the ring has the layout that we know.
+    fn next_event(&mut self) -> Option<Event> {
+        let start = ptr::with_exposed_provenance::<Ring>(self.0 as usize);
+        // SAFETY: the ring is mapped until the drop, and what the kernel changes in it is atomic.
+        let ring = unsafe { &*start };
+        if ring.magic.load(Relaxed) != RING_MAGIC || ring.incompatible_features.load(Relaxed) != 0 {
+            let mut event = [Event::default()];
+            return (self.collect(0, &mut event) == 1).then_some(event[0]);
+        }
+        let head = ring.head.load(Relaxed);
+        if head == ring.tail.load(Acquire) {
+            return None;
+        }
+        // SAFETY: `head` is below the ring's length, and the kernel is done with that event.
+        let event = unsafe { start.add(1).cast::<Event>().add(head as usize).read() };
+        ring.head.store((head + 1) % ring.length.load(Relaxed), Release);
+        Some(event)
+    }
+}
+
+/// Waits for the requests in flight.
+impl Drop for Context {
+    fn drop(&mut self) {
+        // SAFETY: the context is ours, and nothing refers to its ring any more.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+    }
+}
+
 /// A context with nothing in flight between calls.
-pub struct Aio {
-    context: c_ulong,
+pub struct Writer {
+    context: Context,
     /// How long a wait polls before it sleeps.
     poll: Duration,
 }
 
-impl Aio {
+impl Writer {
     pub fn new(poll: Duration) -> io::Result<Self> {
-        let mut context: c_ulong = 0;
-        // SAFETY: the kernel writes one word to `context`.
-        check(unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, &raw mut context) }).map_err(
-            |cause| io::Error::other(format!("io_setup: {cause}; check sysctl fs.aio-max-nr")),
-        )?;
-        Ok(Self { context, poll })
+        Ok(Self { context: Context::new(DEPTH)?, poll })
     }
 
     /// Writes each buffer to its slot, neighbours in one request, and waits for all.
-    pub fn write(&mut self, file: &File, slots: &[Slot], mut rest: &[Buffer]) -> io::Result<()> {
-        let mut requests = Vec::from_iter(runs(slots).map(|run| {
-            let buffers = rest.split_off(..run.len()).expect("a buffer for each slot");
-            let mut request = request(IOCB_CMD_PWRITE, file);
-            request.aio_buf = buffers.as_ptr() as u64;
-            request.aio_nbytes = size_of_val(buffers) as u64;
-            request.aio_data = request.aio_nbytes;
-            request.aio_offset = byte_offset(run.start) as i64;
+    pub fn write(&mut self, file: &File, writes: &[Write]) -> io::Result<()> {
+        let vectors = Vec::from_iter(writes.iter().map(|(_, buffer)| libc::iovec {
+            iov_base: Arc::as_ptr(buffer).cast_mut().cast(),
+            iov_len: BLOCK_SIZE,
+        }));
+        let mut rest = &vectors[..];
+        let runs = writes.chunk_by(|below, above| below.0 + 1 == above.0);
+        let mut requests = Vec::from_iter(runs.flat_map(|it| it.chunks(LONGEST_RUN)).map(|run| {
+            let mut request = request(IOCB_CMD_PWRITEV, file, run[0].0);
+            request.aio_buf = rest.split_off(..run.len()).expect("one for each").as_ptr() as u64;
+            request.aio_nbytes = run.len() as u64;
+            request.aio_data = (run.len() * BLOCK_SIZE) as u64;
             request
         }));
         self.run(&mut requests)
@@ -61,20 +159,15 @@ impl Aio {
 
     /// As `fdatasync`, which could not be polled for.
     pub fn sync(&mut self, file: &File) -> io::Result<()> {
-        self.run(&mut [request(IOCB_CMD_FDSYNC, file)])
+        self.run(&mut [request(IOCB_CMD_FDSYNC, file, 0)])
     }
 
-    fn run(&mut self, requests: &mut [libc::iocb]) -> io::Result<()> {
-        let pointers: Vec<_> = requests.iter_mut().map(ptr::from_mut).collect();
-        let mut unsent = &pointers[..];
+    fn run(&mut self, mut unsent: &mut [libc::iocb]) -> io::Result<()> {
         while !unsent.is_empty() {
-            let count = unsent.len().min(DEPTH);
-            // SAFETY: the requests and their buffers outlive `wait`, which sees all of them end.
-            let sent =
-                unsafe { libc::syscall(libc::SYS_io_submit, self.context, count, unsent.as_ptr()) };
-            let sent = check(sent)?;
+            // SAFETY: the buffers outlive `wait`, which sees all of their requests end.
+            let sent = unsafe { self.context.submit(unsent) }?;
             self.wait(sent)?;
-            unsent = &unsent[sent..];
+            unsent = &mut unsent[sent..];
         }
         Ok(())
     }
@@ -84,47 +177,91 @@ impl Aio {
         let mut events = [Event::default(); DEPTH];
         let mut ended = 0;
         spin::until(self.poll, || {
-            ended += self.collect(0, &mut events[ended..count]);
+            while let Some(event) = self.context.next_event() {
+                (events[ended], ended) = (event, ended + 1);
+            }
             (ended == count).then_some(())
         });
         while ended < count {
-            ended += self.collect(count - ended, &mut events[ended..count]);
+            ended += self.context.collect(count - ended, &mut events[ended..count]);
         }
-        events[..count].iter().try_for_each(|event| match event.result {
-            ..0 => Err(io::Error::from_raw_os_error(-event.result as i32)),
-            written if written as u64 == event.data => Ok(()),
-            _ => Err(io::ErrorKind::WriteZero.into()),
-        })
+        events[..count].iter().try_for_each(|event| event.outcome(event.data))
+    }
+}
+
+/// A read that has ended, with what its caller gave.
+pub type Ended<T> = (T, Arc<Buffer>, io::Result<()>);
+
+/// Reads that one thread submits and collects.
+pub struct Reader<T> {
+    // Dropped first, which ends the reads before their buffers go.
+    context: Context,
+    file: Arc<File>,
+    depth: usize,
+    /// Unless the file is in memory, where a read has ended once it is submitted.
+    bell: Option<Arc<Bell>>,
+    reads: Slab<(T, Arc<Buffer>)>,
+    unsent: Vec<libc::iocb>,
+    refused: Vec<(usize, io::Error)>,
+}
+
+impl<T> Reader<T> {
+    /// With a bell, each read rings that as it ends, and one that would make its submitter wait for
+    /// a lock or a full queue fails with `WouldBlock`.
+    pub fn new(file: Arc<File>, depth: usize, bell: Option<Arc<Bell>>) -> io::Result<Self> {
+        let (reads, unsent, refused) = Default::default();
+        Ok(Self { context: Context::new(depth)?, file, depth, bell, reads, unsent, refused })
     }
 
-    /// Takes the requests that have ended, once there are `at_least` or a signal has come.
-    fn collect(&self, at_least: usize, room: &mut [Event]) -> usize {
-        let (at_most, into) = (room.len(), room.as_mut_ptr());
-        let forever = ptr::null::<libc::timespec>();
-        // SAFETY: the kernel writes at most `at_most` events.
-        let got = unsafe {
-            libc::syscall(libc::SYS_io_getevents, self.context, at_least, at_most, into, forever)
+    pub fn has_room(&self) -> bool {
+        self.reads.len() < self.depth
+    }
+
+    /// Adds a read to the next submission. Nothing else may refer to `buffer`.
+    pub fn add(&mut self, slot: Slot, mut buffer: Arc<Buffer>, purpose: T) {
+        let mut request = request(IOCB_CMD_PREAD, &self.file, slot);
+        let into = Arc::get_mut(&mut buffer).expect("a read has its buffer to itself");
+        (request.aio_buf, request.aio_nbytes) = (ptr::from_mut(into) as u64, BLOCK_SIZE as u64);
+        request.aio_data = self.reads.insert((purpose, buffer)) as u64;
+        if let Some(bell) = &self.bell {
+            request.aio_flags = IOCB_FLAG_RESFD;
+            request.aio_resfd = bell.as_fd().as_raw_fd() as u32;
+            request.aio_rw_flags = libc::RWF_NOWAIT;
+        }
+        self.unsent.push(request);
+    }
+
+    pub fn submit(&mut self) {
+        while let Some(first) = self.unsent.first().map(|request| request.aio_data as usize) {
+            // SAFETY: `reads` keeps each buffer until its event has come.
+            let sent = unsafe { self.context.submit(&mut self.unsent) }.unwrap_or_else(|cause| {
+                self.refused.push((first, cause));
+                1
+            });
+            self.unsent.drain(..sent);
+        }
+    }
+
+    pub fn next_ended(&mut self) -> Option<Ended<T>> {
+        if self.reads.is_empty() {
+            return None;
+        }
+        let (key, outcome) = match self.refused.pop() {
+            Some((key, cause)) => (key, Err(cause)),
+            None => (self.context.next_event())
+                .map(|event| (event.data as usize, event.outcome(BLOCK_SIZE as u64)))?,
         };
-        check(got).unwrap_or_else(|cause| {
-            // Any other error means a bad argument, and the kernel still has the buffers.
-            assert_eq!(cause.kind(), io::ErrorKind::Interrupted);
-            0
-        })
+        let (purpose, buffer) = self.reads.remove(key);
+        Some((purpose, buffer, outcome))
     }
 }
 
-impl Drop for Aio {
-    fn drop(&mut self) {
-        // SAFETY: the context is ours, and idle.
-        unsafe { libc::syscall(libc::SYS_io_destroy, self.context) };
-    }
-}
-
-fn request(command: u16, file: &File) -> libc::iocb {
+fn request(command: u16, file: &File, slot: Slot) -> libc::iocb {
     // SAFETY: the struct holds only integers.
     let mut request: libc::iocb = unsafe { mem::zeroed() };
     request.aio_lio_opcode = command;
     request.aio_fildes = file.as_raw_fd() as u32;
+    request.aio_offset = byte_offset(slot) as i64;
     request
 }
 

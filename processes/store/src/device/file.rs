@@ -5,18 +5,20 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_os::durable;
+use onecopy_os::{Bell, durable};
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};
 use rustix::io::Errno;
 
-use super::aio::Aio;
-use super::{Buffer, Device, Slot, byte_offset};
+use super::aio::{self, Reader, Writer};
+use super::{Buffer, Device, Slot, Write, byte_offset};
 use crate::error::Unusable;
 use crate::fault;
+use crate::reads::FinishedRead;
 
 /// The file's name in the data directory.
 pub const FILE_NAME: &str = "blocks";
@@ -25,12 +27,15 @@ pub const FILE_NAME: &str = "blocks";
 /// volume could be deleted to make room.
 const LEFT_FOR_OTHERS: u64 = 4 << 20;
 
+/// Reads of memory end as they are submitted, so a lane needs few in flight.
+const READS_IN_MEMORY: usize = 8;
+
 /// A file that bypasses the page cache, unless the page cache is all there is (tmpfs).
 pub struct FileDevice {
-    file: File,
+    file: Arc<File>,
     kind: &'static str,
-    /// `None` on tmpfs.
-    aio: Option<Mutex<Aio>>,
+    /// `None` on tmpfs, or if the machine has none to spare.
+    aio: Option<Mutex<Writer>>,
     fault_file: PathBuf,
 }
 
@@ -45,8 +50,8 @@ impl FileDevice {
         let (file, kind) = open_uncached(path, OpenOptions::new().read(true).write(true))?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let aio = (kind != "tmpfs").then(|| Aio::new(poll)).transpose()?.map(Mutex::new);
-        Ok(Self { file, kind, aio, fault_file: fault::file_beside(path) })
+        let aio = (kind != "tmpfs").then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
+        Ok(Self { file: Arc::new(file), kind, aio, fault_file: fault::file_beside(path) })
     }
 
     fn allocate(&self, how: FallocateFlags, slots: Range<Slot>) -> io::Result<()> {
@@ -69,7 +74,7 @@ impl Device for FileDevice {
     }
 
     fn is_memory(&self) -> bool {
-        self.aio.is_none()
+        self.kind == "tmpfs"
     }
 
     fn slots(&self) -> io::Result<Slot> {
@@ -109,17 +114,22 @@ impl Device for FileDevice {
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {
-        if fault::fails_read(&self.fault_file, slot) {
-            return Err(Errno::IO.into());
-        }
+        fault::check_read(&self.fault_file, slot)?;
         self.file.read_exact_at(&mut into.0, byte_offset(slot))
     }
 
-    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
+    fn reader(&self, bell: &Arc<Bell>) -> Option<Reader<FinishedRead>> {
+        or_warn(match self.is_memory() {
+            true => Reader::new(Arc::clone(&self.file), READS_IN_MEMORY, None),
+            false => Reader::new(Arc::clone(&self.file), aio::DEPTH, Some(Arc::clone(bell))),
+        })
+    }
+
+    fn write(&self, writes: &[Write]) -> io::Result<()> {
         match &self.aio {
-            Some(aio) => aio.lock().write(&self.file, slots, buffers),
-            None => (slots.iter().zip(buffers))
-                .try_for_each(|(&slot, from)| self.file.write_all_at(&from.0, byte_offset(slot))),
+            Some(aio) => aio.lock().write(&self.file, writes),
+            None => (writes.iter())
+                .try_for_each(|(slot, from)| self.file.write_all_at(&from.0, byte_offset(*slot))),
         }
     }
 
@@ -129,6 +139,13 @@ impl Device for FileDevice {
             None => self.file.sync_data(),
         }
     }
+}
+
+fn or_warn<T>(context: io::Result<T>) -> Option<T> {
+    let warn = |cause: &io::Error| {
+        tracing::warn!("the store is slower without AIO ({cause}); raise sysctl fs.aio-max-nr");
+    };
+    context.inspect_err(warn).ok()
 }
 
 /// Opens a file for direct I/O unless it is in memory, and names its file system.

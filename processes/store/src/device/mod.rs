@@ -1,4 +1,4 @@
-//! The seam between the store and its medium. Every call blocks.
+//! The seam between the store and its medium. Its calls block, and those of a [`Reader`] do not.
 
 mod aio;
 mod file;
@@ -6,9 +6,14 @@ mod file;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
+pub use aio::Reader;
 pub use file::{FILE_NAME, FileDevice, open_uncached};
+use onecopy_os::Bell;
 use onecopy_wire::{BLOCK_SIZE, Block};
+
+use crate::reads::FinishedRead;
 
 /// How often a start tries a slot that gives errors.
 pub const READ_ATTEMPTS: usize = 16;
@@ -24,6 +29,9 @@ pub struct Buffer(pub Block);
 impl Buffer {
     pub const ZERO: Self = Self([0; BLOCK_SIZE]);
 }
+
+/// A slot, and its new bytes.
+pub type Write = (Slot, Arc<Buffer>);
 
 /// An array of slots that can grow.
 pub trait Device: Send + Sync {
@@ -47,8 +55,14 @@ pub trait Device: Send + Sync {
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()>;
 
-    /// Writes each buffer to its slot. Until the next sync, a power cut may keep any part of any.
-    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()>;
+    /// A queue of reads for one lane, if the device can have one. It rings `bell` for those that end
+    /// after their submission.
+    fn reader(&self, _bell: &Arc<Bell>) -> Option<Reader<FinishedRead>> {
+        None
+    }
+
+    /// Until the next sync, a power cut may keep any part of any.
+    fn write(&self, writes: &[Write]) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
 }

@@ -59,24 +59,13 @@ impl Leaves {
     pub fn add(&mut self) -> LeafId {
         self.unused.pop().unwrap_or_else(|| {
             if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
-                self.chunks.push(Vec::with_capacity(CHUNK));
+                // A small shard should not take a huge page.
+                self.chunks.push(Vec::with_capacity(if self.count == 0 { 0 } else { CHUNK }));
             }
-            let last = self.chunks.len() - 1;
-            let leaf = last * CHUNK + self.chunks[last].len();
-            self.chunks[last].push(Leaf::default());
+            self.chunks[self.count / CHUNK].push(Leaf::default());
             self.count += 1;
-            leaf.try_into().expect("the index is under a terabyte")
+            (self.count - 1).try_into().expect("the index is under a terabyte")
         })
-    }
-
-    /// Takes over other leaves. Returns by how much their ids have risen.
-    pub fn append(&mut self, mut other: Self) -> LeafId {
-        let first = (self.chunks.len() * CHUNK) as LeafId;
-        self.unused.extend(other.unused.iter().map(|leaf| first + leaf));
-        self.chunks.append(&mut other.chunks);
-        self.count += other.count;
-        self.block_count += other.block_count;
-        first
     }
 
     /// Gives a leaf back, and returns what it held.

@@ -1,72 +1,20 @@
 //! Every published block's place, in the order that resync asks for: shard, region, address.
 //!
-//! The regions cut even a full-size server into sorted lists of a few thousand stripes, so no table
-//! is ever rehashed, and a volume is dropped by unhooking its lists.
+//! Shards share no memory, so each can be replayed on a thread of its own, and handed to its lane.
 
 mod leaves;
+mod shard;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaves::{LeafId, Leaves};
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use shard::{Order, ShardIndex};
 pub use tally::Tally;
 
 use crate::device::Slot;
 use crate::format::{Place, STRIPE};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct RunKey {
-    shard: ShardId,
-    region: u16,
-    volume: VolumeId,
-}
-
-impl RunKey {
-    fn new(shard: ShardId, region: usize, addr: BlockAddr) -> Self {
-        Self { shard, region: region as u16, volume: addr.volume() }
-    }
-}
-
-/// One volume's part of a region.
-#[derive(Default)]
-struct Run {
-    digest: u64,
-    tally: Tally,
-    /// In address order.
-    stripes: Vec<StripeRef>,
-}
-
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct StripeRef {
-    stripe: u64,
-    leaf: LeafId,
-}
-
-impl Run {
-    fn find(&self, addr: BlockAddr) -> Result<usize, usize> {
-        self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
-    }
-
-    /// Its stripes from the one at `from` on, which is in this run or an earlier one.
-    fn leaves(&self, key: RunKey, from: Cursor) -> impl Iterator<Item = (Cursor, LeafId)> {
-        let skip = if key == from.run() { self.find(from.addr).unwrap_or_else(|at| at) } else { 0 };
-        self.stripes[skip..].iter().map(move |entry| {
-            let addr = BlockAddr(entry.stripe * STRIPE_BLOCKS);
-            (Cursor { shard: key.shard, region: key.region.into(), addr }, entry.leaf)
-        })
-    }
-
-    fn insert(&mut self, at: usize, entry: StripeRef) {
-        // Doubling would waste half a byte a block.
-        if self.stripes.len() == self.stripes.capacity() {
-            self.stripes.reserve_exact(self.stripes.len() / 8 + 2);
-        }
-        self.stripes.insert(at, entry);
-    }
-}
 
 /// A stripe's place in the index's order. The default is before all others.
 #[derive(Clone, Copy, Default)]
@@ -76,50 +24,43 @@ pub struct Cursor {
     pub addr: BlockAddr,
 }
 
-impl Cursor {
-    fn run(self) -> RunKey {
-        RunKey::new(self.shard, self.region, self.addr)
-    }
-}
-
 #[derive(Default)]
 pub struct Index {
-    runs: BTreeMap<RunKey, Run>,
-    leaves: Leaves,
+    shards: BTreeMap<ShardId, ShardIndex>,
     volumes: BTreeSet<VolumeId>,
-    /// The sums of the runs' own.
-    tallies: BTreeMap<ShardId, Tally>,
-    /// Of dropped volumes. Their leaves and slots are given back bit by bit.
-    dropped: Vec<Run>,
+    has_dropped: bool,
 }
 
 impl Index {
     pub fn stripe_count(&self) -> usize {
-        self.leaves.len()
+        self.shards.values().map(|shard| shard.leaves.len()).sum()
     }
 
     pub fn block_count(&self) -> usize {
-        self.leaves.block_count
+        self.shards.values().map(|shard| shard.leaves.block_count).sum()
     }
 
     pub fn tally(&self, shard: ShardId) -> Tally {
-        self.tallies.get(&shard).copied().unwrap_or_default()
+        self.shards.get(&shard).map(|shard| shard.tally).unwrap_or_default()
     }
 
-    /// Takes in an index of other shards, which has no dropped volume left to reap.
+    /// Takes in an index of other shards.
     pub fn absorb(&mut self, mut other: Self) {
-        assert!(!other.has_dropped(), "its dropped volumes would keep their slots");
-        let first_leaf = self.leaves.append(other.leaves);
-        let stripes = other.runs.values_mut().flat_map(|run| &mut run.stripes);
-        stripes.for_each(|entry| entry.leaf += first_leaf);
-        self.runs.append(&mut other.runs);
+        self.shards.append(&mut other.shards);
         self.volumes.append(&mut other.volumes);
-        self.tallies.append(&mut other.tallies);
+        self.has_dropped |= other.has_dropped;
+    }
+
+    /// Takes the chosen shards out.
+    pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
+        let shards = BTreeMap::from_iter(self.shards.extract_if(.., |&shard, _| is_chosen(shard)));
+        let volumes = shards.values().flat_map(ShardIndex::volumes).collect();
+        Self { shards, volumes, has_dropped: self.has_dropped }
     }
 
     /// The slots of all blocks, in no order, with those that are still to be reaped.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.leaves.slots()
+        self.shards.values().flat_map(|shard| shard.leaves.slots())
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
@@ -127,9 +68,7 @@ impl Index {
     }
 
     pub fn get(&self, shard: ShardId, addr: BlockAddr) -> Place {
-        let run = self.runs.get(&RunKey::new(shard, addr.region(), addr));
-        let leaf = run.and_then(|run| Some(run.stripes[run.find(addr).ok()?].leaf));
-        leaf.map_or_else(Place::default, |leaf| self.leaves.get(leaf, within_stripe(addr)))
+        self.shards.get(&shard).and_then(|shard| shard.get(addr)).unwrap_or_default()
     }
 
     /// Returns the block's old place.
@@ -141,44 +80,22 @@ impl Index {
 
     /// Exchanges `places` with those of the blocks from `first` on, which lie in one stripe.
     pub fn swap(&mut self, shard: ShardId, first: BlockAddr, places: &mut [Place]) {
-        let run = self.runs.entry(RunKey::new(shard, first.region(), first)).or_insert_with(|| {
+        if self.shards.entry(shard).or_default().swap(first, places) {
             self.volumes.insert(first.volume());
-            Run::default()
-        });
-        let at = run.find(first).unwrap_or_else(|at| {
-            run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
-            at
-        });
-        let (leaf, mut change) = (run.stripes[at].leaf, Tally::default());
-        for (addr, place) in addresses(first).zip(places) {
-            let old = self.leaves.replace(leaf, within_stripe(addr), *place);
-            run.digest ^= addr.digest(old.version) ^ addr.digest(place.version);
-            change += Tally::of(*place) - Tally::of(old);
-            *place = old;
-        }
-        if change != Tally::default() {
-            run.tally += change;
-            *self.tallies.entry(shard).or_default() += change;
-        }
-        if self.leaves.is_unwritten(leaf) {
-            self.leaves.remove(run.stripes.remove(at).leaf);
         }
     }
 
     pub fn digests(&self, shard: ShardId) -> Vec<u64> {
-        let mut digests = vec![0; REGIONS];
-        let runs = self.runs.range(RunKey { shard, ..RunKey::default() }..);
-        for (key, run) in runs.take_while(|(key, _)| key.shard == shard) {
-            digests[usize::from(key.region)] ^= run.digest;
-        }
-        digests
+        self.shards.get(&shard).map_or_else(|| vec![0; REGIONS], ShardIndex::digests)
     }
 
     /// Every stripe from the one at `from` on, with a cursor at its first block.
     pub fn stripes(&self, from: Cursor) -> impl Iterator<Item = (Cursor, [Place; STRIPE])> {
-        let runs = self.runs.range(from.run()..);
-        runs.flat_map(move |(&key, run)| run.leaves(key, from))
-            .map(|(at, leaf)| (at, self.leaves.places(leaf)))
+        self.shards.range(from.shard..).flat_map(move |(&shard, index)| {
+            let first = (shard == from.shard).then_some((from.region, from.addr));
+            (index.stripes(first.unwrap_or_default()))
+                .map(move |((region, addr), places)| (Cursor { shard, region, addr }, places))
+        })
     }
 
     /// Every block that is not unwritten.
@@ -203,54 +120,33 @@ impl Index {
         shard: ShardId,
         after: Option<BlockAddr>,
     ) -> impl Iterator<Item = BlockAddr> {
-        let (region, addr) = after.map(order).unwrap_or_default();
-        let (from, has_any) = (Cursor { shard, region, addr }, self.tally(shard).owed > 0);
-        let runs = self.runs.range(from.run()..);
-        runs.take_while(move |(key, _)| has_any && key.shard == shard)
-            .filter(|(_, run)| run.tally.owed > 0)
-            .flat_map(move |(&key, run)| run.leaves(key, from))
-            .filter(|&(_, leaf)| self.leaves.has_flaw(leaf))
-            .flat_map(|(at, leaf)| addresses(at.addr).zip(self.leaves.places(leaf)))
-            .filter(move |&(addr, place)| {
-                place.flaw.is_some() && Some(order(addr)) > after.map(order)
-            })
-            .map(|(addr, _)| addr)
+        self.shards.get(&shard).into_iter().flat_map(move |shard| shard.owed(after.map(order)))
     }
 
     /// Hides the volume's blocks at once. [`Self::reap`] gives up their places.
     pub fn drop_volume(&mut self, volume: VolumeId) {
-        self.volumes.remove(&volume);
-        for (key, run) in self.runs.extract_if(.., |key, _| key.volume == volume) {
-            self.tallies.entry(key.shard).and_modify(|tally| *tally = *tally - run.tally);
-            self.dropped.push(run);
-        }
+        self.has_dropped |= self.volumes.remove(&volume);
+        self.shards.values_mut().for_each(|shard| shard.drop_volume(volume));
     }
 
     pub fn has_dropped(&self) -> bool {
-        !self.dropped.is_empty()
+        self.has_dropped
     }
 
     /// Removes one stripe of a dropped volume.
     pub fn reap(&mut self) -> Option<[Place; STRIPE]> {
-        loop {
-            match self.dropped.last_mut()?.stripes.pop() {
-                Some(entry) => return Some(self.leaves.remove(entry.leaf)),
-                None => self.dropped.pop(),
-            };
-        }
+        let stripe = self.shards.values_mut().find_map(ShardIndex::reap);
+        self.has_dropped = stripe.is_some();
+        stripe
     }
 }
 
 /// A block's place in the order of its shard.
-pub fn order(addr: BlockAddr) -> (usize, BlockAddr) {
+pub fn order(addr: BlockAddr) -> Order {
     (addr.region(), addr)
 }
 
 /// From `first` to the end of its stripe.
 pub fn addresses(first: BlockAddr) -> impl Iterator<Item = BlockAddr> {
     (first.0..=first.0 | (STRIPE_BLOCKS - 1)).map(BlockAddr)
-}
-
-fn within_stripe(addr: BlockAddr) -> usize {
-    (addr.0 % STRIPE_BLOCKS) as usize
 }

@@ -1,12 +1,13 @@
 //! Keeps the journal in proportion to the data, with no pause for a checkpoint.
 //!
-//! A compaction repeats the whole catalog in the journal, a little with each commit. Once it is through,
-//! nothing before its beginning is needed. That is also how a damaged page is mended.
+//! A compaction repeats the whole catalog in the journal, a little with each commit. The lanes take
+//! turns, as each has its own part. Once the last is through, nothing before the compaction's
+//! beginning is needed. That is also how a damaged page is mended.
 
 use super::{GROUP_ENTRY_BYTES, Journal};
-use crate::catalog::Catalog;
-use crate::format::Position;
-use crate::index::Cursor;
+use crate::catalog::Facts;
+use crate::format::{Entry, Position};
+use crate::index::Index;
 use crate::space::Space;
 
 /// A shorter journal is not worth a compaction.
@@ -14,29 +15,40 @@ const SHORT_BYTES: u64 = 256 << 10;
 /// The most that repeating a stripe takes, and each of its blocks.
 const STRIPE_BYTES: u64 = 36;
 const BLOCK_BYTES: u64 = 28;
-/// A step writes this many times what its group holds, so that a compaction is mostly itself,
+/// A commit is followed by a step of this many times its changes, so that a compaction is mostly itself,
 const PACE: usize = 8;
 /// and this much more,
 const STEP_BYTES: usize = 8 << 10;
 /// or this much while a page has only one good copy.
 const MENDING_STEP_BYTES: usize = 64 << 10;
+/// Bounds the work of one turn of a lane.
+const LONGEST_STEP_BYTES: usize = PACE * GROUP_ENTRY_BYTES + MENDING_STEP_BYTES;
+
+/// The most that repeating an index takes.
+pub fn bytes_to_repeat(index: &Index) -> u64 {
+    index.stripe_count() as u64 * STRIPE_BYTES + index.block_count() as u64 * BLOCK_BYTES
+}
 
 #[derive(Clone, Copy, Default)]
 enum Stage {
     #[default]
     Resting,
-    /// Where it began, and its next stripe.
-    Repeating(Position, Cursor),
-    /// The start moves only with the next commit. So a restart can always replay the state before
-    /// the commits that are in doubt.
-    Through(Position),
+    /// Where it began, and the lane whose turn it is.
+    Repeating(Position, usize),
+    /// The start moves only once this commit, which has the last step, is durable. So a restart can
+    /// always replay the state before the commits that are in doubt.
+    Through(Position, u64),
 }
 
 #[derive(Default)]
 pub struct Compaction {
     stage: Stage,
+    /// [`bytes_to_repeat`] of each lane's index.
+    pub index_bytes: Vec<u64>,
     /// What the last compaction took to repeat the shards' states and the staged blocks.
     preamble_bytes: u64,
+    /// What is left of the present step.
+    step_bytes: usize,
     /// The journal must come to start past this page, which is damaged.
     damaged: Option<u64>,
 }
@@ -46,55 +58,73 @@ impl Compaction {
         self.damaged = self.damaged.max(Some(number));
     }
 
-    /// Without space it waits, so that the entries which free some can still be written.
-    pub fn is_due(&self, catalog: &Catalog, journal: &Journal, space: &Space) -> bool {
-        let needed = self.preamble_bytes
-            + catalog.index.stripe_count() as u64 * STRIPE_BYTES
-            + catalog.index.block_count() as u64 * BLOCK_BYTES;
-        let is_wanted = self.damaged.is_some() || journal.closed_bytes() > SHORT_BYTES + needed;
+    /// Whether a commit would take it further. Without space it waits, so that the entries which
+    /// free some can still be written.
+    pub fn is_due(&self, journal: &Journal, space: &Space) -> bool {
         match self.stage {
-            Stage::Resting => is_wanted && space.has_room_for_upkeep(),
-            Stage::Repeating(..) => space.has_room_for_upkeep(),
-            Stage::Through(_) => true,
+            Stage::Resting => self.is_wanted(journal) && space.has_room_for_upkeep(),
+            Stage::Repeating(..) => self.step_bytes == 0 && space.has_room_for_upkeep(),
+            Stage::Through(..) => true,
         }
     }
 
-    /// Adds the next step, if one is due, to a group that is about to be closed.
-    pub fn step(&mut self, catalog: &Catalog, journal: &mut Journal, space: &mut Space) {
-        if !self.is_due(catalog, journal, space) {
-            return;
+    fn is_wanted(&self, journal: &Journal) -> bool {
+        let needed = self.preamble_bytes + self.index_bytes.iter().sum::<u64>();
+        self.damaged.is_some() || journal.closed_bytes() > SHORT_BYTES + needed
+    }
+
+    pub fn begin_if_due(&mut self, facts: &Facts, journal: &mut Journal, space: &mut Space) {
+        if matches!(self.stage, Stage::Resting) && self.is_due(journal, space) {
+            (self.stage, self.preamble_bytes) = (Stage::Repeating(journal.closed_end(), 0), 0);
+            facts.entries().for_each(|entry| self.add_preamble(&entry, journal, space));
         }
-        let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
-        let step_bytes = PACE * journal.open_bytes().min(GROUP_ENTRY_BYTES) + least;
-        let (start, from) = match self.stage {
-            Stage::Resting => self.begin(catalog, journal, space),
-            Stage::Repeating(start, from) => (start, from),
-            Stage::Through(start) => {
-                self.stage = Stage::Resting;
-                self.damaged.take_if(|page| *page < start.page());
-                return journal.trim(start, space);
-            }
+    }
+
+    /// Call it before a group is closed.
+    pub fn advance(&mut self, journal: &mut Journal, space: &mut Space) {
+        if let Stage::Through(start, commit) = self.stage
+            && commit < journal.open_commit()
+        {
+            self.stage = Stage::Resting;
+            self.damaged.take_if(|page| *page < start.page());
+            journal.trim(start, space);
+        }
+        if matches!(self.stage, Stage::Repeating(..)) && space.has_room_for_upkeep() {
+            let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
+            let step_bytes = self.step_bytes + PACE * journal.change_bytes() + least;
+            self.step_bytes = step_bytes.min(LONGEST_STEP_BYTES);
+        }
+    }
+
+    /// The lane that should take a step now.
+    pub fn next_lane(&self) -> Option<usize> {
+        match self.stage {
+            Stage::Repeating(_, lane) if self.step_bytes > 0 => Some(lane),
+            _ => None,
+        }
+    }
+
+    /// Adds one of the entries that begin a lane's turn, which are not spread over steps.
+    pub fn add_preamble(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) {
+        self.preamble_bytes += journal.add_entry(entry, space) as u64;
+    }
+
+    /// Adds a stripe, or says that the step has ended.
+    pub fn add_stripe(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) -> bool {
+        let goes_on = self.step_bytes > 0 && space.has_room_for_upkeep();
+        self.step_bytes = match goes_on {
+            true => self.step_bytes.saturating_sub(journal.add_entry(entry, space)),
+            false => 0,
         };
-        let enough = journal.open_bytes() + step_bytes;
-        for (at, entry) in catalog.repeat_stripes(from) {
-            if journal.open_bytes() >= enough || !space.has_room_for_upkeep() {
-                self.stage = Stage::Repeating(start, at);
-                return;
-            }
-            journal.add_entry(&entry, space);
-        }
-        self.stage = Stage::Through(start);
+        goes_on
     }
 
-    fn begin(
-        &mut self,
-        catalog: &Catalog,
-        journal: &mut Journal,
-        space: &mut Space,
-    ) -> (Position, Cursor) {
-        let before = journal.open_bytes();
-        catalog.preamble().for_each(|entry| journal.add_entry(&entry, space));
-        self.preamble_bytes = (journal.open_bytes() - before) as u64;
-        (journal.closed_end(), Cursor::default())
+    /// The lane whose turn it was has repeated all of its part.
+    pub fn end_turn(&mut self, journal: &Journal) {
+        let Stage::Repeating(start, lane) = self.stage else { unreachable!("a lane has its turn") };
+        self.stage = Stage::Repeating(start, lane + 1);
+        if lane + 1 == self.index_bytes.len() {
+            (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
+        }
     }
 }

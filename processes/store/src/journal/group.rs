@@ -2,47 +2,86 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
-use onecopy_server_rules::disk::Ticket;
+use crate::device::{Buffer, Device, Slot, Write};
+use crate::format::{Copies, Head, PageRef};
+use crate::lanes::LaneSet;
 
-use crate::device::{Buffer, Device, Slot};
-use crate::format::{Copies, PageRef};
+static ZEROS: LazyLock<Arc<Buffer>> = LazyLock::new(|| Arc::new(Buffer::ZERO));
 
-/// Blocks, journal pages and a head, which one flush makes durable.
+/// Blocks, journal pages and heads, which one flush makes durable.
 #[derive(Default)]
 pub struct Group {
-    pub commit: u64,
-    /// The last record staged before it was closed.
-    pub ticket: Ticket,
-    /// The numbers of the full pages that its head refers to.
-    pub pages: Range<u64>,
-    pub slots: Vec<Slot>,
-    pub buffers: Vec<Buffer>,
+    pub writes: Vec<Write>,
+    /// Past its highest slot.
+    end: Slot,
 }
 
 impl Group {
-    /// Adds a write, of zeros unless the caller changes them.
-    pub fn add(&mut self, slot: Slot) -> &mut Buffer {
-        self.slots.push(slot);
-        self.buffers.push_mut(Buffer::ZERO)
+    pub fn add(&mut self, slot: Slot, buffer: Arc<Buffer>) {
+        self.writes.push((slot, buffer));
+        self.end = self.end.max(slot + 1);
     }
 
-    /// Adds both copies of a head or a page. `encode` returns its checksum.
+    pub fn add_zeros(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        slots.into_iter().for_each(|slot| self.add(slot, Arc::clone(&ZEROS)));
+    }
+
+    /// Adds both copies of a head or a page. `encode` fills zeros, and returns its checksum.
     pub fn add_twice(&mut self, slots: Copies, encode: impl FnOnce(&mut Buffer) -> u64) -> PageRef {
-        let checksum = encode(self.add(slots[0]));
-        self.slots.push(slots[1]);
-        self.buffers.extend_from_within(self.buffers.len() - 1..);
+        let mut buffer = Arc::new(Buffer::ZERO);
+        let checksum = encode(Arc::make_mut(&mut buffer));
+        slots.into_iter().for_each(|slot| self.add(slot, Arc::clone(&buffer)));
         PageRef { slots, checksum }
     }
 
     pub fn fits(&self, capacity: Slot) -> bool {
-        self.slots.iter().all(|&slot| slot < capacity)
+        self.end <= capacity
+    }
+
+    pub fn clear(&mut self) {
+        self.writes.clear();
+        self.end = 0;
     }
 
     /// Blocks until the group is durable. The order of its writes does not matter, as recovery
     /// checks all of them against the head.
     pub fn commit_to(&self, device: &dyn Device) -> io::Result<()> {
-        device.write(&self.slots, &self.buffers)?;
+        device.write(&self.writes)?;
         device.sync()
+    }
+}
+
+/// A closed group, and the head that goes with it.
+pub struct Commit {
+    pub group: Group,
+    pub head: Head,
+    /// Those that wait for it.
+    pub lanes: LaneSet,
+    /// Kept for its memory.
+    head_bytes: Arc<Buffer>,
+}
+
+impl Commit {
+    pub fn new(head: Head) -> Self {
+        let (group, lanes) = Default::default();
+        Self { group, head, lanes, head_bytes: Arc::clone(&ZEROS) }
+    }
+
+    /// The numbers of the full pages that its head refers to.
+    pub fn pages(&self) -> Range<u64> {
+        self.head.start.page()..self.head.end.page()
+    }
+
+    /// Blocks until it is durable, and lets go of its buffers. Returns what the head's slots hold.
+    pub fn run(&mut self, device: &dyn Device) -> io::Result<PageRef> {
+        let (slots, bytes) = (self.head.slots(), Arc::make_mut(&mut self.head_bytes));
+        bytes.0.fill(0);
+        let checksum = self.head.encode(bytes);
+        slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
+        let outcome = self.group.commit_to(device);
+        self.group.clear();
+        outcome.map(|()| PageRef { slots, checksum })
     }
 }

@@ -12,16 +12,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use chain::Chain;
-pub use compaction::Compaction;
-pub use group::Group;
-use onecopy_server_rules::disk::Ticket;
-use onecopy_wire::Block;
+pub use compaction::{Compaction, bytes_to_repeat};
+pub use group::{Commit, Group};
 pub use read_ahead::ReadAhead;
 pub use reader::{Reader, Visit};
-use rustc_hash::FxHashMap;
 
 use crate::device::{Buffer, Slot};
-use crate::format::{Entry, PageRef, Position, RING};
+use crate::format::{Entry, Head, PageRef, Position, RING};
+use crate::lanes::LaneSet;
 use crate::space::Space;
 
 /// A group is closed at this many blocks or bytes of entries, which bounds a commit's time.
@@ -30,21 +28,27 @@ const GROUP_ENTRY_BYTES: usize = 32 << 10;
 /// A larger group shares the cost of writing fresh space among enough blocks.
 const PREPARE_BELOW_BLOCKS: usize = 16;
 
-/// One group is open. Closed ones wait their turn, and the first of them may be at the device.
+/// One group is open. Closed ones wait their turn, and one more may be at the device.
 pub struct Journal {
     chain: Chain,
     /// Where the open group's entries begin.
     closed_end: Position,
     open: Group,
-    closed: VecDeque<Arc<Group>>,
+    open_commit: u64,
+    /// Of the open group's entries, without a compaction's.
+    change_bytes: usize,
+    /// The lanes that made those changes.
+    open_lanes: LaneSet,
+    closed: VecDeque<Box<Commit>>,
     /// Kept for its memory.
-    spare: Option<Group>,
-    /// The last closed groups' heads, by their turn.
+    spare: Option<Box<Commit>>,
+    durable_commit: u64,
+    /// The last closed commit with a change.
+    changed_in: u64,
+    /// The last durable heads, by their turn.
     heads: [PageRef; RING],
     /// The full pages as of the last durable commit.
     durable_pages: Range<u64>,
-    /// Each block that is not durable yet: its commit, and its place in that group.
-    unwritten: FxHashMap<Slot, (u64, usize)>,
     /// Whether to fill space with zeros ahead of small commits.
     prepares: bool,
 }
@@ -54,24 +58,42 @@ impl Journal {
     pub fn new(chain: Chain, heads: [PageRef; RING], prepares: bool) -> Self {
         let head = &chain.head;
         Self {
-            open: Group { commit: head.commit + 1, ..Group::default() },
+            open: Group::default(),
+            open_commit: head.commit + 1,
+            change_bytes: 0,
+            open_lanes: LaneSet::default(),
             closed_end: head.end,
+            durable_commit: head.commit,
+            changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
             chain,
             closed: VecDeque::new(),
             spare: None,
             heads,
-            unwritten: FxHashMap::default(),
             prepares,
         }
     }
 
     pub fn open_commit(&self) -> u64 {
-        self.open.commit
+        self.open_commit
     }
 
     pub fn durable_commit(&self) -> u64 {
-        self.open.commit - 1 - self.closed.len() as u64
+        self.durable_commit
+    }
+
+    /// Whether every closed group is durable.
+    pub fn is_caught_up(&self) -> bool {
+        self.durable_commit + 1 == self.open_commit
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.durable_commit + 1 + (self.closed.len() as u64) < self.open_commit
+    }
+
+    /// Whether a restart could not yet tell damage to some change from a tear.
+    pub fn is_unsealed(&self) -> bool {
+        self.changed_in + 1 == self.open_commit
     }
 
     pub fn durable_pages(&self) -> Range<u64> {
@@ -85,8 +107,8 @@ impl Journal {
 
     /// A head that is durable, and that no closed group will overwrite.
     pub fn settled_head(&self, turn: usize) -> Option<PageRef> {
-        let mut waiting = self.closed.iter().map(|group| group.commit as usize % RING);
-        waiting.all(|other| other != turn).then_some(self.heads[turn])
+        let mut closed = self.durable_commit + 1..self.open_commit;
+        closed.all(|commit| commit as usize % RING != turn).then_some(self.heads[turn])
     }
 
     /// Where the open group's entries begin.
@@ -99,74 +121,79 @@ impl Journal {
         self.closed_end.offset - self.chain.head.start.offset
     }
 
-    pub fn open_bytes(&self) -> usize {
-        (self.chain.head.end.offset - self.closed_end.offset) as usize
+    /// What the changes in the open group take.
+    pub fn change_bytes(&self) -> usize {
+        self.change_bytes
     }
 
     pub fn is_open_group_full(&self) -> bool {
-        self.open.slots.len() >= GROUP_BLOCKS || self.open_bytes() >= GROUP_ENTRY_BYTES
+        self.open.writes.len() >= GROUP_BLOCKS || self.change_bytes >= GROUP_ENTRY_BYTES
     }
 
-    pub fn add_entry(&mut self, entry: &Entry, space: &mut Space) {
+    /// The lanes that wait for the next commit to begin.
+    pub fn next_lanes(&self) -> LaneSet {
+        self.closed.front().map_or(self.open_lanes, |commit| commit.lanes)
+    }
+
+    /// Adds an entry that changes something, and so starts a commit.
+    pub fn add_change(&mut self, lane: usize, entry: &Entry, space: &mut Space) {
+        self.change_bytes += self.add_entry(entry, space);
+        self.open_lanes.add(LaneSet::of(lane));
+    }
+
+    /// Returns its length.
+    fn add_entry(&mut self, entry: &Entry, space: &mut Space) -> usize {
+        let before = self.chain.head.end.offset;
         self.chain.append(entry, space, &mut self.open);
+        (self.chain.head.end.offset - before) as usize
     }
 
-    pub fn add_block(&mut self, slot: Slot, block: &Block) {
-        let old = self.unwritten.insert(slot, (self.open.commit, self.open.slots.len()));
-        assert!(old.is_none(), "slot {slot} is taken again before it is written");
-        self.open.add(slot).0 = *block;
-    }
-
-    /// The bytes of a block that the device may not have yet.
-    pub fn unwritten(&self, slot: Slot) -> Option<&Buffer> {
-        let &(commit, at) = self.unwritten.get(&slot)?;
-        let closed = self.closed.get((commit - self.durable_commit() - 1) as usize);
-        Some(&closed.map_or(&self.open, |group| group).buffers[at])
+    pub fn add_block(&mut self, slot: Slot, block: Arc<Buffer>) {
+        self.open.add(slot, block);
     }
 
     /// From the open group on, a restart replays only what follows `start`.
     pub fn trim(&mut self, start: Position, space: &mut Space) {
         for slot in self.chain.trim(start).flat_map(|page| page.slots) {
-            space.retire(slot, self.open.commit);
+            space.retire(slot, self.open_commit);
         }
     }
 
-    /// Closes the open group, whose last record is `ticket`. It may be empty.
-    pub fn close_group(&mut self, ticket: Ticket, space: &mut Space) {
-        if self.prepares && self.open.slots.len() < PREPARE_BELOW_BLOCKS {
-            for slot in space.prepare() {
-                self.open.add(slot);
-            }
+    /// Closes the open group. It may be empty.
+    pub fn close_group(&mut self, space: &mut Space) {
+        if self.prepares && self.open.writes.len() < PREPARE_BELOW_BLOCKS {
+            self.open.add_zeros(space.prepare());
         }
         let head = &mut self.chain.head;
         // The group goes to the device only once the one before is durable.
-        (head.commit, head.durable, head.in_flight) = (self.open.commit, self.closed_end.offset, 1);
-        self.heads[head.commit as usize % RING] =
-            self.open.add_twice(head.slots(), |into| head.encode(into));
-        (self.open.ticket, self.open.pages) = (ticket, head.start.page()..head.end.page());
-        self.closed_end = head.end;
-        let next = Group { commit: self.open.commit + 1, ..self.spare.take().unwrap_or_default() };
-        self.closed.push_back(Arc::new(mem::replace(&mut self.open, next)));
-    }
-
-    /// The group to commit next.
-    pub fn oldest(&self) -> Option<&Arc<Group>> {
-        self.closed.front()
-    }
-
-    /// The oldest group is durable. Returns its last ticket.
-    pub fn committed(&mut self) -> Ticket {
-        let group = self.closed.pop_front().expect("a group was at the device");
-        let mut group = Arc::into_inner(group).expect("the device has let go of it");
-        assert_eq!(group.commit, self.durable_commit(), "groups become durable in order");
-        // A later group may hold a block for a slot that this one only filled with zeros.
-        for slot in group.slots.drain(..) {
-            if self.unwritten.get(&slot).is_some_and(|&(commit, _)| commit == group.commit) {
-                self.unwritten.remove(&slot);
-            }
+        (head.commit, head.durable, head.in_flight) = (self.open_commit, self.closed_end.offset, 1);
+        let mut commit = self.spare.take().unwrap_or_else(|| Box::new(Commit::new(head.clone())));
+        let mut tail = mem::take(&mut commit.head.tail);
+        tail.clone_from(&head.tail);
+        (commit.head, commit.lanes) = (Head { tail, ..*head }, mem::take(&mut self.open_lanes));
+        mem::swap(&mut commit.group, &mut self.open);
+        if mem::take(&mut self.change_bytes) > 0 {
+            self.changed_in = self.open_commit;
         }
-        group.buffers.clear();
-        self.durable_pages = group.pages.clone();
-        self.spare.insert(group).ticket
+        (self.closed_end, self.open_commit) = (head.end, self.open_commit + 1);
+        self.closed.push_back(commit);
+    }
+
+    /// Whether the oldest closed group may go to a device with that many slots.
+    pub fn can_commit(&self, capacity: Slot) -> bool {
+        !self.is_committing() && self.closed.front().is_some_and(|it| it.group.fits(capacity))
+    }
+
+    pub fn start_commit(&mut self, capacity: Slot) -> Option<Box<Commit>> {
+        self.can_commit(capacity).then(|| self.closed.pop_front())?
+    }
+
+    /// The commit at the device is durable, with `head`.
+    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) {
+        self.durable_commit += 1;
+        assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
+        self.heads[self.durable_commit as usize % RING] = head;
+        self.durable_pages = commit.pages();
+        self.spare = Some(commit);
     }
 }

@@ -3,8 +3,6 @@
 //! Only the journal is written anew. Blocks keep their slots and their CRCs, so none is read, and no
 //! rot gets a fresh checksum. The file is format 1 until the first new head is durable.
 
-use std::slice;
-
 use onecopy_os::random;
 
 use super::Recovered;
@@ -30,7 +28,7 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
     tracing::info!("migrating the store to format 2");
     // The other head may refer to slots that are about to be written, so it goes first.
     device.sync()?;
-    device.write(&[slot ^ 1], slice::from_ref(&old_head))?;
+    device.write(&[(slot ^ 1, old_head.into())])?;
     device.sync()?;
 
     let mut rewrite = Rewrite::begin(device, &catalog, used)?;
@@ -41,7 +39,7 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         let mut bytes = Buffer::ZERO;
         (head.commit, head.in_flight) = (slot.into(), RING as u8 - 1);
         head.encode(&mut bytes);
-        device.write(&[slot], &[bytes])?;
+        device.write(&[(slot, bytes.into())])?;
         device.sync()?;
     }
     Ok(Recovered { newest: head.commit, head, pages, catalog, has_lost: false, damaged_heads: 0 })
@@ -55,7 +53,7 @@ fn make_way_for_heads(device: &dyn Device, catalog: &mut Catalog, rewrite: &mut 
         let old = place.location().expect("it has a slot");
         let moved = read_any(device, &[old.slot], Some).map(|bytes| {
             let slot = rewrite.space.take();
-            rewrite.group.add(slot).0 = bytes.0;
+            rewrite.group.add(slot, bytes.into());
             Place { body: Body::At(Location { slot, ..old }), ..place }
         });
         catalog.index.replace(shard, addr, moved.unwrap_or(Place::hole(place.version, None)));

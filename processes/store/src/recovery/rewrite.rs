@@ -50,7 +50,7 @@ impl<'a> Rewrite<'a> {
         let stripes = catalog.repeat_stripes(Cursor::default()).map(|(_, entry)| entry);
         for entry in catalog.preamble().chain(stripes) {
             chain.append(&entry, &mut self.space, &mut self.group);
-            if self.group.slots.len() >= SLOTS_AT_ONCE {
+            if self.group.writes.len() >= SLOTS_AT_ONCE {
                 self.write()?;
             }
         }
@@ -65,10 +65,8 @@ impl<'a> Rewrite<'a> {
         if !self.group.fits(self.space.capacity()) {
             return Err(Unusable::NoRoom { mebibytes: self.mebibytes });
         }
-        let Group { slots, buffers, .. } = &mut self.group;
-        self.device.write(slots, buffers).map_err(|cause| why(cause, self.mebibytes))?;
-        slots.clear();
-        buffers.clear();
+        self.device.write(&self.group.writes).map_err(|cause| why(cause, self.mebibytes))?;
+        self.group.clear();
         Ok(())
     }
 }

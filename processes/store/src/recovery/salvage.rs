@@ -88,7 +88,7 @@ fn mark_incomplete(Recovered { catalog, .. }: &mut Recovered) {
     }
     catalog.states.values_mut().for_each(|state| state.complete = false);
     catalog.torn.clear();
-    catalog.is_salvaged = true;
+    catalog.facts.is_salvaged = true;
 }
 
 /// An old version may lie in space that was given back, which must not pass for set aside later.

@@ -1,11 +1,14 @@
 //! Blocks as the store and its tiers handle them, with their whole places.
 
+use std::sync::Arc;
+
 use onecopy_server_rules::disk::{Disk, Flaw, Ticket};
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{Block, BlockAddr, Checksum, Content, ShardId, Version};
 
 use super::Store;
 use crate::catalog::Staged;
+use crate::device::Buffer;
 use crate::format::{Body, Entry, Location, Place, Sum};
 use crate::index::Index;
 use crate::reads::{Owner, Request};
@@ -90,39 +93,54 @@ impl Store {
         id: Option<WriteId>,
         may_be_undone: bool,
     ) -> Ticket {
-        let place = match filling {
-            Filling::Nothing => Place::sound(version, Body::Empty),
-            Filling::Erased => Place::ERASED,
-            Filling::Hole { is_lost } => {
-                let hole = Place::hole(version, self.last_place(shard, addr).location());
-                Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }
+        let is_hole = matches!(filling, Filling::Hole { .. });
+        let replaced = (may_be_undone && !is_hole).then(|| self.last_place(shard, addr));
+        let (mut place, bytes) = self.prepare(shard, (addr, version), filling);
+        let commit = self.change(|state, lane| {
+            if let Some((buffer, sum)) = &bytes {
+                let slot = state.space.take();
+                state.journal.add_block(slot, Arc::clone(buffer));
+                place.body = Body::At(Location { slot, sum: *sum });
             }
-            Filling::Bytes(bytes, sum) => {
-                let slot = self.space.take();
-                self.journal.add_block(slot, bytes);
-                Place::sound(version, Body::At(Location { slot, sum }))
-            }
-        };
-        let own_slot = place.slot().filter(|_| !place.is_hole());
-        let replaced = (may_be_undone && !place.is_hole()).then(|| self.last_place(shard, addr));
-        let (kept_slot, commit) = (replaced.and_then(Place::slot), self.journal.open_commit());
+            let (shard, write) = (shard.into(), id.map(Into::into));
+            state.add_entry(lane, &Entry::Block { shard, addr: addr.0, place, write, replaced })
+        });
+        let own_slot = place.slot().filter(|_| !is_hole);
+        if let Some((slot, (buffer, _))) = own_slot.zip(bytes) {
+            self.slots.note_staged(slot, commit, buffer);
+        }
         let is_published = self.catalog.staged_place(shard, addr).is_none();
         let free = |slot| {
             assert!(is_published, "a copy does not undo a write that is still to be published");
-            self.space.retire(slot, commit);
+            self.slots.retire(slot, commit);
         };
         self.catalog.replaced.note_block((shard, addr), place, replaced, free);
-        let staged = Staged { shard, addr, place, own_slot, kept_slot, commit };
-        // A compaction's step may follow the entry at once, and must find the block staged.
-        self.catalog.stage(Ticket(self.staged.0 + 1), staged);
-        let write = id.map(Into::into);
-        self.stage_entry(&Entry::Block {
-            shard: shard.into(),
-            addr: addr.0,
-            place,
-            write,
-            replaced,
-        })
+        let (ticket, kept_slot) = (self.next_ticket(commit), replaced.and_then(Place::slot));
+        self.catalog.stage(ticket, Staged { shard, addr, place, own_slot, kept_slot, commit });
+        ticket
+    }
+
+    /// A block's new place, which still lacks a slot if it comes with bytes.
+    fn prepare(
+        &mut self,
+        shard: ShardId,
+        (addr, version): (BlockAddr, Version),
+        filling: Filling<'_>,
+    ) -> (Place, Option<(Arc<Buffer>, Sum)>) {
+        let empty = Place::sound(version, Body::Empty);
+        match filling {
+            Filling::Nothing => (empty, None),
+            Filling::Erased => (Place::ERASED, None),
+            Filling::Hole { is_lost } => {
+                let hole = Place::hole(version, self.last_place(shard, addr).location());
+                (Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }, None)
+            }
+            Filling::Bytes(bytes, sum) => {
+                let mut buffer = self.buffers.take();
+                Arc::make_mut(&mut buffer).0 = *bytes;
+                (empty, Some((buffer, sum)))
+            }
+        }
     }
 
     /// Sets a block at once.
@@ -142,9 +160,9 @@ impl Store {
         let Some(place) = amendment.to(old).filter(|&place| place != old) else { return };
         self.catalog.index.replace(shard, addr, place);
         let has_room = match amendment {
-            Amendment::Flaw(_) => self.space.has_room_for_upkeep(),
+            Amendment::Flaw(_) => self.shared.with(|state| state.space.has_room_for_upkeep()),
             // There is one for every block of a migrated store, which would use the reserve up.
-            Amendment::Confirm(_) => self.space.has_room(),
+            Amendment::Confirm(_) => self.has_room(),
         };
         if has_room && self.catalog.staged_place(shard, addr).is_none() {
             self.add_entry(&Entry::Stripe {
@@ -172,9 +190,9 @@ impl Store {
     pub(super) fn start_read(&mut self, request: Request, tag: u64) {
         let Request { owner, place, .. } = request;
         let slot = place.slot().filter(|_| owner == Owner::Operator || !place.is_barred());
-        match (slot, slot.and_then(|slot| self.journal.unwritten(slot))) {
+        match (slot, slot.and_then(|slot| self.slots.unwritten(slot))) {
             (Some(slot), None) => {
-                self.space.pin(slot);
+                self.slots.pin(slot);
                 self.reads.add_stored(tag, request, slot);
             }
             (_, bytes) => self.reads.add_known(tag, request, bytes),

@@ -60,7 +60,7 @@ impl Disk for Store {
                 self.catalog.index.replace(block.shard, block.addr, block.place).slot()
             && ![block.place.slot(), block.kept_slot].contains(&Some(old))
         {
-            self.space.retire(old, block.commit);
+            self.slots.retire(old, block.commit);
         }
     }
 
@@ -85,7 +85,7 @@ impl Disk for Store {
         let slot = head_slots(tag)[0];
         let place = Place::sound(Version::ZERO, Body::At(Location { slot, sum: Sum::Checksum(0) }));
         let request = Request { owner: Owner::Probe, shard: ShardId(0), addr: BlockAddr(0), place };
-        self.space.pin(slot);
+        self.slots.pin(slot);
         self.reads.add_stored(tag, request, slot);
     }
 
@@ -134,31 +134,29 @@ impl Disk for Store {
     }
 
     fn needs_rereading(&self) -> bool {
-        self.catalog.needs_rereading
+        self.needs_rereading
     }
 
     fn set_needs_rereading(&mut self, is_needed: bool) {
-        let was_needed = std::mem::replace(&mut self.catalog.needs_rereading, is_needed);
-        if was_needed != is_needed && self.space.has_room_for_upkeep() {
-            self.add_entry(&Entry::Rereading(is_needed));
-        }
+        self.needs_rereading = is_needed;
+        self.change(|state, lane| state.set_needs_rereading(lane, is_needed));
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         for volume in self.catalog.volumes().into_iter().filter(|&volume| is_deleted(volume)) {
-            for slot in self.catalog.drop_volume(volume) {
-                self.space.retire(slot, self.journal.open_commit());
-            }
             // Without this entry, a restart would find two blocks in a slot that was reused.
-            self.add_entry(&Entry::Dropped { volume: volume.0 });
+            self.dropped_in = self.add_entry(&Entry::Dropped { volume: volume.0 });
+            for slot in self.catalog.drop_volume(volume) {
+                self.slots.retire(slot, self.dropped_in);
+            }
         }
     }
 
     fn is_full(&self) -> bool {
-        self.growth.refused && self.space.is_short() || self.fault == Some(Fault::Full)
+        self.shared.is_full.get() || self.fault == Some(Fault::Full)
     }
 
     fn has_room(&self) -> bool {
-        self.space.has_room()
+        self.shared.has_room.get()
     }
 }

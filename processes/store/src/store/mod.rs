@@ -1,12 +1,15 @@
-//! The store as its server sees it: opened, asked for results, and closed.
+//! The store as a lane of its server sees it: opened, asked for results, and closed.
 
 mod blocks;
 mod disk;
+mod lanes;
 mod pairing;
 mod releases;
+mod slots;
 mod turn;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,19 +21,20 @@ use onecopy_os::random;
 use onecopy_server_rules::disk::{ShardState, Ticket};
 use onecopy_wire::{ShardId, Time, VolumeId};
 use releases::Releases;
-use turn::Growth;
-pub use turn::SEAL_DELAY;
+use slots::Slots;
 
+use crate::buffers::Buffers;
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot};
 use crate::error::{StoreError, Unusable};
-use crate::fault::{self, Fault};
+use crate::fault::Fault;
 use crate::format::{Entry, Head, Label, Position, RING, SMALLEST_FILE};
-use crate::journal::{Compaction, Journal};
-use crate::reads::{FinishedRead, Reads};
+use crate::index::Cursor;
+use crate::lanes::Wakeup;
+use crate::reads::{FinishedRead, Reads, SlowTier};
 use crate::recovery::{self, Found, Opened};
 use crate::scrub::Scrub;
-use crate::space::Space;
+use crate::shared::{Shared, State};
 use crate::workers::Workers;
 
 /// How a store behaves.
@@ -38,7 +42,7 @@ use crate::workers::Workers;
 pub struct StoreOptions {
     /// No read finishes sooner.
     pub read_latency: Duration,
-    /// How many reads are served at once.
+    /// How many reads are served at once, for all lanes together.
     pub queue_depth: usize,
     /// How long the writer polls, for the device or its next commit, before it sleeps.
     pub poll: Duration,
@@ -58,31 +62,36 @@ impl Default for StoreOptions {
     }
 }
 
-/// The store. Dropping it without [`Self::close`] is like a crash.
+/// One lane's part of a store: its shards' index, and its reads. Dropping it without
+/// [`Self::close`] is like a crash.
 pub struct Store {
-    path: PathBuf,
+    lane: usize,
+    wakeup: Arc<Wakeup>,
     catalog: Catalog,
-    journal: Journal,
-    compaction: Compaction,
-    scrub: Scrub,
-    space: Space,
+    slots: Slots,
+    buffers: Buffers,
     releases: Releases,
     reads: Reads,
-    workers: Workers,
     /// The state of a shard that has no record.
     blank: ShardState,
+    needs_rereading: bool,
     staged: Ticket,
     durable: Ticket,
-    /// The oldest closed group is at the device.
-    committing: bool,
-    /// The last commit held records, so a restart could not yet tell damage to them from a tear.
-    unsealed: bool,
-    last_commit: Time,
-    growth: Growth,
-    fault_file: PathBuf,
+    /// The commits that have its tickets, each with the last.
+    awaited: VecDeque<(u64, Ticket)>,
+    /// It has added an entry since it last asked for a commit.
+    has_added: bool,
+    /// When the shared state wants tending, unless another lane has taken that over.
+    upkeep_at: Option<Time>,
+    /// How far it has come, while it has its turn in a compaction.
+    repeat_from: Option<Cursor>,
+    /// The commit that records the last drop of a volume.
+    dropped_in: u64,
+    reap_at: Time,
     fault: Option<Fault>,
-    /// Why the device is out of service, for good.
     failure: Option<String>,
+    workers: Arc<Workers>,
+    shared: Arc<Shared>,
 }
 
 impl Store {
@@ -120,33 +129,19 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { catalog, journal, space, mended } = recovery::open(&*device, options.label)?;
-        let fault_file = fault::file_beside(&path);
-        let mut store = Self {
-            fault: fault::injected(&fault_file),
-            fault_file,
-            path,
-            catalog,
-            journal,
-            compaction: Compaction::default(),
-            scrub: Scrub::new(options.scrub_period, options.head_grace, mended),
-            space,
-            releases: Releases::default(),
-            reads: Reads::new(options.read_latency, options.queue_depth),
-            workers: Workers::start(device, options.poll)?,
-            blank: ShardState::default(),
-            staged: Ticket(0),
-            durable: Ticket(0),
-            committing: false,
-            unsealed: false,
-            last_commit: Time::ZERO,
-            growth: Growth::default(),
-            failure: None,
-        };
+        let Opened { mut catalog, journal, space, mended } =
+            recovery::open(&*device, options.label)?;
+        let scrub = Scrub::new(options.scrub_period, options.head_grace, mended);
+        let state =
+            State::new(journal, space, scrub, mem::take(&mut catalog.facts), device.is_memory());
+        let shared = Arc::new(Shared::new(device, path, state));
+        let workers = Arc::new(Workers::start(&shared, options.poll)?);
+        let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
+        let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
         let torn = store.catalog.repeat_torn();
-        torn.iter().for_each(|entry| store.add_entry(entry));
+        torn.iter().for_each(|entry| _ = store.add_entry(entry));
         if !torn.is_empty() {
-            store.close_group();
+            store.shared.with(State::close_group);
         }
         store.finish_writing();
         Ok(store)
@@ -164,7 +159,7 @@ impl Store {
 
     /// Takes back a read's buffer.
     pub fn recycle(&mut self, read: FinishedRead) {
-        self.reads.recycle(read);
+        read.into_buffer().into_iter().for_each(|buffer| self.buffers.give(buffer));
     }
 
     /// Whether a read or write is under way.
@@ -174,17 +169,17 @@ impl Store {
 
     /// The file system: "tmpfs", "ext4" and so on.
     pub fn device_kind(&self) -> &'static str {
-        self.workers.device().kind()
+        self.shared.device.kind()
     }
 
     /// How many damaged copies of heads and journal pages it has replaced since it opened.
     pub fn bookkeeping_repairs(&self) -> u64 {
-        self.scrub.mended
+        self.shared.with(|state| state.scrub.mended)
     }
 
     /// Gives no space back from now on. A cache would only take it again.
     pub(crate) fn keep_space(&mut self) {
-        self.growth.give_back_at = Time::NEVER;
+        self.shared.with(|state| state.growth.give_back_at = Time::NEVER);
     }
 
     /// The volumes that have blocks here, staged or published.
@@ -206,11 +201,13 @@ impl Store {
     /// Makes all that is staged durable. Blocks.
     pub fn close(mut self) -> Result<(), StoreError> {
         self.release_replaced();
-        self.close_group();
-        if self.unsealed {
-            self.close_group();
-        }
-        self.growth.retry_at = Time::ZERO;
+        self.shared.with(|state| {
+            state.close_group();
+            if state.journal.is_unsealed() {
+                state.close_group();
+            }
+            state.growth.retry_at = Time::ZERO;
+        });
         self.finish_writing();
         if self.durable < self.staged {
             self.failure.get_or_insert_with(|| "no space is left for the last writes".to_owned());
@@ -220,32 +217,42 @@ impl Store {
 
     /// Adds an entry that has a ticket. The catalog must show its effect already.
     fn stage_entry(&mut self, entry: &Entry) -> Ticket {
-        self.staged.0 += 1;
-        self.add_entry(entry);
-        self.staged
+        let commit = self.add_entry(entry);
+        self.next_ticket(commit)
     }
 
-    fn add_entry(&mut self, entry: &Entry) {
-        self.journal.add_entry(entry, &mut self.space);
-        if self.journal.is_open_group_full() {
-            self.close_group();
-        }
+    /// Returns the commit that will make it durable.
+    fn add_entry(&mut self, entry: &Entry) -> u64 {
+        self.change(|state, lane| state.add_entry(lane, entry))
+    }
+
+    /// Lets `work` add entries for this lane. The next poll asks for their commit.
+    fn change<T>(&mut self, work: impl FnOnce(&mut State, usize) -> T) -> T {
+        self.has_added = true;
+        self.shared.with(|state| work(state, self.lane))
+    }
+
+    fn next_ticket(&mut self, commit: u64) -> Ticket {
+        self.staged.0 += 1;
+        self.awaited.pop_back_if(|(last, _)| *last == commit);
+        self.awaited.push_back((commit, self.staged));
+        self.staged
     }
 
     fn check(&self) -> Result<(), StoreError> {
         match &self.failure {
             None => Ok(()),
             Some(cause) => {
-                Err(StoreError::Failed { path: self.path.clone(), cause: cause.clone() })
+                Err(StoreError::Failed { path: self.shared.path.clone(), cause: cause.clone() })
             }
         }
     }
 }
 
-/// Signals each completion. Register it edge-triggered, as mio does, and never read it.
+/// Signals the lane's own completions. Register it edge-triggered, as mio does, and never read it.
 impl AsFd for Store {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.workers.as_fd()
+        self.wakeup.bell.as_fd()
     }
 }
 

@@ -5,15 +5,19 @@ use onecopy_wire::ShardId;
 
 use super::Store;
 use crate::format::{Entry, Stamp, StampKind};
+use crate::shared::State;
 
 impl Store {
     pub(crate) fn stamp(&self, kind: StampKind) -> Stamp {
-        self.catalog.stamps.get(&kind).copied().unwrap_or_default()
+        self.shared.with(|state| state.facts.stamps.get(&kind).copied().unwrap_or_default())
     }
 
     pub(crate) fn set_stamp(&mut self, kind: StampKind, stamp: Stamp) -> Ticket {
-        self.catalog.stamps.insert(kind, stamp);
-        self.stage_entry(&Entry::Stamp(kind, stamp))
+        let commit = self.change(|state, lane| {
+            state.facts.stamps.insert(kind, stamp);
+            state.add_entry(lane, &Entry::Stamp(kind, stamp))
+        });
+        self.next_ticket(commit)
     }
 
     pub(crate) fn all_torn(&self) -> &[(ShardId, Torn)] {
@@ -22,11 +26,11 @@ impl Store {
 
     /// Whether it has lost entries since [`Self::clear_salvaged`].
     pub(crate) fn is_salvaged(&self) -> bool {
-        self.catalog.is_salvaged
+        self.shared.with(|state| state.facts.is_salvaged)
     }
 
     pub(crate) fn clear_salvaged(&mut self) {
-        if std::mem::take(&mut self.catalog.is_salvaged) {
+        if self.shared.with(|state| std::mem::take(&mut state.facts.is_salvaged)) {
             self.add_entry(&Entry::Salvaged(false));
         }
     }
@@ -42,7 +46,7 @@ impl Store {
 
     /// Blocks to make all that is staged durable, and says whether it is.
     pub(crate) fn flush(&mut self) -> bool {
-        self.close_group();
+        self.shared.with(State::close_group);
         self.finish_writing();
         self.durable == self.staged
     }

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use onecopy_wire::{ShardId, Time, Version};
 
-use super::{SEAL_DELAY, Store};
+use super::Store;
+use crate::device::Slot;
 use crate::format::Entry;
+use crate::shared::SEAL_DELAY;
 
 /// After this long with no such commit, the entry gets one of its own.
 const RELEASE_DELAY: Duration = Duration::from_millis(100);
@@ -24,6 +26,8 @@ pub struct Releases {
     /// The first poll that found any.
     due_since: Option<Time>,
     has_released: bool,
+    /// Kept for its memory.
+    freed: Vec<Slot>,
 }
 
 impl Releases {
@@ -43,32 +47,32 @@ impl Store {
     }
 
     pub(super) fn release_deadline(&self) -> Option<Time> {
-        let delay = if self.growth.refused { SEAL_DELAY } else { RELEASE_DELAY };
+        let delay = if self.shared.is_full.get() { SEAL_DELAY } else { RELEASE_DELAY };
         let Releases { due, due_since, .. } = &self.releases;
         (!due.is_empty()).then(|| due_since.map_or(Time::ZERO, |since| since + delay))
     }
 
-    pub(super) fn release_if_overdue(&mut self, now: Time) {
+    /// Call it before the lane asks for a commit.
+    pub(super) fn release_if_due(&mut self, now: Time) {
         let Releases { due, due_since, .. } = &mut self.releases;
         *due_since = (!due.is_empty()).then(|| due_since.unwrap_or(now));
-        if self.release_deadline().is_some_and(|deadline| deadline <= now) {
+        if self.release_deadline().is_some_and(|deadline| self.has_added || deadline <= now) {
             self.release_replaced();
         }
     }
 
-    /// Adds its entries to the open group, and leaves that open.
     pub(super) fn release_replaced(&mut self) {
         self.releases.due_since = None;
+        let mut freed = std::mem::take(&mut self.releases.freed);
         while let Some((shard, committed)) = self.releases.due.pop_first() {
             let (from, to) = (committed.start().0, committed.end().0);
-            let commit = self.journal.open_commit();
-            let free = |slot| self.space.retire(slot, commit);
-            if self.catalog.replaced.release(shard, committed, free) {
-                let entry = Entry::Committed { shard: shard.into(), from, to };
-                self.journal.add_entry(&entry, &mut self.space);
+            if self.catalog.replaced.release(shard, committed, |slot| freed.push(slot)) {
+                let commit = self.add_entry(&Entry::Committed { shard: shard.into(), from, to });
+                freed.drain(..).for_each(|slot| self.slots.retire(slot, commit));
                 self.releases.has_released = true;
             }
         }
+        self.releases.freed = freed;
     }
 
     /// Whether it has let go of any version since the last call.

@@ -1,7 +1,4 @@
-//! What the store does in each turn of its server's loop: hands out jobs and takes in results.
-
-use std::io;
-use std::time::Duration;
+//! What a lane's store does in each turn of its loop. Without work, it touches nothing shared.
 
 use onecopy_wire::Time;
 
@@ -9,62 +6,29 @@ use super::Store;
 use crate::error::StoreError;
 use crate::fault::{self, Fault};
 use crate::format::Place;
-use crate::scrub::Part;
-use crate::space::{Resize, is_no_space};
-use crate::workers::{Done, Job};
+use crate::index::Cursor;
+use crate::journal::bytes_to_repeat;
+use crate::shared::{Job, News, SEAL_DELAY, State, Task};
 
-/// After this long without a commit, an empty one follows if it would do any good.
-pub const SEAL_DELAY: Duration = Duration::from_millis(10);
-const GROWTH_RETRY: Duration = Duration::from_millis(100);
-/// Leaves the device to commits and reads between two steps of giving space back.
-const GIVE_BACK_GAP: Duration = Duration::from_millis(10);
-const GIVE_BACK_RETRY: Duration = Duration::from_hours(1);
 /// A dropped volume is taken apart this many stripes a turn, while few slots wait to be freed.
 const REAPS_PER_TURN: usize = 64;
 const REAP_BELOW_RETIRED: usize = 1 << 16;
-
-/// Attempts to make the file take more space, or less.
-#[derive(Default)]
-pub struct Growth {
-    running: bool,
-    /// The whole reserve was not to be had at once, but part of it may be.
-    in_steps: bool,
-    /// The last step found no space, and that may still be so.
-    pub refused: bool,
-    pub retry_at: Time,
-    pub give_back_at: Time,
-}
 
 impl Store {
     /// Submits what was staged or asked for, and collects completions. Call it once each turn of
     /// the loop, with a fresh time. An error is fatal.
     pub fn poll(&mut self, now: Time) -> Result<(), StoreError> {
-        self.fault = fault::injected(&self.fault_file);
+        self.fault = fault::injected(&self.shared.fault_file);
         if self.fault == Some(Fault::Hang) {
             return self.check();
         }
-        self.collect(now);
         self.check()?;
-        while let Some(read) = self.reads.admit(now) {
-            self.workers.submit(Job::Read(read));
+        self.reads.advance(now, &mut self.buffers, |slot| self.slots.unpin(slot));
+        let has_reaped = self.reap(now);
+        self.release_if_due(now);
+        if self.wakeup.take() || has_reaped || self.has_news() || self.is_upkeep_due(now) {
+            self.exchange_news(now);
         }
-        if let Some(check) = self.scrub.begin(now, &self.journal) {
-            self.workers.submit(Job::Check(check));
-        }
-        self.reclaim();
-        // With a whole reserve nothing asks for space again, so an old refusal would never end.
-        self.growth.refused &= self.space.is_short() || now < self.growth.retry_at;
-        self.release_if_overdue(now);
-        if self.close_deadline().is_some_and(|deadline| deadline <= now) {
-            self.close_group();
-        }
-        self.submit_writes(now);
-        if self.give_back_deadline().is_some_and(|deadline| deadline <= now) {
-            self.growth.running = true;
-            self.workers.submit(Job::Resize(self.space.give_back()));
-        }
-        // A device in memory has already answered.
-        self.collect(now);
         self.check()
     }
 
@@ -73,154 +37,123 @@ impl Store {
         if self.fault == Some(Fault::Hang) {
             return None;
         }
-        let can_work = self.can_commit()
-            || self.can_reap()
-            || self.space.can_release(self.journal.durable_commit());
-        let work = can_work.then_some(Time::ZERO);
-        let resize = self.grow_deadline().or(self.give_back_deadline());
-        let (reads, scrub) = (self.reads.deadline(), self.scrub.deadline());
+        let work = (self.has_news() || self.wakeup.is_pending()).then_some(Time::ZERO);
+        let reap = self.catalog.index.has_dropped().then_some(self.reap_at);
         let deadlines =
-            [work, reads, self.release_deadline(), self.close_deadline(), resize, scrub];
+            [work, reap, self.reads.deadline(), self.release_deadline(), self.upkeep_at];
         deadlines.into_iter().flatten().min()
+    }
+
+    fn has_news(&self) -> bool {
+        self.has_added || !self.slots.retired.is_empty()
+    }
+
+    fn is_upkeep_due(&mut self, now: Time) -> bool {
+        self.upkeep_at.take_if(|deadline| *deadline <= now).is_some()
+            && self.shared.with(|state| state.tender == self.lane)
+    }
+
+    fn exchange_news(&mut self, now: Time) {
+        let (lane, index_bytes) = (self.lane, bytes_to_repeat(&self.catalog.index));
+        self.has_added = false;
+        let mut news = self.shared.with(|state| {
+            self.slots.retired.drain(..).for_each(|(slot, it)| state.space.retire(slot, it));
+            state.compaction.index_bytes[lane] = index_bytes;
+            state.tend(now);
+            state.news(lane, now)
+        });
+        while let Some(task) = news.task.take() {
+            let done = match task {
+                Task::Job(job @ Job::Check(_)) => {
+                    self.workers.read(|shared| {
+                        let done = job.run(shared);
+                        shared.with(|state| state.finish(done));
+                    });
+                    None
+                }
+                Task::Job(job) => Some(job.run(&self.shared)),
+                Task::Repeat => {
+                    self.repeat_catalog();
+                    None
+                }
+            };
+            news = self.shared.with(|state| {
+                done.into_iter().for_each(|done| state.finish(done));
+                state.news(lane, now)
+            });
+        }
+        self.take_in(news, now);
+    }
+
+    fn take_in(&mut self, news: News, now: Time) {
+        self.note_durable(news.durable_commit);
+        (self.upkeep_at, self.failure) = (news.deadline, news.failure);
+        let is_backed_up = news.retired_count >= REAP_BELOW_RETIRED;
+        self.reap_at = if is_backed_up { now + SEAL_DELAY } else { Time::ZERO };
+    }
+
+    fn note_durable(&mut self, commit: u64) {
+        while let Some((_, ticket)) = self.awaited.pop_front_if(|(it, _)| *it <= commit) {
+            assert!((self.durable..=self.staged).contains(&ticket), "durable tickets rise");
+            self.durable = ticket;
+        }
+        self.slots.note_durable(commit, &mut self.buffers);
     }
 
     /// Blocks until the closed groups are durable and the reserve is whole, as far as can be.
     pub(super) fn finish_writing(&mut self) {
-        while self.failure.is_none() {
-            self.submit_writes(Time::ZERO);
-            if !self.committing && !self.growth.running {
-                return;
+        let open_commit = self.shared.with(|state| state.journal.open_commit());
+        loop {
+            let (job, jobs_ended) = self.shared.with(|state| {
+                state.start_writes(Time::ZERO);
+                // If a later commit is durable, other lanes are still at work.
+                let waits = state.is_writing() && state.journal.durable_commit() < open_commit;
+                (state.take_job_for_lane(), waits.then_some(state.jobs_ended))
+            });
+            match (job.map(|job| job.run(&self.shared)), jobs_ended) {
+                (Some(done), _) => self.shared.with(|state| state.finish(done)),
+                (None, Some(count)) => self.shared.wait_for_job_after(count),
+                (None, None) => break,
             }
-            self.finish(self.workers.wait(), Time::ZERO);
         }
+        let outcome = |state: &mut State| (state.journal.durable_commit(), state.failure.clone());
+        let (commit, failure) = self.shared.with(outcome);
+        self.note_durable(commit);
+        self.failure = failure;
+        self.wakeup.send();
     }
 
-    pub(super) fn close_group(&mut self) {
-        self.unsealed = self.journal.open_bytes() > 0;
-        if self.unsealed {
-            self.release_replaced();
-        }
-        self.compaction.step(&self.catalog, &mut self.journal, &mut self.space);
-        self.journal.close_group(self.staged, &mut self.space);
-    }
-
-    /// The open group gathers records for as long as the device is busy with another.
-    fn close_deadline(&self) -> Option<Time> {
-        if self.journal.oldest().is_some() {
-            return None;
-        }
-        if self.journal.open_bytes() > 0 {
-            return Some(Time::ZERO);
-        }
-        let is_useful = self.unsealed
-            || self.space.retired_count() > 0
-            || self.scrub.has_damaged_head()
-            || self.compaction.is_due(&self.catalog, &self.journal, &self.space);
-        is_useful.then(|| self.last_commit + SEAL_DELAY)
-    }
-
-    fn grow_deadline(&self) -> Option<Time> {
-        (self.space.is_short() && !self.growth.running).then_some(self.growth.retry_at)
-    }
-
-    fn give_back_deadline(&self) -> Option<Time> {
-        let Growth { running, give_back_at, .. } = self.growth;
-        (!running && give_back_at < Time::NEVER && self.space.can_give_back())
-            .then_some(give_back_at)
-    }
-
-    fn can_commit(&self) -> bool {
-        !self.committing && self.journal.oldest().is_some_and(|g| g.fits(self.space.capacity()))
-    }
-
-    fn can_reap(&self) -> bool {
-        self.catalog.index.has_dropped() && self.space.retired_count() < REAP_BELOW_RETIRED
-    }
-
-    fn reclaim(&mut self) {
-        if self.can_reap() {
+    /// Says whether it did.
+    fn reap(&mut self, now: Time) -> bool {
+        let is_due = self.catalog.index.has_dropped() && self.reap_at <= now;
+        if is_due {
             let stripes = std::iter::from_fn(|| self.catalog.index.reap()).take(REAPS_PER_TURN);
             for slot in stripes.flatten().filter_map(Place::slot) {
-                self.space.retire(slot, self.journal.open_commit());
+                self.slots.retire(slot, self.dropped_in);
             }
         }
-        self.space.release(self.journal.durable_commit());
+        is_due
     }
 
-    fn submit_writes(&mut self, now: Time) {
-        if self.can_commit()
-            && let Some(group) = self.journal.oldest()
-        {
-            self.committing = true;
-            self.workers.submit(Job::Commit(group.clone()));
-        }
-        if self.grow_deadline().is_some_and(|deadline| deadline <= now) {
-            self.growth.running = true;
-            match self.space.next_growth(self.growth.in_steps, self.workers.device().is_memory()) {
-                Some(resize) => self.workers.submit(Job::Resize(resize)),
-                None => self.grown(Err(io::ErrorKind::FileTooLarge.into()), now),
-            }
-        }
-    }
-
-    fn collect(&mut self, now: Time) {
-        while let Some(done) = self.workers.finished() {
-            self.finish(done, now);
-        }
-    }
-
-    fn finish(&mut self, done: Done, now: Time) {
-        match done {
-            Done::Read(read) => {
-                read.pinned.into_iter().for_each(|slot| self.space.unpin(slot));
-                self.reads.hold(read);
-            }
-            Done::Check(check) => {
-                if let Some(Part::Page(number)) = self.scrub.finish(now, &self.journal, check) {
-                    self.compaction.replace_page(number);
-                }
-            }
-            Done::Commit(Ok(())) if self.fault == Some(Fault::FailSync) => {
-                self.failure = Some("fsync failed, as the fault file asked".to_owned());
-            }
-            Done::Commit(Ok(())) => {
-                let durable = self.journal.committed();
-                assert!((self.durable..=self.staged).contains(&durable), "durable tickets rise");
-                self.durable = durable;
-                self.scrub.note_commit(&self.journal);
-                (self.committing, self.last_commit) = (false, now);
-            }
-            Done::Commit(Err(cause)) => self.failure = Some(cause.to_string()),
-            Done::Resize(result, Resize::GiveBack(_)) => {
-                let gap = result.map(|()| GIVE_BACK_GAP).unwrap_or_else(|cause| {
-                    tracing::warn!(path = %self.path.display(), %cause, "cannot give space back");
-                    GIVE_BACK_RETRY
+    /// Takes a step of a compaction. The lock is held for one entry at a time.
+    fn repeat_catalog(&mut self) {
+        let from = self.repeat_from.take().unwrap_or_else(|| {
+            for entry in self.catalog.preamble() {
+                self.shared.with(|State { compaction, journal, space, .. }| {
+                    compaction.add_preamble(&entry, journal, space);
                 });
-                (self.growth.running, self.growth.give_back_at) = (false, now + gap);
             }
-            Done::Resize(result, resize) => self.grown(result.map(|()| resize), now),
-        }
-    }
-
-    fn grown(&mut self, result: io::Result<Resize>, now: Time) {
-        self.growth.running = false;
-        match result {
-            Ok(resize) => {
-                self.space.resized(resize);
-                self.growth.in_steps &= self.space.is_short();
-                (self.growth.refused, self.growth.retry_at) = (false, Time::ZERO);
-            }
-            Err(cause) if is_no_space(&cause) => {
-                if !std::mem::replace(&mut self.growth.in_steps, true) {
-                    return;
-                }
-                if !self.growth.refused {
-                    tracing::warn!(path = %self.path.display(), %cause, "the disk is full");
-                }
-                (self.growth.refused, self.growth.retry_at) = (true, now + GROWTH_RETRY);
-            }
-            Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-            Err(cause) => self.failure = Some(format!("fallocate: {cause}")),
+            Cursor::default()
+        });
+        let is_left = |(_, entry): &(Cursor, _)| {
+            self.shared.with(|it| !it.compaction.add_stripe(entry, &mut it.journal, &mut it.space))
+        };
+        self.repeat_from = self.catalog.repeat_stripes(from).find(is_left).map(|(at, _)| at);
+        if self.repeat_from.is_none() {
+            self.shared.with(|state| {
+                state.compaction.end_turn(&state.journal);
+                state.wake_for_compaction();
+            });
         }
     }
 }

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::damage::slots_of;
-use crate::device::{Buffer, Device, Slot};
+use crate::device::{Buffer, Device, Slot, Write};
 use crate::format::{Head, SMALLEST_FILE};
 use crate::recovery::{Found, read_heads};
 use crate::store::empty_file;
@@ -203,16 +203,16 @@ impl Device for Medium {
         Ok(())
     }
 
-    fn write(&self, slots: &[Slot], buffers: &[Buffer]) -> io::Result<()> {
+    fn write(&self, writes: &[Write]) -> io::Result<()> {
         let mut state = self.state.lock();
         let has_space =
             |slot: &Slot| *slot < state.image.slots && !state.image.holes.contains(slot);
-        assert!(slots.iter().all(has_space), "space was not set aside");
-        for (&meant, buffer) in slots.iter().zip(buffers) {
+        assert!(writes.iter().map(|(slot, _)| slot).all(has_space), "space was not set aside");
+        for &(meant, ref buffer) in writes {
             let slot = state.lie.take_if(|lie| lie.0 == 0).map_or(Some(meant), |lie| lie.1);
             state.lie.iter_mut().for_each(|lie| lie.0 -= 1);
             state.image.unreadable.retain(|&other| Some(other) != slot);
-            state.image.unsynced.extend(slot.map(|slot| (slot, Arc::new(buffer.clone()))));
+            state.image.unsynced.extend(slot.map(|slot| (slot, Arc::new(Buffer(buffer.0)))));
         }
         state.calls += 1;
         state.note_step();

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::demotion::Round;
 use super::promotion::Promotions;
 use super::purge::Purge;
+use super::share::Share;
 use super::view::{Shadow, Shadows, View};
 use crate::reads::{Owner, Request};
 use crate::store::{Amendment, Filling};
@@ -34,7 +35,9 @@ pub struct Resident {
 
 pub struct Backing {
     pub disk: Store,
+    /// For all lanes together.
     pub capacity: usize,
+    pub share: Share,
     scrub_period: Duration,
     pub period: Period,
     /// A tree, as a hash table of this size would stall the server for seconds when it grows.
@@ -65,10 +68,17 @@ impl Resident {
 }
 
 impl Backing {
-    pub fn new(flash: &Store, disk: Store, capacity: usize, scrub_period: Duration) -> Self {
+    pub fn new(
+        flash: &Store,
+        disk: Store,
+        share: Share,
+        capacity: usize,
+        scrub_period: Duration,
+    ) -> Self {
         let mut backing = Self {
             disk,
             capacity,
+            share,
             scrub_period,
             period: Period::MIN,
             residents: BTreeMap::new(),
@@ -95,7 +105,13 @@ impl Backing {
             }
             backing.torn.entry(shard).or_default().push(torn);
         }
+        backing.share.count(backing.residents.len());
         backing
+    }
+
+    /// What [`Self::new`] was given.
+    pub fn into_parts(self) -> (Store, usize, Duration) {
+        (self.disk, self.capacity, self.scrub_period)
     }
 
     pub fn view<'a>(&'a self, flash: &'a Store) -> View<'a> {
@@ -120,11 +136,16 @@ impl Backing {
         !self.unacknowledged.is_empty()
     }
 
+    /// The blocks on flash, of all lanes.
+    pub fn occupancy(&self) -> usize {
+        self.residents.len() + self.share.others
+    }
+
     /// An undecided block can leave only after it is acknowledged. So where most are, waiting for room
     /// would let one write through in each round, and the disk would pass for one that crawls.
-    fn is_over_limit(&self, flash: &Store) -> bool {
+    pub fn is_over_limit(&self, flash: &Store) -> bool {
         let undecided = self.unpublished.len() + flash.replaced_count();
-        self.residents.len() > self.capacity.max(2 * undecided)
+        self.occupancy() > self.capacity && self.residents.len() > 2 * undecided
     }
 
     /// The block's entry, which counts as dirty if it is new. A discard is the first to leave, since
@@ -191,11 +212,13 @@ impl Backing {
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
         let periods = now.0.checked_div(self.scrub_period.as_nanos() as u64).unwrap_or(0);
         self.period = Period::MIN.saturating_add((periods % 255) as u8);
+        self.share.count(self.residents.len());
         self.read_favoured();
         self.disk.poll(now)?;
         self.purge.may_find_discards |= flash.take_has_released();
         self.purge_some(flash);
         self.demote(flash, now);
+        self.share.count(self.residents.len());
         while self.may_acknowledge(flash) {
             self.acknowledged = self.unacknowledged.pop_front().expect("one is durable");
             self.credit = self.credit.saturating_sub(1);

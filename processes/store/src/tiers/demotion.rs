@@ -43,15 +43,24 @@ impl Round {
 impl Backing {
     /// How many blocks should leave, to keep an eighth of flash free for bursts of writes.
     fn excess(&self) -> usize {
-        self.residents.len().saturating_sub(self.capacity - self.capacity / 8)
+        self.occupancy().saturating_sub(self.capacity - self.capacity / 8)
+    }
+
+    /// The lanes with the most on flash make room, and any whose writes wait for it.
+    fn wants_round(&self, flash: &Store) -> bool {
+        if self.disk.is_full() {
+            return self.is_discard_next(flash);
+        }
+        let own = self.residents.len();
+        // A round that may find nothing to move is only of use to a record that waits for one.
+        let has_choice = own > flash.replaced_count() || self.is_awaited();
+        let is_held_back = self.is_awaited() && self.is_over_limit(flash);
+        self.excess() > 0 && has_choice && (self.share.is_large(own) || is_held_back)
     }
 
     pub fn can_demote(&self, flash: &Store) -> bool {
         match self.round.as_ref().map(|round| round.step) {
-            None if self.disk.is_full() => self.is_discard_next(flash),
-            // A round that may find nothing to move is only of use to a record that waits for one.
-            None if self.residents.len() <= flash.replaced_count() && !self.is_awaited() => false,
-            None => self.excess() > 0,
+            None => self.share.is_first(flash).unwrap_or_else(|| self.wants_round(flash)),
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads)) => reads == 0,
             Some(Step::Syncing(ticket)) => ticket <= self.disk.durable(),
@@ -63,16 +72,7 @@ impl Backing {
         if !self.can_demote(flash) {
             return;
         }
-        let Some(mut round) = self.round.take() else {
-            let victims = if self.disk.is_full() {
-                self.choose_discards(flash)
-            } else {
-                self.choose_victims()
-            };
-            let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
-            self.round = Some(Round { stamp, step: Step::Announcing(ticket), victims });
-            return;
-        };
+        let Some(mut round) = self.round.take() else { return self.begin_round(flash, now) };
         round.step = match round.step {
             Step::Announcing(_) => {
                 round.stamp.begin(&mut self.disk);
@@ -81,10 +81,24 @@ impl Backing {
             Step::Copying(_) => Step::Syncing(round.stamp.end(&mut self.disk)),
             Step::Syncing(_) => {
                 round.stamp.rely_on(flash);
+                self.share.leave_line(flash);
                 return self.drop_victims(flash, round.victims);
             }
         };
         self.round = Some(round);
+    }
+
+    fn begin_round(&mut self, flash: &mut Store, now: Time) {
+        if !self.share.join_line(flash) {
+            return;
+        }
+        if !self.wants_round(flash) {
+            return self.share.leave_line(flash);
+        }
+        let victims =
+            if self.disk.is_full() { self.choose_discards(flash) } else { self.choose_victims() };
+        let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
+        self.round = Some(Round { stamp, step: Step::Announcing(ticket), victims });
     }
 
     /// Passes a victim that has been read from flash on to the disk. One that could not be read is

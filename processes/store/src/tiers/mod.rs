@@ -8,11 +8,13 @@ mod demotion;
 mod pairing;
 mod promotion;
 mod purge;
+mod share;
 mod view;
 
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::thread;
 
 use onecopy_os::durable;
 use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
@@ -22,6 +24,7 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Checksum, ShardId, Time, Version, VolumeId};
 
 use self::backing::Backing;
+use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
 use crate::format::Place;
 use crate::reads::Owner;
@@ -42,7 +45,7 @@ pub struct TierOptions {
     pub flash_blocks: Option<usize>,
 }
 
-/// The flash store, and the disk behind it if there is one. Its methods are those of [`Store`].
+/// A lane's part of the flash store, and of the disk behind it if there is one. Its methods are those of [`Store`].
 pub struct Tiers {
     flash: Store,
     backing: Option<Box<Backing>>,
@@ -66,8 +69,45 @@ impl Tiers {
         }
         flash.keep_space();
         let capacity = options.flash_blocks.unwrap_or(usize::MAX);
-        let backing = Backing::new(&flash, disk, capacity, options.disk.scrub_period);
+        let backing = Backing::new(
+            &flash,
+            disk,
+            Share::of(Cache::new(1)),
+            capacity,
+            options.disk.scrub_period,
+        );
         Ok(Self { flash, backing: Some(Box::new(backing)) })
+    }
+
+    /// Deals the shards to `count` lanes, before the first poll. Blocks.
+    ///
+    /// Each lane has tickets, tags, a deadline and descriptors of its own, and sees only its own
+    /// shards. One that the disk has nothing of belongs to the lane that first stages a record for it.
+    /// All must be polled until they are closed, since they take turns at the store's upkeep.
+    pub fn into_lanes(
+        self,
+        count: usize,
+        lane_of: impl Fn(ShardId) -> usize,
+    ) -> Result<Vec<Self>, StoreError> {
+        if count == 1 {
+            return Ok(vec![self]);
+        }
+        let flashes = self.flash.into_lanes(count, &lane_of)?.into_iter();
+        let Some(backing) = self.backing else {
+            return Ok(flashes.map(|flash| Self { flash, backing: None }).collect());
+        };
+        let (disk, capacity, scrub_period) = backing.into_parts();
+        let (disks, cache) = (disk.into_lanes(count, &lane_of)?, Cache::new(count));
+        let pair = |flash: Store, disk| {
+            let backing =
+                Backing::new(&flash, disk, Share::of(cache.clone()), capacity, scrub_period);
+            Self { flash, backing: Some(Box::new(backing)) }
+        };
+        Ok(thread::scope(|scope| {
+            let threads = flashes.zip(disks).map(|(flash, disk)| scope.spawn(|| pair(flash, disk)));
+            let threads = Vec::from_iter(threads).into_iter();
+            threads.map(|it| it.join().expect("listing blocks does not panic")).collect()
+        }))
     }
 
     /// Whether it holds a term or a volume that `map` has not reached, or has forgotten.

@@ -83,7 +83,7 @@ impl Backing {
 
     pub fn can_read_favoured(&self) -> bool {
         let Promotions { hinted, reads, .. } = &self.promotions;
-        let room = self.capacity.saturating_sub(self.residents.len());
+        let room = self.capacity.saturating_sub(self.occupancy());
         !hinted.is_empty() && reads.len() < HINT_BELOW.min(room)
     }
 
@@ -103,7 +103,7 @@ impl Backing {
         let Request { shard, addr, place, .. } = read.request;
         let is_wanted = match self.residents.get(&addr) {
             Some(resident) => !above.is_unwritten() && resident.unpublished == 0,
-            None => !above.is_unwritten() || self.residents.len() < self.capacity,
+            None => !above.is_unwritten() || self.occupancy() < self.capacity,
         };
         if let Some(filling @ Filling::Bytes(..)) = read.filling()
             && is_wanted

@@ -1,13 +1,20 @@
-//! Reads on their way through the slow tier: a finite queue, and a floor under each one's time.
+//! Reads of blocks: what each is for, and what it found.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+mod loader;
+mod queue;
+mod slow_tier;
 
+use std::io;
+use std::sync::Arc;
+
+pub use loader::Loader;
 use onecopy_server_rules::disk::Loaded;
 use onecopy_wire::inspect::KeptBytes;
 use onecopy_wire::{BlockAddr, Bytes, Checksum, Content, ShardId, Time};
+pub use queue::Reads;
+pub use slow_tier::SlowTier;
 
-use crate::device::{Buffer, Device, Slot};
+use crate::device::{Buffer, Slot};
 use crate::format::{Location, Place, Sum};
 use crate::store::Filling;
 
@@ -44,10 +51,10 @@ pub struct FinishedRead {
     /// The tag given to [`onecopy_server_rules::disk::Disk::read`].
     pub tag: u64,
     pub(crate) request: Request,
-    buffer: Option<Box<Buffer>>,
+    buffer: Option<Arc<Buffer>>,
     failure: Option<Failure>,
     /// The slot that it keeps from being reused, if it goes to the device.
-    pub(crate) pinned: Option<Slot>,
+    pinned: Option<Slot>,
     due: Time,
 }
 
@@ -103,11 +110,14 @@ impl FinishedRead {
         self.failure.is_some()
     }
 
-    /// Blocks to fill the buffer.
-    pub(crate) fn load(mut self, device: &dyn Device) -> Self {
+    pub(crate) fn into_buffer(self) -> Option<Arc<Buffer>> {
+        self.buffer
+    }
+
+    /// Checks what the device gave.
+    fn filled(mut self, buffer: Arc<Buffer>, outcome: io::Result<()>) -> Self {
         let Location { slot, sum } = self.request.place.location().expect("it has bytes");
-        let buffer = self.buffer.as_mut().expect("it was admitted");
-        self.failure = match device.read(slot, buffer) {
+        self.failure = match outcome {
             Ok(()) if self.request.owner == Owner::Probe || sum.matches(&buffer.0) => None,
             Ok(()) => {
                 tracing::warn!(slot, "a stored block fails its checksum");
@@ -118,87 +128,6 @@ impl FinishedRead {
                 Some(Failure::Error)
             }
         };
-        self
-    }
-}
-
-/// A read waits, is in service until both the device and the floor let it go, and is then taken.
-pub struct Reads {
-    floor: Duration,
-    depth: usize,
-    /// As many as the server has requests in flight. Most hold no buffer yet.
-    waiting: VecDeque<FinishedRead>,
-    in_service: usize,
-    /// By the time they are due.
-    loaded: VecDeque<FinishedRead>,
-    #[allow(clippy::vec_box, reason = "buffers move between threads without being copied")]
-    spare: Vec<Box<Buffer>>,
-}
-
-impl Reads {
-    pub fn new(floor: Duration, depth: usize) -> Self {
-        let (waiting, loaded) = Default::default();
-        Self { floor, depth: depth.max(1), waiting, in_service: 0, loaded, spare: Vec::new() }
-    }
-
-    /// Queues a read that needs no device. `bytes` are those of a block that has any.
-    pub fn add_known(&mut self, tag: u64, request: Request, bytes: Option<&Buffer>) {
-        let buffer = bytes.map(|bytes| {
-            let mut buffer = self.buffer();
-            buffer.0 = bytes.0;
-            buffer
-        });
-        self.waiting.push_back(FinishedRead { buffer, ..FinishedRead::new(tag, request) });
-    }
-
-    /// Queues a read of `slot`, which the caller has pinned.
-    pub fn add_stored(&mut self, tag: u64, request: Request, slot: Slot) {
-        self.waiting
-            .push_back(FinishedRead { pinned: Some(slot), ..FinishedRead::new(tag, request) });
-    }
-
-    /// Takes waiting reads into service while there is room, up to one that needs the device.
-    pub fn admit(&mut self, now: Time) -> Option<FinishedRead> {
-        while self.in_service < self.depth {
-            let read = FinishedRead { due: now + self.floor, ..self.waiting.pop_front()? };
-            self.in_service += 1;
-            if read.pinned.is_some() {
-                return Some(FinishedRead { buffer: Some(self.buffer()), ..read });
-            }
-            self.hold(read);
-        }
-        None
-    }
-
-    /// Keeps a loaded read until it is due.
-    pub fn hold(&mut self, read: FinishedRead) {
-        self.loaded.insert(self.loaded.partition_point(|other| other.due <= read.due), read);
-    }
-
-    pub fn take(&mut self, now: Time) -> Option<FinishedRead> {
-        let read = self.loaded.pop_front_if(|read| read.due <= now)?;
-        self.in_service -= 1;
-        Some(read)
-    }
-
-    pub fn recycle(&mut self, read: FinishedRead) {
-        if self.spare.len() < self.depth {
-            self.spare.extend(read.buffer);
-        }
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        if !self.waiting.is_empty() && self.in_service < self.depth {
-            return Some(Time::ZERO);
-        }
-        self.loaded.front().map(|read| read.due)
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.in_service > 0 || !self.waiting.is_empty()
-    }
-
-    fn buffer(&mut self) -> Box<Buffer> {
-        self.spare.pop().unwrap_or_else(|| Box::new(Buffer::ZERO))
+        Self { buffer: Some(buffer), ..self }
     }
 }

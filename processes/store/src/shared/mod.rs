@@ -1,0 +1,136 @@
+//! What the lanes of a store share: the file, its journal and its free space, under one lock.
+//!
+//! The lock is held only to change memory. Whoever needs the device takes a [`Job`] away with it,
+//! and wake-ups are sent once the lock is free.
+
+mod growth;
+mod jobs;
+mod state;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+pub use jobs::Job;
+use onecopy_os::spin;
+pub use state::{News, SEAL_DELAY, State, Task};
+
+use crate::device::Device;
+use crate::fault;
+use crate::lanes::{MAX_LANES, Wakeup};
+use crate::sync::atomic::AtomicBool;
+use crate::sync::atomic::Ordering::Relaxed;
+use crate::sync::{Condvar, Mutex, MutexGuard};
+
+const POISONED: &str = "another of the store's threads has panicked";
+
+/// A copy of some fact of the state, which can be read without the lock.
+#[derive(Default)]
+pub struct Flag(CachePadded<AtomicBool>);
+
+impl Flag {
+    pub fn get(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    /// Leaves the cache line with its readers, unless it changes.
+    fn set(&self, value: bool) {
+        if self.get() != value {
+            self.0.store(value, Relaxed);
+        }
+    }
+}
+
+pub struct Shared {
+    pub device: Arc<dyn Device>,
+    pub path: PathBuf,
+    pub fault_file: PathBuf,
+    pub is_full: Flag,
+    pub has_room: Flag,
+    has_job: Flag,
+    state: CachePadded<Mutex<State>>,
+    /// For the writer, and for lanes that block to open or close the store.
+    changed: Condvar,
+    wakeups: [OnceLock<Arc<Wakeup>>; MAX_LANES],
+}
+
+impl Shared {
+    pub fn new(device: Arc<dyn Device>, path: PathBuf, state: State) -> Self {
+        Self {
+            device,
+            fault_file: fault::file_beside(&path),
+            path,
+            is_full: Flag::default(),
+            has_room: Flag::default(),
+            has_job: Flag::default(),
+            state: Mutex::new(state).into(),
+            changed: Condvar::new(),
+            wakeups: [const { OnceLock::new() }; MAX_LANES],
+        }
+    }
+
+    /// Returns the new lane's number.
+    pub fn add_lane(&self) -> io::Result<(usize, Arc<Wakeup>)> {
+        let (wakeup, lane) = (Wakeup::new()?, self.with(State::add_lane));
+        Ok((lane, Arc::clone(self.wakeups[lane].get_or_init(|| Arc::new(wakeup)))))
+    }
+
+    pub fn wake(&self, lane: usize) {
+        self.wakeups[lane].get().inspect(|wakeup| wakeup.send());
+    }
+
+    /// Lets `work` change the state, and then wakes those whom that concerns.
+    pub fn with<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.lock();
+        let result = work(&mut state);
+        self.is_full.set(state.is_full());
+        self.has_room.set(state.has_room());
+        self.has_job.set(state.has_job_for_writer());
+        let (lanes, wakes_sleepers) = state.take_wakeups();
+        let warning = state.warning.take();
+        drop(state);
+        warning.inspect(|warning| tracing::warn!(path = %self.path.display(), "{warning}"));
+        if wakes_sleepers {
+            self.changed.notify_all();
+        }
+        lanes.for_each(|lane| self.wake(lane));
+        result
+    }
+
+    /// Blocks until more than `count` jobs have ended.
+    pub fn wait_for_job_after(&self, count: u64) {
+        let mut state = self.lock();
+        while state.jobs_ended == count {
+            state.is_awaited = true;
+            state = self.changed.wait(state).expect(POISONED);
+        }
+    }
+
+    /// The writer's next job, or `None` once the store is dropped. It polls for `poll` first, as a
+    /// sleeper would start late.
+    pub fn wait_for_job(&self, poll: Duration) -> Option<Job> {
+        spin::until(poll, || self.has_job.get().then_some(()));
+        let mut state = self.lock();
+        while !state.is_dropped {
+            if let Some(job) = state.take_job() {
+                self.has_job.set(state.has_job_for_writer());
+                return Some(job);
+            }
+            state.is_writer_asleep = true;
+            state = self.changed.wait(state).expect(POISONED);
+        }
+        None
+    }
+
+    /// Ends the writer, even after a panic under the lock.
+    pub fn stop(&self) {
+        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner()).is_dropped = true;
+        self.changed.notify_all();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED)
+    }
+}

@@ -1,0 +1,318 @@
+//! The state under the lock: takes entries, hands out jobs, and takes in their results.
+//!
+//! Its timers belong to the lane that fetched news last, so only a lane with work is woken for them.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use onecopy_wire::{ShardId, Time};
+use rustc_hash::FxHashMap;
+
+use super::growth::Growth;
+use super::jobs::{Done, Job};
+use crate::catalog::Facts;
+use crate::format::Entry;
+use crate::journal::{Compaction, Journal};
+use crate::lanes::{LaneSet, MAX_LANES};
+use crate::scrub::{Check, Part, Scrub};
+use crate::space::Space;
+
+/// After this long without a commit, an empty one follows if it would do any good.
+pub const SEAL_DELAY: Duration = Duration::from_millis(10);
+
+/// What a lane learns from the state.
+pub struct News {
+    pub durable_commit: u64,
+    /// When to call [`State::tend`].
+    pub deadline: Option<Time>,
+    /// How many slots wait to be freed.
+    pub retired_count: usize,
+    pub failure: Option<String>,
+    pub task: Option<Task>,
+}
+
+/// Something for that lane to do now.
+pub enum Task {
+    Job(Job),
+    /// A step of a compaction.
+    Repeat,
+}
+
+pub struct State {
+    pub journal: Journal,
+    pub space: Space,
+    pub compaction: Compaction,
+    pub scrub: Scrub,
+    pub growth: Growth,
+    pub facts: Facts,
+    /// The lanes that have yet to read all their blocks.
+    rereading: LaneSet,
+    /// Why the device is out of service, for good.
+    pub failure: Option<String>,
+    /// Then lanes do the jobs, and there is no writer.
+    is_memory: bool,
+    /// Commits and resizes, in the order that they became due.
+    jobs: VecDeque<Job>,
+    check: Option<Check>,
+    pub jobs_ended: u64,
+    /// The last commit that a lane has asked for.
+    requested: u64,
+    /// The latest that a lane has given.
+    now: Time,
+    /// `None` until a lane gives a time after it.
+    last_commit: Option<Time>,
+    /// The lane that has the timers.
+    pub tender: usize,
+    /// The lane that has changed each shard.
+    owners: FxHashMap<ShardId, usize>,
+    to_wake: LaneSet,
+    /// To be logged once the lock is free.
+    pub(super) warning: Option<String>,
+    pub(super) is_writer_asleep: bool,
+    /// A lane sleeps until a job ends.
+    pub(super) is_awaited: bool,
+    wakes_sleepers: bool,
+    pub(super) is_dropped: bool,
+}
+
+impl State {
+    pub fn new(
+        journal: Journal,
+        space: Space,
+        scrub: Scrub,
+        facts: Facts,
+        is_memory: bool,
+    ) -> Self {
+        Self {
+            journal,
+            space,
+            compaction: Compaction::default(),
+            scrub,
+            growth: Growth::default(),
+            facts,
+            rereading: LaneSet::default(),
+            failure: None,
+            is_memory,
+            jobs: VecDeque::new(),
+            check: None,
+            jobs_ended: 0,
+            requested: 0,
+            now: Time::ZERO,
+            last_commit: Some(Time::ZERO),
+            tender: 0,
+            owners: FxHashMap::default(),
+            to_wake: LaneSet::default(),
+            warning: None,
+            is_writer_asleep: false,
+            is_awaited: false,
+            wakes_sleepers: false,
+            is_dropped: false,
+        }
+    }
+
+    pub(super) fn add_lane(&mut self) -> usize {
+        let lane = self.lane_count();
+        assert!(lane < MAX_LANES, "a store has at most {MAX_LANES} lanes");
+        self.compaction.index_bytes.push(0);
+        if self.facts.needs_rereading {
+            self.rereading.add(LaneSet::of(lane));
+        }
+        self.owners.clear();
+        lane
+    }
+
+    pub fn lane_count(&self) -> usize {
+        self.compaction.index_bytes.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.growth.refused && self.space.is_short()
+    }
+
+    /// Every other lane may have asked just now, and be about to take a slot.
+    pub fn has_room(&self) -> bool {
+        self.space.has_room_after(self.lane_count().saturating_sub(1))
+    }
+
+    /// The disk notes that any lane needs it.
+    pub fn set_needs_rereading(&mut self, lane: usize, is_needed: bool) {
+        match is_needed {
+            true => self.rereading.add(LaneSet::of(lane)),
+            false => self.rereading.remove(LaneSet::of(lane)),
+        }
+        let is_needed = !self.rereading.is_empty();
+        let was_needed = mem::replace(&mut self.facts.needs_rereading, is_needed);
+        if was_needed != is_needed && self.space.has_room_for_upkeep() {
+            self.add_entry(lane, &Entry::Rereading(is_needed));
+        }
+    }
+
+    /// Returns the commit that will make it durable.
+    pub fn add_entry(&mut self, lane: usize, entry: &Entry) -> u64 {
+        if let Some(shard) = entry.shard() {
+            let owner = *self.owners.entry(shard.id()).or_insert(lane);
+            assert_eq!(owner, lane, "a shard has one lane");
+        }
+        let commit = self.journal.open_commit();
+        self.journal.add_change(lane, entry, &mut self.space);
+        if self.journal.is_open_group_full() {
+            self.close_group();
+        }
+        commit
+    }
+
+    pub fn close_group(&mut self) {
+        self.compaction.advance(&mut self.journal, &mut self.space);
+        self.journal.close_group(&mut self.space);
+        self.wake_for_compaction();
+    }
+
+    pub fn wake_for_compaction(&mut self) {
+        self.to_wake.add(self.compaction.next_lane().map(LaneSet::of).unwrap_or_default());
+    }
+
+    /// Starts whatever is due.
+    pub fn tend(&mut self, now: Time) {
+        if self.failure.is_some() {
+            return;
+        }
+        self.note_time(now);
+        if self.check.is_none() {
+            self.check = self.scrub.begin(now, &self.journal);
+        }
+        self.space.release(self.journal.durable_commit());
+        self.compaction.begin_if_due(&self.facts, &mut self.journal, &mut self.space);
+        if self.journal.change_bytes() > 0 {
+            self.requested = self.journal.open_commit();
+        }
+        if self.close_deadline().is_some_and(|deadline| deadline <= now) {
+            self.close_group();
+        }
+        self.start_writes(now);
+        self.jobs.extend(self.growth.give_back(now, &mut self.space).map(Job::Resize));
+    }
+
+    /// Starts the next commit, and the next step towards a whole reserve.
+    pub fn start_writes(&mut self, now: Time) {
+        if self.failure.is_none() {
+            self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
+            self.jobs.extend(self.growth.grow(now, &self.space, self.is_memory).map(Job::Resize));
+        }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.failure.is_none() && (self.journal.is_committing() || self.growth.is_running)
+    }
+
+    /// Gives `lane` the timers.
+    pub fn news(&mut self, lane: usize, now: Time) -> News {
+        self.note_time(now);
+        self.tender = lane;
+        self.to_wake.remove(LaneSet::of(lane));
+        let job = self.take_job_for_lane().or_else(|| self.check.take().map(Job::Check));
+        let repeats = self.compaction.next_lane() == Some(lane) && self.failure.is_none();
+        News {
+            durable_commit: self.journal.durable_commit(),
+            deadline: self.deadline(),
+            retired_count: self.space.retired_count(),
+            failure: self.failure.clone(),
+            task: job.map(Task::Job).or(repeats.then_some(Task::Repeat)),
+        }
+    }
+
+    pub fn take_job_for_lane(&mut self) -> Option<Job> {
+        self.is_memory.then(|| self.take_job())?
+    }
+
+    pub fn take_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front()
+    }
+
+    pub(super) fn has_job_for_writer(&self) -> bool {
+        !self.is_memory && !self.jobs.is_empty()
+    }
+
+    pub fn finish(&mut self, done: Done) {
+        self.jobs_ended += 1;
+        self.wakes_sleepers |= mem::take(&mut self.is_awaited);
+        let mut lanes = LaneSet::default();
+        match done {
+            Done::Commit(Ok(head), commit) => {
+                (lanes, self.last_commit) = (commit.lanes, None);
+                self.journal.committed(commit, head);
+                self.scrub.note_commit(&self.journal);
+            }
+            Done::Commit(Err(cause), _) => self.fail(cause.to_string()),
+            Done::Resize(outcome, resize) => {
+                match self.growth.finish(self.now, &mut self.space, (outcome, resize)) {
+                    Ok(warning) => self.warning = warning,
+                    Err(cause) => self.fail(format!("fallocate: {cause}")),
+                }
+            }
+            Done::Check(check) => {
+                if let Some((part, warning)) = self.scrub.finish(self.now, &self.journal, check) {
+                    self.warning = warning;
+                    if let Part::Page(number) = part {
+                        self.compaction.replace_page(number);
+                    }
+                }
+            }
+        }
+        self.to_wake.add(if lanes.is_empty() { LaneSet::of(self.tender) } else { lanes });
+        self.go_on();
+    }
+
+    /// A writer begins the next commit at once. A lane leaves that to those who wait for it.
+    fn go_on(&mut self) {
+        if self.failure.is_some() || self.journal.is_committing() {
+            return;
+        }
+        if self.is_memory {
+            return self.to_wake.add(self.journal.next_lanes());
+        }
+        if self.journal.is_caught_up() && self.requested == self.journal.open_commit() {
+            self.close_group();
+        }
+        self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
+    }
+
+    fn fail(&mut self, cause: String) {
+        self.failure.get_or_insert(cause);
+        self.jobs.clear();
+        self.to_wake = LaneSet::ALL;
+    }
+
+    /// The lanes to wake, and whether to wake the threads that sleep on the lock.
+    pub(super) fn take_wakeups(&mut self) -> (LaneSet, bool) {
+        let wakes_writer = self.has_job_for_writer() && mem::take(&mut self.is_writer_asleep);
+        (mem::take(&mut self.to_wake), mem::take(&mut self.wakes_sleepers) || wakes_writer)
+    }
+
+    fn note_time(&mut self, now: Time) {
+        self.now = self.now.max(now);
+        self.last_commit.get_or_insert(now);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let can_work = self.journal.can_commit(self.space.capacity())
+            || self.space.can_release(self.journal.durable_commit());
+        let (work, resize) = (can_work.then_some(Time::ZERO), self.growth.deadline(&self.space));
+        [work, self.close_deadline(), resize, self.scrub.deadline()].into_iter().flatten().min()
+    }
+
+    /// The open group gathers changes for as long as the device is busy with another.
+    fn close_deadline(&self) -> Option<Time> {
+        if !self.journal.is_caught_up() {
+            return None;
+        }
+        if self.journal.change_bytes() > 0 {
+            return Some(Time::ZERO);
+        }
+        let is_useful = self.journal.is_unsealed()
+            || self.space.retired_count() > 0
+            || self.scrub.has_damaged_head()
+            || self.compaction.is_due(&self.journal, &self.space);
+        is_useful.then(|| self.last_commit.unwrap_or(self.now) + SEAL_DELAY)
+    }
+}
