@@ -3,14 +3,18 @@
 //! It holds one slice of the copies at a time, so two copies of a block rarely meet in it. But a
 //! directory lists only one of them, and the other's block is then looked for in every cache.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_cluster::ClusterFile;
+use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::BlockAddr;
+use onecopy_wire::inspect::Duty;
 use serde::Serialize;
 
+use crate::census::Census;
 use crate::damage::Damage;
 use crate::findings::{Cache, Suspicion};
 use crate::plan::Plan;
@@ -72,6 +76,7 @@ pub fn audit(file: &ClusterFile) -> Audit {
         pause = (pause * 2).min(LONGEST_PAUSE);
         auditor.recheck();
     }
+    let shards_compared = shards_compared - auditor.excuse_parted_mirrors(file);
     Audit { shards_compared, ..auditor.report(&walk) }
 }
 
@@ -88,6 +93,23 @@ impl Auditor<'_> {
         let scan = self.scanner.read(&Plan { shards, ..Plan::default() });
         self.trial.admit(scan.suspicions(&scan), self.began.elapsed());
         scan.digests.len() as u64
+    }
+
+    /// Two disks may differ if their servers have parted since the census, or have lost touch and
+    /// are about to. Forgets what it found of those shards, and says how many they are.
+    fn excuse_parted_mirrors(&mut self, file: &ClusterFile) -> u64 {
+        let (census, mut parted) =
+            (LazyCell::new(|| Census::take(file, DEFAULT_TIMEOUT)), BTreeSet::new());
+        self.trial.proved.retain(|finding| {
+            let &Suspicion::Diverged { shard, .. } = finding else { return true };
+            let entry = &self.scanner.census.map.shards[shard.0 as usize];
+            let primary = census.account(entry.primary, shard);
+            let is_paired = primary
+                .is_some_and(|it| it.duty == Duty::Serving && it.entry.revision == entry.revision);
+            parted.extend((!is_paired).then_some(shard));
+            is_paired
+        });
+        parted.len() as u64
     }
 
     fn examine(&mut self, plan: &Plan, walk: &mut Walk) {

@@ -54,6 +54,17 @@ fn each_kind_of_damage_is_found_among_moving_blocks() {
 }
 
 #[test]
+fn a_mirror_that_is_dropped_during_the_audit_has_not_diverged() {
+    let fake = Fake::start(3, 2, 1000);
+    fake.change(|world| {
+        world.outdated_disk = Some((world.map.shards[4].home[1], ShardId(4)));
+        world.drops_outdated_disk = true;
+    });
+    let audit = audit(&fake.file);
+    assert_eq!((damage(&audit), audit.shards_compared), ([0; 4], 23), "{audit:?}");
+}
+
+#[test]
 fn two_copies_in_different_slices_are_found_even_if_no_primary_answers() {
     let fake = Fake::start(6, 1, 60_000);
     // The node gives a slice the same number of frames as each server, and holds six times as many.

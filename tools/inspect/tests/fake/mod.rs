@@ -36,6 +36,8 @@ pub struct World {
     pub is_fenced: bool,
     pub overcounting: Option<Place>,
     pub outdated_disk: Option<(ServerId, ShardId)>,
+    /// That disk leaves its shard as soon as it is compared.
+    pub drops_outdated_disk: bool,
     /// The blocks that each server cannot read, and whether they are lost.
     pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -152,7 +154,7 @@ impl World {
         self.caches.entry(place).or_default().insert(addr, row);
     }
 
-    fn answer(&self, server: ServerId, query: Query) -> Answer {
+    fn answer(&mut self, server: ServerId, query: Query) -> Answer {
         match query {
             Query::Status => Answer::Status(Box::new(self.status(server))),
             Query::Ram(scope) => self.frames(Place::Ram(server), scope),
@@ -165,7 +167,12 @@ impl World {
                 Answer::Versions(vec![(!self.is_fenced).then_some(COMMITTED); blocks.len()])
             }
             Query::Digests(shard) => {
-                Answer::Digests(vec![1, u64::from(self.outdated_disk == Some((server, shard)))])
+                let is_outdated = self.outdated_disk == Some((server, shard));
+                if is_outdated && self.drops_outdated_disk {
+                    let entry = &mut self.map.shards[shard.0 as usize];
+                    (entry.mirror, entry.revision) = (None, entry.revision + 1);
+                }
+                Answer::Digests(vec![1, u64::from(is_outdated)])
             }
             Query::Owed { shard, after } => {
                 let rest = self.owed_by(server, shard).filter(|it| Some(it.addr) > after);
