@@ -1,8 +1,9 @@
 //! TCP sockets, set up for short waits.
 
+use std::ffi::c_int;
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use onecopy_os::{clock, fork};
@@ -19,6 +20,11 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Without a limit, the kernel keeps up to 4 MiB for each caller that does not read.
 const UNSENT_BYTES: u32 = 256 << 10;
+/// From Linux 6.15. Without them, a lost packet that no other follows costs 200 ms.
+const TCP_RTO_MIN_US: c_int = 45;
+const TCP_DELACK_MAX_US: c_int = 46;
+/// The kernel takes no less than two of its ticks, of which it has 100 to 1,000 a second.
+const SHORT_TIMERS: [c_int; 2] = [5_000, 20_000];
 
 /// Looks up `host:port`, which may block. IPv4 comes first, as servers listen on `0.0.0.0`.
 pub fn look_up(address: &str) -> io::Result<SocketAddr> {
@@ -58,6 +64,10 @@ impl ClosedPort {
 /// Sets up a socket that listens on `address`, or whose other end is there, for short waits.
 pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
+    // Acknowledgements first: with only the second, a delayed one would look like a loss.
+    SHORT_TIMERS.into_iter().any(|micros| {
+        set_option(socket, TCP_DELACK_MAX_US, micros) && set_option(socket, TCP_RTO_MIN_US, micros)
+    });
     if address.ip().is_loopback() {
         // Nothing can be congested, so take the cheapest control. Every process may choose this one.
         sockopt::set_tcp_congestion(socket, "reno")?;
@@ -65,7 +75,16 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
     Ok(())
 }
 
-/// Bounds the bytes that wait in the kernel for a caller. Those on their way do not count.
+/// Sets a TCP option that `rustix` lacks, and tells whether the kernel took it.
+fn set_option(socket: &impl AsFd, name: c_int, value: c_int) -> bool {
+    let (socket, size) = (socket.as_fd().as_raw_fd(), size_of::<c_int>() as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel reads only `size` bytes of `value`.
+    unsafe {
+        libc::setsockopt(socket, libc::IPPROTO_TCP, name, (&raw const value).cast(), size) == 0
+    }
+}
+
+/// Bounds the bytes that wait in the kernel. Those on their way do not count.
 pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
@@ -111,4 +130,28 @@ fn open(address: SocketAddr) -> io::Result<OwnedFd> {
     // On dials too: one may be given the port of a stopped server, which must still get it back.
     sockopt::set_socket_reuseaddr(&socket, true)?;
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepted_and_dialled_sockets_resend_within_milliseconds_where_the_kernel_can() {
+        let port = ClosedPort::claim("127.0.0.1:0".parse().unwrap()).unwrap();
+        let is_offered =
+            set_option(&open("127.0.0.1:0".parse().unwrap()).unwrap(), TCP_RTO_MIN_US, 20_000);
+        let listener = port.listen().unwrap();
+        listener.set_nonblocking(false).unwrap();
+        let dialled = connect(listener.local_addr().unwrap(), Duration::from_secs(60)).unwrap();
+        for socket in [dialled, listener.accept().unwrap().0] {
+            for name in [TCP_RTO_MIN_US, TCP_DELACK_MAX_US] {
+                let (mut micros, mut size) = (c_int::MAX, size_of::<c_int>() as libc::socklen_t);
+                let (socket, value) = (socket.as_raw_fd(), (&raw mut micros).cast());
+                // SAFETY: the descriptor is open, and `value` has room for `size` bytes.
+                unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, name, value, &raw mut size) };
+                assert_eq!(micros <= 20_000, is_offered, "option {name} is {micros}");
+            }
+        }
+    }
 }
