@@ -44,8 +44,8 @@ impl<F: Frames + ?Sized> Node<F> {
         if let Reply::Block { source: Source::Ram, .. } = reply {
             link.congestion.note_hit(request.sent, io.now);
         }
-        if let Some(direction) = request.direction.filter(|_| reply != Reply::Busy) {
-            link.window.note_reply(direction, io.now - request.sent);
+        if request.direction.is_some() && reply != Reply::Busy {
+            link.window.note_reply(io.now - request.sent);
         }
         let is_limited = link.window.is_limiting();
         let place = (server, self.shard_of(addr));

@@ -20,9 +20,9 @@ const MOST_SIZE: usize = 1024;
 /// With less queueing the window may grow, and with more than the second it shrinks.
 const PROMPT: Duration = Duration::from_millis(25);
 const QUEUED: Duration = Duration::from_millis(100);
-/// A write that had to wait is sent only with this many round trips left, or its outcome might
-/// stay unknown.
-const ROUND_TRIPS_NEEDED: u32 = 4;
+/// A write that has waited this many times as long as it has left is not sent, as its outcome
+/// might stay unknown.
+const TOO_LATE: u32 = 7;
 
 /// The way that a request's block travels.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,8 +52,8 @@ impl Direction {
 #[derive(Default)]
 struct Flow {
     in_flight: usize,
-    /// Oldest first. An entry whose queue is no longer deferred counts for nothing.
-    deferred: VecDeque<BlockAddr>,
+    /// Since when, oldest first. An entry whose queue is no longer deferred counts for nothing.
+    deferred: VecDeque<(BlockAddr, Time)>,
 }
 
 pub(super) struct Window {
@@ -62,8 +62,6 @@ pub(super) struct Window {
     /// The block whose turn has just come.
     next: Option<BlockAddr>,
     quickest: Duration,
-    /// A running mean.
-    write_round_trip: Duration,
     shrunk: Time,
 }
 
@@ -74,7 +72,6 @@ impl Default for Window {
             flows: Default::default(),
             next: None,
             quickest: Duration::MAX,
-            write_round_trip: Duration::ZERO,
             shrunk: Time::ZERO,
         }
     }
@@ -89,10 +86,7 @@ impl Window {
         self.flows.iter().any(|flow| !flow.deferred.is_empty())
     }
 
-    pub fn note_reply(&mut self, direction: Direction, round_trip: Duration) {
-        if direction == Direction::Out {
-            self.write_round_trip = (self.write_round_trip * 7 + round_trip) / 8;
-        }
+    pub fn note_reply(&mut self, round_trip: Duration) {
         if self.queueing(round_trip) < PROMPT && self.is_limiting() {
             self.size = (self.size + 1).min(MOST_SIZE);
         }
@@ -140,7 +134,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if is_next && window.has_room(direction, || io.net.is_backed_up(server)) {
             return false;
         }
-        window.flows[direction as usize].deferred.push_back(addr);
+        window.flows[direction as usize].deferred.push_back((addr, io.now));
         queue.is_deferred = true;
         // Otherwise a hit could pass a write that waits.
         self.drop_frame(io, addr);
@@ -151,13 +145,11 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn send_deferred(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         for direction in [Direction::In, Direction::Out] {
             while let window = &mut self.link(server).window
-                && !window.flows[direction as usize].deferred.is_empty()
                 && window.has_room(direction, || io.net.is_backed_up(server))
+                && let Some((addr, since)) = window.flows[direction as usize].deferred.pop_front()
             {
-                window.next = window.flows[direction as usize].deferred.pop_front();
-                if let Some(addr) = window.next {
-                    self.take_turn(io, server, addr, direction);
-                }
+                window.next = Some(addr);
+                self.take_turn(io, addr, direction, since);
                 self.link(server).window.next = None;
             }
         }
@@ -166,27 +158,24 @@ impl<F: Frames + ?Sized> Node<F> {
     fn take_turn(
         &mut self,
         io: &mut Io<'_, F>,
-        server: ServerLane,
         addr: BlockAddr,
         direction: Direction,
+        since: Time,
     ) {
         let shard = self.shard_of(addr);
         let Some(queue) = self.queues.get_mut(&addr).filter(|it| it.is_deferred) else { return };
         queue.is_deferred = false;
-        let window = &self.links[&server].window;
         // Its bytes would be sent in vain, so it waits with those that were turned away.
         if direction == Direction::Out && self.busy_shards.contains(&shard) {
             return;
         }
-        let too_soon = io.now + ROUND_TRIPS_NEEDED * window.write_round_trip;
+        let too_soon = io.now + (io.now - since) / TOO_LATE;
         let mut queue = self.queues.remove(&addr).expect("it was just used");
-        while direction == Direction::Out
-            && queue.waiters.first().is_some_and(|it| {
-                it.deadline < too_soon
-                    && matches!(it.operation, Operation::Write { .. })
-                    && it.write.is_none_or(|write| write.open_attempts == 0)
-            })
-        {
+        if queue.waiters.first().is_some_and(|it| {
+            it.deadline < too_soon
+                && matches!(it.operation, Operation::Write { .. })
+                && it.write.is_none_or(|write| write.open_attempts == 0)
+        }) {
             let waiter = queue.pop_first();
             if let Some(write) = waiter.write {
                 self.shard(shard).confirm(write.number);
@@ -204,8 +193,8 @@ mod tests {
     /// The size after a while on a full link that carries a block in `per_block`.
     fn settled_size(idle_round_trip: Duration, per_block: Duration) -> usize {
         let (mut window, mut now) = (Window::default(), Time::ZERO);
-        window.flows[0].deferred.push_back(BlockAddr(0));
-        window.note_reply(Direction::In, idle_round_trip);
+        window.flows[0].deferred.push_back((BlockAddr(0), now));
+        window.note_reply(idle_round_trip);
         for _ in 0..50 {
             let asked = now;
             now = now + idle_round_trip.max(per_block * window.size as u32);
