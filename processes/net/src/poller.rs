@@ -4,7 +4,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use onecopy_wire::Time;
@@ -37,6 +37,8 @@ struct Shared {
     epoll: OwnedFd,
     bell: Bell,
     state: AtomicU8,
+    /// When the loop last found nothing to do.
+    last_idle: AtomicU64,
 }
 
 /// Ends a [`Poller::wait`] from any thread.
@@ -49,6 +51,10 @@ impl Waker {
         if self.0.state.swap(WOKEN, Ordering::AcqRel) == ASLEEP {
             self.0.bell.ring();
         }
+    }
+
+    pub(crate) fn last_idle(&self) -> Time {
+        Time(self.0.last_idle.load(Ordering::Relaxed))
     }
 
     pub(crate) fn epoll(&self) -> &OwnedFd {
@@ -78,7 +84,7 @@ impl Poller {
         watch_edges(&epoll, &bell, OWN_KEY)?;
         watch_edges(&epoll, &timer, OWN_KEY)?;
         Ok(Self {
-            shared: Arc::new(Shared { epoll, bell, state: AtomicU8::new(AWAKE) }),
+            shared: Arc::new(Shared { epoll, bell, state: AWAKE.into(), last_idle: 0.into() }),
             timer,
             timer_set_for: Time::ZERO,
             spin,
@@ -129,6 +135,7 @@ impl Poller {
                 work::pause(now);
                 self.sleep(spin_from.min(rough))?;
             }
+            self.shared.last_idle.store(self.turn_began.0, Ordering::Relaxed);
         }
         if !self.ready.is_empty() {
             work::found();

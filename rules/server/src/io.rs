@@ -28,6 +28,14 @@ pub trait ServerNet {
     fn remove_partner(&mut self, peer: ServerLane);
     /// Sends to a partner, in order.
     fn to_peer(&mut self, peer: ServerLane, message: &PeerMessage<'_>);
+    /// Whether so much waits for a partner's link that more writes would hold up its heartbeats.
+    fn is_backed_up(&self, _peer: ServerLane) -> bool {
+        false
+    }
+    /// When this lane last had nothing to do.
+    fn last_idle(&self) -> Time {
+        Time::NEVER
+    }
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.
     fn close_peer(&mut self, peer: ServerLane);
     /// Leaves a report for every other lane to take before its next tick, in place of the last.

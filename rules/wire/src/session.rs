@@ -240,6 +240,8 @@ pub enum ToNode<'a> {
         asked: Time,
         /// The server's.
         time: LogicalTime,
+        /// How long the server has had no idle moment.
+        busy_micros: u16,
         /// The leases that could be extended.
         leases: Vec<(ShardId, Lease)>,
     },

@@ -71,6 +71,8 @@ pub(super) struct Link<T> {
     pub send_by: Time,
     /// The socket did not take all of the outbox.
     pub blocked: bool,
+    /// The bytes that its socket has taken, halved at each check of the links.
+    pub sent_lately: usize,
     /// It is in the queue for a turn.
     pub queued: bool,
     watched_for: EventFlags,
@@ -98,6 +100,7 @@ impl<T> Link<T> {
             left: Vec::new(),
             send_by: Time::NEVER,
             blocked: false,
+            sent_lately: 0,
             queued: false,
             watched_for: EventFlags::IN,
         }

@@ -164,6 +164,11 @@ impl<T: Copy> Links<T> {
         self.table.get(id)?.peer.as_deref()
     }
 
+    /// When the loop last found nothing to do.
+    pub fn last_idle(&self) -> Time {
+        self.waker.last_idle()
+    }
+
     /// When the next round must start even if no socket is ready.
     pub fn deadline(&self) -> Time {
         let no_turns = self.next_turns.is_empty() && self.handshake_turns.is_empty();

@@ -124,9 +124,6 @@ impl<T: Copy> Links<T> {
                 let caller = handshake::read_hello(body, credential, &peer.holder)?;
                 link.is_caller = !matches!(caller, Caller::Server(_));
                 link.account = link.is_caller.then(|| accounts.of(&peer.holder));
-                if link.is_caller {
-                    link.socket.as_ref().map(socket::limit_unsent).transpose()?;
-                }
                 if caller == Caller::Admin {
                     // One query may scan a whole page of blocks.
                     link.turn_frames = 1;
@@ -138,6 +135,10 @@ impl<T: Copy> Links<T> {
             }
             _ => unreachable!("only a link in its handshake has a socket and is not open"),
         };
+        // A node's requests are bounded by its window, and a full socket makes it shed evictions.
+        if matches!(credential.holder(), Holder::Server(_)) {
+            link.socket.as_ref().map(socket::limit_unsent).transpose()?;
+        }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
         Ok(event)
     }
@@ -167,6 +168,7 @@ impl<T: Copy> Links<T> {
             return;
         }
         self.next_check = now + CHECK_GAP;
+        self.table.0.iter_mut().for_each(|(_, link)| link.sent_lately /= 2);
         let links = self.table.0.iter().filter(|(_, link)| link.is_open());
         let invalid = links.filter_map(|(_, link)| {
             Some((link.id, self.credential.check(link.peer.as_ref()?).err()?))

@@ -7,11 +7,14 @@ use onecopy_os::clock;
 use onecopy_wire::Time;
 use serde::Serialize;
 
+use super::link::Link;
 use super::{LinkId, Links};
 use crate::NetError;
 
 /// Messages wait for company no more once they come to this much.
 const HELD_BYTES: usize = 64 << 10;
+/// No smaller backlog counts, whatever the link's rate.
+const LEAST_BACKLOG: usize = 512 << 10;
 
 impl<T: Copy> Links<T> {
     /// Queues a message for the next [`Self::flush`]. On a link that is gone, it is dropped.
@@ -47,6 +50,12 @@ impl<T: Copy> Links<T> {
     /// How many bytes wait because the link's socket is full. Zero while it keeps up.
     pub fn backlog(&self, id: LinkId) -> usize {
         self.table.get(id).filter(|link| link.blocked).map_or(0, |link| link.outbox.len())
+    }
+
+    /// Whether its backlog would take about a tenth of a second or more, at its recent rate.
+    pub fn is_backed_up(&self, id: LinkId) -> bool {
+        let most = |link: &Link<T>| LEAST_BACKLOG.max(link.sent_lately / 4);
+        self.table.get(id).is_some_and(|link| link.blocked && link.outbox.len() > most(link))
     }
 
     /// Makes one send on each link that has messages due, and fails overdue handshakes. It may be
@@ -87,6 +96,7 @@ impl<T: Copy> Links<T> {
         link.blocked = link.outbox.ready() > 0;
         if link.outbox.ready() < waiting {
             link.reader_wait = Duration::ZERO;
+            link.sent_lately += waiting - link.outbox.ready();
         }
         match sent.and_then(|()| link.update_watch(self.waker.epoll())) {
             Ok(()) => self.queue_if_frames_left(id),

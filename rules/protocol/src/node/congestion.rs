@@ -4,7 +4,8 @@
 //! hit is answered at once, so when not one is quick for a while, a queue is standing on the way.
 //!
 //! There are two ways to send less. Requests can share packets, which costs some waiting and comes
-//! first. Evictions can go without their bytes, which costs the server's flash.
+//! first. Evictions can go without their bytes, which costs the server's flash. A server
+//! with no time to spare makes hits slow too, and reading flash would only add to its work.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const SLOW_HITS: u32 = 32;
 const SLOW_FOR: Duration = Duration::from_millis(50);
 /// Sending less ends the signs of it, so they are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(2);
+/// How long a server counts as saturated after it said so. A busy node asks every 150 ms.
+const SATURATED_FOR: Duration = Duration::from_millis(500);
 /// The longest that a request waits for company, and the shortest wait that is worth a timer.
 const MOST_PATIENCE: Duration = Duration::from_millis(4);
 const LEAST_PATIENCE: Duration = Duration::from_micros(500);
@@ -28,6 +31,7 @@ pub(super) struct Congestion {
     /// When the present row of slow hits began, and its length.
     slow: Option<(Time, u32)>,
     until: Time,
+    saturated_until: Time,
     /// A running mean of how much longer hits take than the quickest.
     queueing: Duration,
     last_hit: Time,
@@ -40,7 +44,7 @@ impl Congestion {
         self.quickest = Some(quickest);
         self.queueing = (self.queueing * 15 + (wait - quickest).min(2 * MOST_PATIENCE)) / 16;
         self.last_hit = now;
-        if wait < 2 * quickest + SLACK {
+        if wait < 2 * quickest + SLACK || now < self.saturated_until {
             self.slow = None;
             return;
         }
@@ -48,6 +52,13 @@ impl Congestion {
         *count = count.saturating_add(1);
         if *count >= SLOW_HITS && now - *since >= SLOW_FOR {
             self.until = now + MEMORY;
+        }
+    }
+
+    /// The server has had no idle moment for `busy_for`, which bounds its part in any wait.
+    pub fn note_server_busy(&mut self, busy_for: Duration, now: Time) {
+        if busy_for >= SLACK {
+            (self.saturated_until, self.until) = (now + SATURATED_FOR, Time::ZERO);
         }
     }
 
@@ -88,6 +99,20 @@ mod tests {
     fn a_standing_queue_is_noticed_and_later_forgotten() {
         let (congestion, now) = after(Duration::from_millis(1), |_| SLOW);
         assert!(congestion.is_on(now) && !congestion.is_on(now + MEMORY));
+    }
+
+    #[test]
+    fn a_queue_at_a_saturated_server_is_none() {
+        let (mut congestion, now) = after(Duration::from_millis(1), |_| SLOW);
+        congestion.note_server_busy(QUICK, now);
+        assert!(congestion.is_on(now));
+        congestion.note_server_busy(SLOW, now);
+        let mut is_on_after = |hits: std::ops::Range<u32>| {
+            hits.clone()
+                .for_each(|hit| congestion.note_hit(now + SLOW * hit, now + SLOW * (hit + 1)));
+            congestion.is_on(now + SLOW * hits.end)
+        };
+        assert!(!is_on_after(0..45) && is_on_after(45..100));
     }
 
     #[test]

@@ -183,6 +183,12 @@ impl Primary {
         }
     }
 
+    /// Whether the link to some follower has more than it can soon carry.
+    pub(super) fn is_backed_up(&self, cx: &Cx<'_>) -> bool {
+        let link = |it: &Follower| cx.host.partners.lanes.locate(it.member.server, self.shard);
+        self.followers.iter().any(|it| it.takes_writes() && cx.net.is_backed_up(link(it)))
+    }
+
     /// Repeats the unacknowledged records for each follower that may have missed some.
     pub(super) fn resend(&mut self, cx: &mut Cx<'_>) {
         for follower in self.followers.iter().filter(|it| it.needs_resend) {

@@ -90,6 +90,7 @@ impl Primary {
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
             Some(it) if !it.is_intact() => return Some(Reply::Failed(Failure::DamagedInTransit)),
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
+            Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),
             _ if self.log.is_full() => return Some(Reply::Busy),
             _ => {}
         }
