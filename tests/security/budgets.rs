@@ -9,8 +9,9 @@ use onecopy_cluster::messages::{self, Purpose};
 use onecopy_cluster::{ClusterFile, Control, Role};
 use onecopy_net::socket::raise_open_files_limit;
 use onecopy_wire::frame::{self, Caller, Greeting, MAX_FRAME, framed};
+use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
-use onecopy_wire::{BlockAddr, ServerId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId};
 
 use crate::common::process::peak_memory_kib;
 use crate::common::{PATIENCE, TestCluster, pattern, server};
@@ -38,8 +39,8 @@ fn assert_serves(cluster: &TestCluster, round: u32) {
     }
 }
 
-/// Writes block 0 of `db`. Returns its primary, and a request that reads it.
-fn scan_of_a_block(cluster: &TestCluster) -> (ServerId, Vec<u8>) {
+/// Writes block 0 of `db`. Returns its shard's entry, and a request that reads it.
+fn scan_of_a_block(cluster: &TestCluster) -> (ShardEntry, Vec<u8>) {
     let client = cluster.client(0);
     client
         .volume("db")
@@ -51,7 +52,7 @@ fn scan_of_a_block(cluster: &TestCluster) -> (ServerId, Vec<u8>) {
     let (entry, volumes_revision) = (map.locate(addr), map.volumes.revision);
     let (term, action) = (entry.term, Action::Scan);
     let scan = Request { id: 1, addr, term, volumes_revision, generation: None, action };
-    (entry.primary.unwrap().server, framed(&ToServer::Request(scan)))
+    (*entry, framed(&ToServer::Request(scan)))
 }
 
 /// Returns once a node's requests are answered with blocks.
@@ -77,8 +78,10 @@ fn next_is_block(wire: &mut Wire) -> bool {
 }
 
 /// Opens `count` nodes' connections, of which each has then had a block.
-fn crowd(file: &ClusterFile, primary: ServerId, scan: &[u8], count: u64) -> Vec<Wire> {
-    let mut wires = Vec::from_iter((0..count).map(|id| Wire::open(file, primary, node(id, 1))));
+fn crowd(file: &ClusterFile, entry: ShardEntry, scan: &[u8], count: u64) -> Vec<Wire> {
+    let primary = entry.primary.unwrap().server;
+    let open = |id| Wire::open_for(file, primary, entry.shard, node(id, 1));
+    let mut wires = Vec::from_iter((0..count).map(open));
     wires.iter_mut().for_each(|wire| await_block(wire, scan));
     wires
 }
@@ -89,7 +92,8 @@ fn unfinished_frames_pin_bounded_memory_at_a_server_and_time_out() {
     let (file, pid) = (reader(&cluster, "reports"), cluster.pid(server(0)).unwrap());
     let before = peak_memory_kib(pid);
     let stall = |id, length| {
-        let wire = Wire::open(&file, FIRST, node(id, 1));
+        // They are spread over the lanes, which share one budget.
+        let wire = Wire::open_for(&file, FIRST, ShardId(id as u32 % 16), node(id, 1));
         // It may be closed at any byte.
         let _ = wire.stream.send(&unfinished(length));
         wire
@@ -106,9 +110,9 @@ fn unfinished_frames_pin_bounded_memory_at_a_server_and_time_out() {
 #[test]
 fn unread_replies_pin_bounded_memory_at_a_server() {
     let cluster = cluster_with_volumes();
-    let (file, (primary, scan)) = (reader(&cluster, "reports"), scan_of_a_block(&cluster));
-    let pid = cluster.pid(server(primary.0)).unwrap();
-    let (wires, requests) = (crowd(&file, primary, &scan, 1000), scan.repeat(2000));
+    let (file, (entry, scan)) = (reader(&cluster, "reports"), scan_of_a_block(&cluster));
+    let pid = cluster.pid(server(entry.primary.unwrap().server.0)).unwrap();
+    let (wires, requests) = (crowd(&file, entry, &scan, 1000), scan.repeat(2000));
     let before = peak_memory_kib(pid);
     // Some may be closed.
     wires.iter().for_each(|wire| _ = wire.stream.send_at_once(&requests));
@@ -122,8 +126,8 @@ fn unread_replies_pin_bounded_memory_at_a_server() {
 fn nodes_that_share_a_credential_and_fall_behind_get_every_answer() {
     const DEPTH: usize = 256;
     let cluster = cluster_with_volumes();
-    let (file, (primary, scan)) = (reader(&cluster, "reports"), scan_of_a_block(&cluster));
-    let mut wires = crowd(&file, primary, &scan, 250);
+    let (file, (entry, scan)) = (reader(&cluster, "reports"), scan_of_a_block(&cluster));
+    let mut wires = crowd(&file, entry, &scan, 250);
     // The answers come to 500 MiB.
     wires.iter_mut().for_each(|wire| wire.send_bytes(&scan.repeat(DEPTH)));
     assert_serves(&cluster, 1);

@@ -75,8 +75,8 @@ fn no_message_from_a_limited_node_stops_a_server_or_changes_what_it_may_not() {
     let mut random = StdRng::seed_from_u64(1);
     for holder in ["node reports --volumes db --read-only", "node app --volumes other"] {
         let file = file_for(&cluster, &issue(&cluster, holder).0);
-        for server in [ServerId(0), ServerId(1)] {
-            let mut wire = Wire::open(&file, server, node(1, 1));
+        let lanes = [ServerId(0), ServerId(1)].map(|id| Wire::open_all(&file, id, &node(1, 1)));
+        for mut wire in lanes.into_iter().flatten() {
             // The link is in the clear.
             let mut socket = wire.stream.socket().try_clone().unwrap();
             let reading = thread::spawn(move || wire.last_body());

@@ -21,7 +21,8 @@ impl RawNode {
         let map = Control::new(file).map().unwrap();
         let addr = BlockAddr::new(map.volumes.named(volume).unwrap().id, 0);
         let primary = map.locate(addr).primary.unwrap().server;
-        Self { wire: Wire::open(file, primary, node(rand::random(), 1)), map, addr }
+        let wire = Wire::open_for(file, primary, map.locate(addr).shard, node(rand::random(), 1));
+        Self { wire, map, addr }
     }
 
     /// Repeats a request until it is answered, and gives the grant or the failure.

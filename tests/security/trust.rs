@@ -84,7 +84,8 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     let mut cluster = cluster_with_volumes();
     let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
     let before = Control::new(&file).map().unwrap().shards;
-    let mut readers = Vec::from_iter((0..4).map(|id| Wire::open(&file, ServerId(0), node(id, 1))));
+    let mut readers =
+        Vec::from_iter((0..4).flat_map(|id| Wire::open_all(&file, ServerId(0), &node(id, 1))));
     let complaint = ToServer::CannotReach(ServerId(1), before.iter().map(|it| it.shard).collect());
     for _ in 0..20 {
         readers.iter_mut().for_each(|wire| wire.send(&complaint));
@@ -93,12 +94,14 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     let terms = |shards: &[ShardEntry]| Vec::from_iter(shards.iter().map(|it| it.term));
     assert_eq!(terms(&Control::new(&file).map().unwrap().shards), terms(&before));
 
-    for (shard, entry) in (0..).map(ShardId).zip(&before) {
-        let seen = Version(entry.start.0 + 1_000_000);
-        readers[0].send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
+    for reader in &mut readers {
+        for (shard, entry) in (0..).map(ShardId).zip(&before) {
+            let seen = Version(entry.start.0 + 1_000_000);
+            reader.send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
+        }
+        reader.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
+        reader.next_body().unwrap();
     }
-    readers[0].send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
-    readers[0].next_body().unwrap();
     cluster.kill(server(1));
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, 0..1024, 0, Placement::Uncached);

@@ -116,21 +116,22 @@ fn well_formed_nonsense_is_answered_or_ignored() {
         assert!(matches!(tool.receive(), Answer::Unavailable(why) if why.contains("at most")));
     }
 
-    let mut wire = Wire::open(cluster.file(), FIRST, node(1, 1));
-    wire.send(&ToServer::Left(shard, SessionId(u64::MAX)));
-    wire.send(&ToServer::Witness { shard, term: Term(u64::MAX), seen: version });
-    wire.send(&ToServer::CannotReach(ServerId(u32::MAX), vec![shard]));
-    wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
-    let (term, action) = (Term(u64::MAX), Action::Reclaim { version, checksum: UNREAD });
-    wire.send(&ToServer::Request(Request {
-        id: 1,
-        addr,
-        term,
-        volumes_revision: 0,
-        generation: None,
-        action,
-    }));
-    wire.next_body().unwrap();
+    for mut wire in Wire::open_all(cluster.file(), FIRST, &node(1, 1)) {
+        wire.send(&ToServer::Left(shard, SessionId(u64::MAX)));
+        wire.send(&ToServer::Witness { shard, term: Term(u64::MAX), seen: version });
+        wire.send(&ToServer::CannotReach(ServerId(u32::MAX), vec![shard]));
+        wire.send(&ToServer::Inspected(u64::MAX, Default::default()));
+        let (term, action) = (Term(u64::MAX), Action::Reclaim { version, checksum: UNREAD });
+        wire.send(&ToServer::Request(Request {
+            id: 1,
+            addr,
+            term,
+            volumes_revision: 0,
+            generation: None,
+            action,
+        }));
+        wire.next_body().unwrap();
+    }
     assert_serves(&cluster, "after");
 }
 

@@ -35,9 +35,15 @@ fn expect_heartbeat(wire: &mut Wire) {
     assert!(matches!(frame::decode(&body).unwrap(), PeerMessage::Beat(_)));
 }
 
+/// These tests play a partner with one lane, and follow its one link.
+fn of_one_lane_each() -> TestCluster {
+    let threads = Some(onecopy_launch::Threads::Each(1));
+    TestCluster::with(&onecopy_launch::Spec { servers: Some(2), threads, ..Default::default() })
+}
+
 #[test]
 fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
-    let mut cluster = TestCluster::start(2);
+    let mut cluster = of_one_lane_each();
     cluster.kill(server(1));
     let listener = TcpListener::bind(&cluster.file().server(SECOND).unwrap().address).unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -57,7 +63,7 @@ fn the_lower_id_dials_again_after_an_end_a_bad_frame_or_silence() {
 
 #[test]
 fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
-    let mut cluster = TestCluster::start(2);
+    let mut cluster = of_one_lane_each();
     cluster.kill(server(0));
     let caller =
         || Caller::Server(PartnerHello::of(Member { server: FIRST, incarnation: Incarnation(1) }));

@@ -36,7 +36,7 @@ fn a_node_that_floods_and_stalls_is_pushed_back_while_others_are_served() {
     let pid = cluster.pid(crate::common::server(primary.0)).unwrap();
     let before = peak_memory_kib(pid);
 
-    let mut flooder = Wire::open(cluster.file(), primary, node(1, 1));
+    let mut flooder = Wire::open_for(cluster.file(), primary, map.locate(addr).shard, node(1, 1));
     flooder.stream.socket().set_write_timeout(Some(Duration::from_secs(1))).unwrap();
     let thousand = framed(&scan).repeat(1000);
     let pushed_back = (0..MOST_REQUESTS / 1000).find_map(|_| flooder.stream.send(&thousand).err());

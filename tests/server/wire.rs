@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::{ClusterFile, Role};
-use onecopy_wire::frame::{self, Caller, Greeting, Hello, WIRE_VERSION, framed};
-use onecopy_wire::{NodeId, ServerId};
+use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello, WIRE_VERSION, framed};
+use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::{LaneId, NodeId, ServerId, ShardId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -36,8 +37,38 @@ impl Wire {
         Self::new(Stream::dial(socket, credential, Holder::Server(server), deadline).unwrap())
     }
 
-    /// Connects with a credential that fits `caller`, and says hello.
+    /// Connects with a credential that fits `caller`, and says hello to the server's first lane.
     pub fn greet(file: &ClusterFile, server: ServerId, caller: Caller) -> Self {
+        Self::greet_lane(file, server, caller, |_| LaneId(0))
+    }
+
+    fn greet_lane(
+        file: &ClusterFile,
+        server: ServerId,
+        mut caller: Caller,
+        lane: impl Fn(&LaneTable) -> LaneId,
+    ) -> Self {
+        if let Caller::Node { route, .. } | Caller::Server(PartnerHello { route, .. }) = &mut caller
+        {
+            let table = Self::lanes_of(file, server);
+            *route = table.route_to(lane(&table));
+        }
+        Self::say_hello(file, server, caller)
+    }
+
+    /// A server tells its table to whoever asks for a lane that it lacks.
+    pub fn lanes_of(file: &ClusterFile, server: ServerId) -> LaneTable {
+        let mut lost = node(0, 0);
+        if let Caller::Node { route, .. } = &mut lost {
+            route.lane = LaneId(u8::MAX);
+        }
+        match Self::say_hello(file, server, lost).receive() {
+            Greeting::Lanes(table) => table,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn say_hello(file: &ClusterFile, server: ServerId, caller: Caller) -> Self {
         let credential = match &caller {
             Caller::Server(it) => file.credential_of(Role::Server(it.member.server)),
             _ => file.client_credential(),
@@ -50,12 +81,32 @@ impl Wire {
     /// Connects, and is let in.
     #[track_caller]
     pub fn open(file: &ClusterFile, server: ServerId, caller: Caller) -> Self {
-        let mut wire = Self::greet(file, server, caller);
-        match wire.receive() {
+        Self::greet(file, server, caller).expect_welcome(server)
+    }
+
+    /// Connects, and is let in by the lane that has `shard`.
+    #[track_caller]
+    pub fn open_for(file: &ClusterFile, server: ServerId, shard: ShardId, caller: Caller) -> Self {
+        Self::greet_lane(file, server, caller, |it| it.lane_of(shard)).expect_welcome(server)
+    }
+
+    /// Connects to each of a server's lanes, and is let in.
+    #[track_caller]
+    pub fn open_all(file: &ClusterFile, server: ServerId, caller: &Caller) -> Vec<Self> {
+        let greet = |lane| Self::greet_lane(file, server, caller.clone(), |_| lane);
+        Self::lanes_of(file, server)
+            .lanes()
+            .map(|lane| greet(lane).expect_welcome(server))
+            .collect()
+    }
+
+    #[track_caller]
+    fn expect_welcome(mut self, server: ServerId) -> Self {
+        match self.receive() {
             Greeting::Welcome(member) => assert_eq!(member.server, server),
             refusal => panic!("{refusal:?}"),
         }
-        wire
+        self
     }
 
     pub fn send(&mut self, message: &impl Serialize) {

@@ -3,30 +3,44 @@
 use std::{fs, io, thread};
 
 use memmap2::{Advice, MmapMut};
-use onecopy_server_rules::Arena;
+use onecopy_server_rules::{Arena, RamPool};
 use onecopy_wire::BLOCK_SIZE;
 
 const SMALLEST_PAGE: usize = 4096;
-/// The kernel clears a few GB a second for each thread, and one is started for each such piece.
-const PIECE_BYTES: usize = 4 << 30;
+/// The kernel clears a few GB a second for each thread, and one is started for each so many bytes.
+const BYTES_PER_THREAD: usize = 4 << 30;
 
 /// Takes as many whole blocks as fit in `bytes`, all at once, so that no request meets a page fault
-/// and a shortage shows at the start.
-pub fn allocate(bytes: u64) -> io::Result<Arena> {
+/// and a shortage shows at the start. Gives the pool, and each lane's first arena.
+pub fn allocate(bytes: u64, lanes: usize) -> io::Result<(RamPool, Vec<Arena>)> {
     // Linux would grant the mapping, and kill some process once it is touched.
     if let Some(available) = available_bytes().filter(|&available| available < bytes) {
         return Err(io::Error::other(format!("only {} MiB are available", available >> 20)));
     }
-    let mut arena = MmapMut::map_anon(bytes as usize / BLOCK_SIZE * BLOCK_SIZE)?;
+    // Neighbouring mappings merge, so huge pages also span small ones that are touched afterwards.
+    let (mut pool, mut arenas) = RamPool::new(bytes as usize / BLOCK_SIZE, lanes, map)?;
+    let all = arenas.iter_mut().chain(pool.spare_pieces());
+    let mut stretches = Vec::from_iter(all.flat_map(|arena| arena.chunks_mut(BYTES_PER_THREAD)));
+    let threads = (bytes as usize).div_ceil(BYTES_PER_THREAD).max(1);
+    let each = stretches.len().div_ceil(threads).max(1);
+    thread::scope(|scope| {
+        for stretches in stretches.chunks_mut(each) {
+            let pages = stretches.iter_mut().flat_map(|it| it.chunks_mut(SMALLEST_PAGE));
+            scope.spawn(|| pages.for_each(|page| page[0] = 0));
+        }
+    });
+    Ok((pool, arenas))
+}
+
+fn map(bytes: usize) -> io::Result<Arena> {
+    if bytes == 0 {
+        return Ok(Box::new(Vec::new()));
+    }
+    let arena = MmapMut::map_anon(bytes)?;
     // It holds users' data, and would make a core dump as large as the cache.
     arena.advise(Advice::DontDump)?;
     // Refused only by a kernel that has no huge pages.
     let _ = arena.advise(Advice::HugePage);
-    thread::scope(|scope| {
-        for piece in arena.chunks_mut(PIECE_BYTES) {
-            scope.spawn(|| piece.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0));
-        }
-    });
     Ok(Box::new(arena))
 }
 
@@ -42,12 +56,17 @@ mod tests {
 
     #[test]
     fn holds_whole_blocks_only() {
-        assert_eq!(allocate(3 * BLOCK_SIZE as u64 + 100).unwrap().len(), 3 * BLOCK_SIZE);
+        for (blocks, lanes) in [(3, 1), (3, 8), (1001, 3), (5000, 7)] {
+            let (mut pool, mut arenas) =
+                allocate((blocks * BLOCK_SIZE + 100) as u64, lanes).unwrap();
+            let sizes = arenas.iter_mut().chain(pool.spare_pieces()).map(|arena| arena.len());
+            assert_eq!(sizes.sum::<usize>(), blocks * BLOCK_SIZE);
+        }
     }
 
     #[test]
     fn stays_out_of_core_dumps() {
-        let arena = allocate(1 << 20).unwrap();
+        let arena = allocate(1 << 20, 1).unwrap().1.remove(0);
         let at = arena.as_ptr() as usize;
         let holds_arena = |line: &str| {
             let (start, end) = line.split(' ').next()?.split_once('-')?;

@@ -93,6 +93,11 @@ pub enum ServerError {
          is a copy and stops; remove it, or stop the other first if this one is to replace it"
     )]
     AlreadyRuns { id: ServerId, address: String },
+    #[error(
+        "this process may open only {open_files} files, too few for {lanes} lanes; raise \
+         `ulimit -Hn` or LimitNOFILE, or lower `threads`"
+    )]
+    TooFewFiles { lanes: usize, open_files: u64 },
     #[error("lane {0} has failed, as the log says above; start the server again, and report this")]
     LanePanicked(usize),
     #[error("lane {0} had hung, so the server stopped as in a crash; start it again")]

@@ -4,13 +4,15 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
+use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
-use onecopy_wire::Time;
+use onecopy_server_rules::{LaneMessage, LaneReport};
 use onecopy_wire::frame::Caller;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::MapUpdate;
+use onecopy_wire::{LaneId, Time};
 
 use crate::ServerError;
 use crate::network::Remote;
@@ -26,6 +28,7 @@ pub enum Letter {
     Question(Box<Question>),
     /// The question with this number needs no answer any more.
     Withdrawal(u64),
+    FromLane(LaneId, LaneMessage),
 }
 
 /// A lane's part of a tool's query.
@@ -46,17 +49,20 @@ pub enum News {
     Ended(Result<(), ServerError>),
 }
 
-/// The way to one lane.
+/// The way to one lane, and what it shows to the others.
 pub struct Mailbox {
     letters: SyncSender<Letter>,
     waker: Waker,
     last_tick: AtomicU64,
+    /// Its latest, for the other lanes.
+    pub report: ArcSwapOption<LaneReport>,
 }
 
 impl Mailbox {
     pub fn new(waker: Waker) -> (Self, Receiver<Letter>) {
         let (letters, received) = mpsc::sync_channel(MAX_LETTERS);
-        (Self { letters, waker, last_tick: AtomicU64::new(clock::now().0) }, received)
+        let (last_tick, report) = (AtomicU64::new(clock::now().0), ArcSwapOption::empty());
+        (Self { letters, waker, last_tick, report }, received)
     }
 
     /// Says whether there was room for the letter. Otherwise it is dropped.

@@ -13,6 +13,7 @@ use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
 
+use crate::mail::Letter;
 use crate::partners::Partners;
 use crate::process::Process;
 
@@ -41,6 +42,7 @@ impl fmt::Display for Remote {
 
 /// Everyone whom a lane talks to.
 pub struct Network {
+    pub lane: LaneId,
     pub links: Links<Remote>,
     pub partners: Partners,
     pub process: Arc<Process>,
@@ -74,12 +76,12 @@ impl ServerNet for Network {
         self.partners.hang_up(server, &mut self.links);
     }
 
-    fn report(&mut self, _: Arc<LaneReport>) {
-        unreachable!("the process has one lane")
+    fn report(&mut self, report: Arc<LaneReport>) {
+        self.process.mailboxes[usize::from(self.lane.0)].report.store(Some(report));
     }
 
-    fn to_lane(&mut self, _: LaneId, _: LaneMessage) {
-        unreachable!("the process has one lane")
+    fn to_lane(&mut self, lane: LaneId, message: LaneMessage) {
+        self.process.mailboxes[usize::from(lane.0)].post(Letter::FromLane(self.lane, message));
     }
 
     fn propose(&mut self, proposals: &[Proposal]) {

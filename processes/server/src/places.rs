@@ -7,6 +7,8 @@ use crate::network::Remote;
 
 /// The most connections from database nodes that a lane has.
 const MAX_NODES: usize = 4096;
+/// A server does not start with so many lanes that each has fewer.
+const LEAST_NODES: usize = 32;
 /// The most tools that a server is connected to.
 pub const MAX_TOOLS: usize = 128;
 /// The most tools with a node's credential. They are counted apart, to keep no administrator out.
@@ -39,11 +41,19 @@ pub struct Places {
 }
 
 impl Places {
+    /// The most lanes that would each have room for hundreds of nodes.
+    pub fn ample_lanes(open_files: u64) -> usize {
+        open_files as usize / (8 * OWN_FILES)
+    }
+
+    /// Whether each of so many lanes would have room for some dozen.
+    pub fn has_room_for(open_files: u64, lanes: usize) -> bool {
+        spare_files(open_files, lanes) / lanes >= LEAST_NODES
+    }
+
     /// For a process that may have `open_files` open.
     pub fn new(open_files: u64, lanes: usize) -> Self {
-        let reserved = OWN_FILES * lanes + MAX_TOOLS + MAX_LISTERS + MAX_STRANGERS;
-        let spare = (open_files as usize).saturating_sub(reserved);
-        let nodes = (spare / lanes).clamp(1, MAX_NODES);
+        let nodes = (spare_files(open_files, lanes) / lanes).clamp(1, MAX_NODES);
         if nodes < MAX_NODES {
             tracing::info!("the limit on open files leaves room for {nodes} database nodes");
         }
@@ -70,4 +80,9 @@ impl Places {
         }
         links.gives_way(link, remote).map(Some).ok_or(Full { limit, kind })
     }
+}
+
+fn spare_files(open_files: u64, lanes: usize) -> usize {
+    let reserved = OWN_FILES * lanes + MAX_TOOLS + MAX_LISTERS + MAX_STRANGERS;
+    (open_files as usize).saturating_sub(reserved)
 }

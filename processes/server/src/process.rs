@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use onecopy_cluster::{MapLink, OwnRun};
+use onecopy_server_rules::RamPool;
 use onecopy_wire::Member;
+use onecopy_wire::lanes::LaneTable;
+use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
 use crate::lineage::Lineage;
@@ -13,13 +16,22 @@ use crate::places::Places;
 
 pub struct Process {
     pub me: Member,
+    pub table: LaneTable,
     pub own_run: OwnRun,
     pub lineage: Arc<Lineage>,
     pub map_link: MapLink,
     pub places: Places,
     pub complaints: Complaints,
+    /// A lane that finds it taken tries again at its next tick.
+    pub ram_pool: Mutex<RamPool>,
     /// One for each lane.
     pub mailboxes: Vec<Mailbox>,
+    pub flags: Flags,
+}
+
+/// What the front has decided. Each is raised once.
+#[derive(Default)]
+pub struct Flags {
     /// A tool has reached it at its address.
     pub was_dialled: AtomicBool,
     /// The lanes are to hand their shards over.

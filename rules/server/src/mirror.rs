@@ -118,7 +118,7 @@ impl Mirror {
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {
-                let room = cx.host.ram.capacity().saturating_sub(self.warm.len());
+                let room = cx.host.ram.server_capacity().saturating_sub(self.warm.len());
                 self.warm.extend(addrs.into_iter().take(room));
             }
             ToMirror::Favour(addrs) => {

@@ -8,7 +8,6 @@ use onecopy_net::LinkId;
 use onecopy_protocol::runs::Reach;
 use onecopy_server_rules::lane_for;
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
-use onecopy_wire::lanes::LaneTable;
 
 use super::Front;
 use crate::mail::Letter;
@@ -23,10 +22,10 @@ impl Front {
                 self.refuse_copy(link)
             }
             Caller::Node { route, .. } | Caller::Server(PartnerHello { route, .. }) => {
-                match lane_for(&LaneTable::ONE, route) {
+                match lane_for(&self.process.table, route) {
                     Some(lane) => self.send_on(link, caller, lane.0.into()),
                     None => {
-                        self.links.send(link, &Greeting::Lanes(LaneTable::ONE));
+                        self.links.send(link, &Greeting::Lanes(self.process.table.clone()));
                         self.links.close(link);
                     }
                 }
@@ -76,6 +75,6 @@ impl Front {
 
     fn note_reach(&mut self) {
         self.process.own_run.note_reach(Reach::Others);
-        self.process.was_dialled.store(true, Relaxed);
+        self.process.flags.was_dialled.store(true, Relaxed);
     }
 }

@@ -50,11 +50,14 @@ impl Front {
             return self.links.send(tool, &Answer::Unavailable(why));
         }
         let lanes = match query {
-            Query::Digests(_)
-            | Query::PastEnd { .. }
-            | Query::Stored { .. }
-            | Query::Owed { .. }
-            | Query::Kept(..) => 0..1,
+            Query::Digests(shard)
+            | Query::PastEnd { shard, .. }
+            | Query::Stored { shard, .. }
+            | Query::Owed { shard, .. }
+            | Query::Kept(shard, _) => {
+                let lane = self.process.table.lane_of(shard).0.into();
+                lane..lane + 1
+            }
             _ if is_for_node(&query) => 0..1,
             _ => 0..self.process.mailboxes.len(),
         };

@@ -65,7 +65,7 @@ impl Lanes {
 
     /// Whether nothing more is gained by running on. A hung lane hands nothing over.
     pub fn have_left(&self) -> bool {
-        let is_asked = self.process.is_leaving.load(Relaxed);
+        let is_asked = self.process.flags.is_leaving.load(Relaxed);
         self.watches.iter().all(|it| it.has_left || is_asked && it.is_hung)
     }
 
@@ -101,7 +101,9 @@ impl Lanes {
 
     /// Has the lanes close the store, and waits for all that have not hung.
     pub fn end(&mut self) -> Result<(), ServerError> {
-        self.end_by(Time::NEVER)?;
+        // One that has hung may hold a lock of the store.
+        let is_any_hung = self.watches.iter().any(|it| it.is_hung);
+        self.end_by(if is_any_hung { clock::now() + HUNG_AFTER } else { Time::NEVER })?;
         self.watches
             .iter()
             .position(|it| !it.has_ended)
@@ -110,7 +112,7 @@ impl Lanes {
     }
 
     fn end_by(&mut self, deadline: Time) -> Result<(), ServerError> {
-        self.process.is_ending.store(true, Relaxed);
+        self.process.flags.is_ending.store(true, Relaxed);
         self.process.wake_lanes();
         let mut result = Ok(());
         while self.watches.iter().any(|it| !it.has_ended && !it.is_hung) {

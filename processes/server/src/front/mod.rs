@@ -96,7 +96,7 @@ impl Front {
         self.links.begin_round(ready);
         if is_ready(STOP_KEY) {
             tracing::info!("server {} hands its shards over", self.process.me.server);
-            self.process.is_leaving.store(true, Relaxed);
+            self.process.flags.is_leaving.store(true, Relaxed);
             self.process.wake_lanes();
         }
         Ok(())

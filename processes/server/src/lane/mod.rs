@@ -88,7 +88,6 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(
-        process: Arc<Process>,
         machine: Machine,
         poller: Poller,
         letters: Receiver<Letter>,
@@ -96,9 +95,9 @@ impl Lane {
     ) -> io::Result<Self> {
         machine.store.descriptors().try_for_each(|it| poller.watch(it, STORE_KEY))?;
         Ok(Self {
+            process: Arc::clone(&machine.net.process),
             machine,
             poller,
-            process,
             letters,
             relays: Relays::new(to_front.clone()),
             to_front,
@@ -119,10 +118,16 @@ impl Lane {
         self.to_front.clone()
     }
 
+    /// Call it before it runs, once every lane has claimed its RAM.
+    pub fn take_first_ram(&mut self) {
+        let mut pool = self.process.ram_pool.lock();
+        self.machine.apply(|server, io| server.take_first_ram(io, &mut pool));
+    }
+
     /// Serves until the process ends, or the store fails.
     pub fn run(mut self) -> Result<(), ServerError> {
         let mut inbox = Inbox::default();
-        while !self.process.is_ending.load(Relaxed) {
+        while !self.process.flags.is_ending.load(Relaxed) {
             self.wait()?;
             self.round(&mut inbox)?;
             self.review_leaving();
@@ -180,6 +185,9 @@ impl Lane {
                 Ok(Letter::Map(update)) => self.on_map(*update),
                 Ok(Letter::Question(question)) => self.on_question(*question),
                 Ok(Letter::Withdrawal(number)) => self.relays.withdraw(number),
+                Ok(Letter::FromLane(from, message)) => {
+                    self.machine.apply(|server, io| server.on_lane_message(io, from, message));
+                }
                 Err(_) => return,
             }
         }
@@ -222,7 +230,7 @@ impl Lane {
         let now = clock::now();
         self.next_tick = now + TICK;
         self.process.mailboxes[self.to_front.lane].note_tick(now);
-        if self.process.was_dialled.load(Relaxed) {
+        if self.process.flags.was_dialled.load(Relaxed) {
             self.machine.server.note_dialled();
         }
         if !self.is_evacuating && self.process.lineage.directories.gone().is_some() {
@@ -230,7 +238,12 @@ impl Lane {
             self.machine.apply(Server::evacuate);
         }
         self.review_marks(now);
+        let reports = self.process.mailboxes.iter().filter_map(|it| it.report.load_full());
+        reports.for_each(|report| self.machine.server.on_report(report));
         self.machine.apply(Server::tick);
+        if let Some(mut pool) = self.process.ram_pool.try_lock() {
+            self.machine.server.share_ram(&mut pool);
+        }
         while let Some(partner) = self.machine.net.partners.find_silent(now) {
             self.lose_partner(partner, &"it has gone silent");
         }
@@ -241,7 +254,7 @@ impl Lane {
     }
 
     fn review_leaving(&mut self) {
-        if !self.is_leaving && self.process.is_leaving.load(Relaxed) {
+        if !self.is_leaving && self.process.flags.is_leaving.load(Relaxed) {
             self.is_leaving = true;
             self.machine.apply(Server::leave);
         }

@@ -14,6 +14,7 @@ use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version};
 
 use self::memory::Memory;
+pub use self::pool::RamPool;
 use self::quotas::Quotas;
 use super::index::Index;
 use super::primary::Readership;
@@ -79,6 +80,11 @@ impl Ram {
 
     pub fn capacity(&self) -> usize {
         self.capacity
+    }
+
+    /// The most that it could come to have, when it leads more.
+    pub fn server_capacity(&self) -> usize {
+        self.quotas.server_slots
     }
 
     pub fn occupied(&self) -> usize {

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use onecopy_policy::RamPolicy;
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 
 use super::shares::{Claim, by_weight, divide};
 use super::{Ram, ServerNet};
+use crate::host::Host;
 use crate::{Arena, Server, ServerIo};
 
 /// Each lane's even share comes to between this many pieces and twice as many.
@@ -54,9 +56,9 @@ impl RamPool {
         Ok((Self { spare, slots, pieces, piece_slots, accounts }, bases))
     }
 
-    /// The slots of the whole server.
-    pub fn slots(&self) -> usize {
-        self.slots
+    /// The pieces that no lane has.
+    pub fn spare_pieces(&mut self) -> &mut [Arena] {
+        &mut self.spare
     }
 
     fn weights(&self) -> Vec<usize> {
@@ -80,28 +82,31 @@ impl RamPool {
 }
 
 impl Server {
-    /// Says how much RAM this lane is due. At a start, every lane does so before any takes its share.
-    pub fn claim_ram(&self, pool: &mut RamPool, lane: usize) {
+    /// Says how much RAM this lane is due. At a start, all lanes do so before any takes its first.
+    pub fn claim_ram(&self, pool: &mut RamPool) {
         // A shard that is about to be handed back brings its blocks along.
         let me = self.host.me;
         let entries = self.shards.by_id.values().map(|shard| &shard.entry);
         let led = entries.filter(|it| it.primary == Some(me) || it.home[0] == me.server);
-        pool.accounts[lane].leads = led.count();
+        pool.accounts[usize::from(self.host.lane.0)].leads = led.count();
     }
 
-    /// Takes pieces from the pool and gives some back. Call it at the start and after each tick.
-    /// It only keeps accounts, so the pool is soon free again, and the blocks move at later ticks.
-    pub fn share_ram(&mut self, pool: &mut RamPool, lane: usize) {
+    /// Gives a lane that has yet to serve the use of all that it is due.
+    pub fn take_first_ram(&mut self, io: &mut ServerIo<'_>, pool: &mut RamPool) {
         if pool.accounts.len() > 1 {
-            self.claim_ram(pool, lane);
-            self.host.ram.share(pool, lane);
+            let Host { ram, volumes, lane, .. } = &mut self.host;
+            ram.take_first(io.net, pool, lane.0.into());
+            ram.set_limits(volumes);
         }
     }
 
-    /// Has a lane that has yet to serve use all of its first share.
-    pub fn settle_ram(&mut self, io: &mut ServerIo<'_>, pool: &RamPool) {
-        self.host.ram.settle(io.net, pool.slots / pool.accounts.len());
-        self.host.ram.set_limits(&self.host.volumes);
+    /// Takes pieces from the pool and gives some back. Call it after each tick. It only keeps
+    /// accounts, so the pool is soon free again, and the blocks move at later ticks.
+    pub fn share_ram(&mut self, pool: &mut RamPool) {
+        if pool.accounts.len() > 1 {
+            self.claim_ram(pool);
+            self.host.ram.share(pool, self.host.lane.0.into());
+        }
     }
 }
 
@@ -128,10 +133,12 @@ impl Ram {
         self.sweep_excess();
     }
 
-    fn settle(&mut self, net: &mut dyn ServerNet, even_share: usize) {
+    fn take_first(&mut self, net: &mut dyn ServerNet, pool: &mut RamPool, lane: usize) {
         assert_eq!(self.high_water(), 0, "it has yet to serve");
+        self.share(pool, lane);
+        let even_share = pool.slots / pool.accounts.len();
         // The history keeps its size, so it gets at least that of an even share.
-        self.policy = onecopy_policy::RamPolicy::new(self.target.max(even_share));
+        self.policy = RamPolicy::new(self.target.max(even_share));
         self.policy.resize(self.capacity);
         while self.capacity != self.target {
             self.approach_target(net);

@@ -17,7 +17,7 @@ struct Quota {
 
 pub(super) struct Quotas {
     by_volume: FxHashMap<VolumeId, Quota>,
-    server_slots: usize,
+    pub server_slots: usize,
     /// Those of all lanes, by which a new limit is first divided.
     weights: Vec<usize>,
     lane: usize,

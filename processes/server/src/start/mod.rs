@@ -1,5 +1,7 @@
 //! Gathers what a server needs, with the checks that can fail quickly first.
 
+mod lanes;
+
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
@@ -12,24 +14,24 @@ use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, ControlError, DataDir, Interest, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, socket};
-use onecopy_os::{LeaseClock, clock, random};
+use onecopy_os::random;
 use onecopy_protocol::runs::Run;
-use onecopy_server_rules::{Server, ServerIo};
+use onecopy_server_rules::Arena;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
+use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
+use self::lanes::{Parts, Site};
+use crate::complaints::Complaints;
 use crate::directories::Directories;
 use crate::front::Front;
-use crate::lane::{Lane, Machine};
 use crate::lineage::Lineage;
-use crate::mail::{Mailbox, ToFront};
-use crate::network::Network;
+use crate::mail::Mailbox;
 use crate::original::{self, Search};
-use crate::partners::Partners;
 use crate::places::Places;
-use crate::process::Process;
+use crate::process::{Flags, Process};
 use crate::{ServerError, arena, labels};
 
 /// How often a server that has no map yet looks whether it should stop.
@@ -60,14 +62,15 @@ pub fn start(
     let me = Member { server: id, incarnation: Incarnation(random::number()) };
     let own_address = file.server(id)?.address.as_str();
     let search = Search::start(own_address, me, &credential)?;
-    let copy_log = CopyLog::from_env(Owner::Server(me))?;
-    let arena =
-        arena::allocate(file.ram).map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
+    let count = count_lanes(file, id, open_files)?.min(1);
+    let (ram_pool, arenas) = arena::allocate(file.ram, count)
+        .map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
+    let (mailboxes, parts) = prepare_lanes(file, me, arenas)?;
     search.finish()?;
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let lineage = Lineage::read(directories)?;
     let options = tier_options(file, id, &lineage.directories)?;
-    let mut store = Tiers::open(lineage.directories.data.path(), options)?;
+    let store = Tiers::open(lineage.directories.data.path(), options)?;
     lineage.directories.hold_store()?;
 
     let poller = Poller::new(Duration::ZERO)?;
@@ -86,53 +89,56 @@ pub fn start(
         Search::start(&info.address, me, &credential)?.finish()?;
     }
     check_domain(file, id, &map)?;
-    let lane_poller = Poller::new(file.poll)?;
-    lineage.begin(|| map_link.mark(), vec![lane_poller.waker()])?;
+    lineage.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     if !map.servers.by_id.contains_key(&id) {
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
 
-    let (mailbox, letters) = Mailbox::new(lane_poller.waker());
-    let (places, mailboxes) = (Places::new(open_files, 1), vec![mailbox]);
-    let (complaints, was_dialled, is_leaving, is_ending) = Default::default();
     let process = Arc::new(Process {
         me,
+        table: LaneTable::deal(id, &map.shards, count),
         own_run,
         lineage,
         map_link,
-        places,
-        complaints,
+        places: Places::new(open_files, count),
+        complaints: Complaints::default(),
+        ram_pool: ram_pool.into(),
         mailboxes,
-        was_dialled,
-        is_leaving,
-        is_ending,
+        flags: Flags::default(),
     });
-    let (links, (news, from_lanes)) = (Links::new(&poller, credential), mpsc::channel());
-    let partners = Partners::new(me, Default::default(), file.clone());
-    let mut net = Network {
-        links: links.sibling(&lane_poller),
-        partners,
-        process: process.clone(),
-        copy_log,
-    };
-    net.partners.file.learn_servers(&map.servers);
-    let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
-    let server = Server::new(&mut io, me, Default::default(), &map, file.server_settings(), arena);
-    let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
-    let to_front = ToFront { lane: 0, news, waker: poller.waker() };
-    let lane = Lane::new(process.clone(), machine, lane_poller, letters, to_front)?;
-
+    let (links, (sender, news)) = (Links::new(&poller, credential), mpsc::channel());
+    let to_front = (sender, poller.waker());
+    let site = Site { process: &process, file, map: &map, front_links: &links, to_front };
+    let lanes = site.build(parts, store)?;
     let listener = port.listen().map_err(cannot_listen)?;
-    tracing::info!("server {id} listens on {address}, as incarnation {}", me.incarnation);
-    Ok(Some(Front::new(
-        process,
-        vec![lane],
-        from_lanes,
-        (poller, links),
-        listener,
-        map_updates,
-        stop,
-    )?))
+    tracing::info!(
+        "server {id} listens on {address} with {count} lanes, as incarnation {}",
+        me.incarnation
+    );
+    Ok(Some(Front::new(process, lanes, news, (poller, links), listener, map_updates, stop)?))
+}
+
+fn count_lanes(file: &ClusterFile, id: ServerId, open_files: u64) -> Result<usize, ServerError> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let lanes = file.threads_of(file.server(id)?, cores.min(Places::ample_lanes(open_files)));
+    if lanes > 1 && !Places::has_room_for(open_files, lanes) {
+        return Err(ServerError::TooFewFiles { lanes, open_files });
+    }
+    Ok(lanes)
+}
+
+fn prepare_lanes(
+    file: &ClusterFile,
+    me: Member,
+    arenas: Vec<Arena>,
+) -> io::Result<(Vec<Mailbox>, Vec<Parts>)> {
+    let prepare = |(lane, arena)| {
+        let poller = Poller::new(file.poll)?;
+        let (mailbox, letters) = Mailbox::new(poller.waker());
+        let copy_log = CopyLog::lane_from_env(Owner::Server(me), lane)?;
+        Ok((mailbox, Parts { poller, letters, arena, copy_log }))
+    };
+    arenas.into_iter().enumerate().map(prepare).collect()
 }
 
 /// A server that has moved to a partner's rack must not pass for a second copy.

@@ -1,0 +1,62 @@
+//! Builds a server's lanes, once it has its store and the map.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+
+use onecopy_cluster::ClusterFile;
+use onecopy_copy_log::CopyLog;
+use onecopy_net::{Links, Poller, Waker};
+use onecopy_os::{LeaseClock, clock};
+use onecopy_server_rules::{Arena, Server, ServerIo};
+use onecopy_store::Tiers;
+use onecopy_wire::map::ClusterMap;
+
+use crate::ServerError;
+use crate::lane::{Lane, Machine};
+use crate::mail::{Letter, News, ToFront};
+use crate::network::{Network, Remote};
+use crate::partners::Partners;
+use crate::process::Process;
+
+/// What one lane has of its own before the store is open.
+pub struct Parts {
+    pub poller: Poller,
+    pub letters: Receiver<Letter>,
+    pub arena: Arena,
+    pub copy_log: Option<CopyLog>,
+}
+
+/// What all are built from.
+pub struct Site<'a> {
+    pub process: &'a Arc<Process>,
+    pub file: &'a ClusterFile,
+    pub map: &'a ClusterMap,
+    pub front_links: &'a Links<Remote>,
+    pub to_front: (Sender<(usize, News)>, Waker),
+}
+
+impl Site<'_> {
+    pub fn build(&self, parts: Vec<Parts>, store: Tiers) -> Result<Vec<Lane>, ServerError> {
+        let table = &self.process.table;
+        let stores = [store];
+        let mut lanes = Vec::new();
+        for (id, (parts, mut store)) in table.lanes().zip(parts.into_iter().zip(stores)) {
+            let (process, me) = (Arc::clone(self.process), self.process.me);
+            let mut partners = Partners::new(me, (id, table.clone()), self.file.clone());
+            partners.file.learn_servers(&self.map.servers);
+            let links = self.front_links.sibling(&parts.poller);
+            let mut net = Network { lane: id, links, partners, process, copy_log: parts.copy_log };
+            let mut io = ServerIo { now: clock::now(), net: &mut net, disk: &mut store };
+            let settings = self.file.server_settings();
+            let server =
+                Server::new(&mut io, me, (id, table.clone()), self.map, settings, parts.arena);
+            server.claim_ram(&mut self.process.ram_pool.lock());
+            let machine = Machine { server, net, store, lease_clock: LeaseClock::default() };
+            let (news, waker) = self.to_front.clone();
+            let to_front = ToFront { lane: id.0.into(), news, waker };
+            lanes.push(Lane::new(machine, parts.poller, parts.letters, to_front)?);
+        }
+        lanes.iter_mut().for_each(Lane::take_first_ram);
+        Ok(lanes)
+    }
+}
