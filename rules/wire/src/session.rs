@@ -72,24 +72,22 @@ pub enum ToServer<'a> {
 }
 
 impl ToServer<'_> {
-    /// The block that it is about.
-    pub fn addr(&self) -> Option<BlockAddr> {
-        match *self {
-            Self::Request(Request { addr, .. })
-            | Self::Notice(Notice { addr, .. })
-            | Self::Lend { addr, .. } => Some(addr),
-            _ => None,
-        }
+    /// The block that an encoded request, notice or loan is about, without decoding the rest.
+    pub fn peek_addr(body: &[u8]) -> Option<BlockAddr> {
+        /// Those are the first variants, and each begins with its block.
+        const WITH_ADDR: u32 = 3;
+        let ((variant, addr), _) = postcard::take_from_bytes::<(u32, BlockAddr)>(body).ok()?;
+        (variant < WITH_ADDR).then_some(addr)
     }
 }
 
 /// A read, write, reclaim or settle. A node has at most one in flight for a block, besides checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
-    /// New for each attempt.
-    pub id: u64,
     /// The block.
     pub addr: BlockAddr,
+    /// New for each attempt.
+    pub id: u64,
     /// The term in which the node believes that this server leads the block's shard.
     pub term: Term,
     /// The revision of the volumes that the node knows.
@@ -347,4 +345,23 @@ pub enum Demand {
     Surrender,
     /// Send the bytes and keep the frame.
     Lend,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::{PREFIX, framed};
+
+    #[test]
+    fn the_block_of_a_message_shows_without_decoding_it() {
+        let (addr, token, hits, bytes) = (BlockAddr(1 << 50), Token(7), 0, None);
+        let (id, term, action) = (9, Term(3), Action::Read);
+        let request = Request { addr, id, term, volumes_revision: 2, generation: None, action };
+        let notice = Notice { addr, token, reason: Reason::Evicted, hits, bytes };
+        let peek = |message: ToServer<'_>| ToServer::peek_addr(&framed(&message)[PREFIX..]);
+        assert_eq!(peek(ToServer::Request(request)), Some(addr));
+        assert_eq!(peek(ToServer::Notice(notice)), Some(addr));
+        assert_eq!(peek(ToServer::Lend { addr, token, hits, bytes }), Some(addr));
+        assert_eq!(peek(ToServer::Renew { asked: Time(1), volumes_revision: 2 }), None);
+    }
 }

@@ -22,8 +22,7 @@ impl Lane {
         net.links.next_event_previewed(inbox, |remote, inbox| {
             if remote == Remote::Node {
                 upcoming.clear();
-                upcoming
-                    .extend(inbox.frames().filter_map(|it| decode::<ToServer>(it).ok()?.addr()));
+                upcoming.extend(inbox.frames().filter_map(ToServer::peek_addr));
                 server.look_ahead(upcoming);
             }
         })
