@@ -125,6 +125,12 @@ The store never overwrites in place, so keeping a version only delays the freein
   meanwhile. So the server names a range, which for a newcomer begins with the present term.
 - A resync that fails to fetch the version, say in a spell of failed reads, still sends a hole. What is kept under a hole waits for no commit.
 - With two tiers the version before is often the disk's. Flash then keeps an empty place, which only stops the block from moving down.
+- At first a repair kept the bytes that it replaced, too. Nothing ever asked for them, as the block still had that version. In seed 67,895 they were good,
+  the disk lost the repair, and the partner lost its index before they were freed. A repair now frees them at once, as it always had, so that seed's faults take
+  the last copy. Only reading each repair back would save it.
+
+Under `write-heavy` on tmpfs, the list's B-tree took about 2% of the two servers' samples, and the files grew from 558 to 559 MiB. Six pairs of runs on a
+busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 after, lower in five. That is too noisy for a figure, and may hide more than the 2%.
 
 ## Wrong guesses
 
@@ -146,6 +152,7 @@ The store never overwrites in place, so keeping a version only delays the freein
 - A write that only the primary has, and that rots after its commit was sealed, is not undone, and `recover` offers the version before. The journal now
   has the committed position, but up to 100 ms late. Undoing on that evidence would stretch, from 10 ms to over 100, the window in which a mirror that was set back
   makes an acknowledged write vanish silently. A loss that is reported, and that an operator can mend, is the lesser harm.
+- A repair is not read back. One that follows a passing error, and that the disk then loses, leaves a bad copy in place of a good one until the next read or scrub.
 - A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.

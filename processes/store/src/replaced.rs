@@ -11,7 +11,7 @@ use crate::device::Slot;
 use crate::format::{Entry, Place};
 use crate::index::Index;
 
-/// A repair leaves one version in two slots for a while.
+/// A hole at a kept version has other bytes under it.
 type Key = (ShardId, BlockAddr, Version, Option<Slot>);
 
 struct Kept {
@@ -99,11 +99,10 @@ impl Replaced {
         Self(self.0.extract_if(.., |key, _| is_chosen(key.0)).collect())
     }
 
-    /// Where that version can be read. Of two copies, one that has not failed is preferred.
+    /// Where that version can be read.
     pub fn find(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Place> {
-        let places = self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place);
-        let readable = places.filter(|it| it.version == version && !it.is_barred());
-        readable.filter(|_| version != Version::ZERO).min_by_key(|it| it.flaw.is_some())
+        let mut places = self.0.range(keys(shard, addr..=addr)).map(|(_, it)| it.place);
+        places.find(|it| it.version == version && version != Version::ZERO && !it.is_barred())
     }
 
     pub fn has_block(&self, shard: ShardId, addr: BlockAddr) -> bool {

@@ -169,8 +169,8 @@ pub trait Disk {
     /// Notes that the published writes with these versions have committed, as have all before them.
     ///
     /// A write or a copy of a later version keeps what it replaces, across crashes too, until such
-    /// a call names it. So does a repair. Any other copy ends all that is kept of its block. What
-    /// is kept of a hole stays, and then waits for the version that replaces the hole.
+    /// a call names it. A repair changes nothing of that. Any other copy ends all that is kept of
+    /// its block. What is kept of a hole stays, and then waits for the version that replaces the hole.
     fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>);
 
     /// The condition of a replaced version, if it is kept and no flaw bars it.

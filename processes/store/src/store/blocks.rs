@@ -94,7 +94,11 @@ impl Store {
         may_be_undone: bool,
     ) -> Ticket {
         let is_hole = matches!(filling, Filling::Hole { .. });
-        let replaced = (may_be_undone && !is_hole).then(|| self.last_place(shard, addr));
+        let replaced = (may_be_undone && !is_hole).then(|| {
+            let old = self.last_place(shard, addr);
+            // Nobody asks for what a repair replaces, as the block still has that version.
+            if old.version == version && !old.is_hole() { Place::default() } else { old }
+        });
         let (mut place, bytes) = self.prepare(shard, (addr, version), filling);
         let commit = self.change(|state, lane| {
             if let Some((buffer, sum)) = &bytes {

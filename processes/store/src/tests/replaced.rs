@@ -195,6 +195,7 @@ fn a_repair_keeps_what_its_version_replaced_and_a_copy_that_undoes_it_does_not()
     apply(&mut store, Change::Copy, block(0), 2);
     store.poll(Time::ZERO).unwrap();
     assert!(store.replaced(SHARD, block(0), Version(1)).is_some());
+    assert_eq!(store.replaced(SHARD, block(0), Version(2)), None);
     apply(&mut store, Change::Copy, block(0), 1);
     assert!(!store.is_undecided(SHARD, block(0)));
 }

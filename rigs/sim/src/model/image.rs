@@ -152,6 +152,9 @@ impl ShardImage {
         if let Some(cell) = old {
             let until = Some(new.version);
             of_block.for_each(|it| it.until = it.until.or(until));
+            // A repair's version is still the block's.
+            let cell =
+                if cell.version == new.version && !cell.is_hole() { Cell::default() } else { cell };
             self.replaced.push(Replaced { addr, cell, until });
         } else if new.is_hole() {
             of_block.for_each(|it| it.until = None);

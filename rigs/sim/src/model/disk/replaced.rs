@@ -54,7 +54,6 @@ impl SimDisk {
         addr: BlockAddr,
         version: Version,
     ) -> Option<Cell> {
-        let copies = self.visible.shard(shard).replaced(addr, version);
-        copies.filter(|_| version != Version::ZERO).min_by_key(|it| it.condition.flaw.is_some())
+        self.visible.shard(shard).replaced(addr, version).find(|_| version != Version::ZERO)
     }
 }
