@@ -3,10 +3,9 @@
 //! The regions cut even a full-size shard into sorted lists of a few thousand stripes, so no table
 //! is ever rehashed, and a volume is dropped by unhooking its lists.
 
-use std::collections::BTreeMap;
-
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::{BlockAddr, VolumeId};
+use smallvec::SmallVec;
 
 use super::leaves::{LeafId, Leaves};
 use super::{Tally, addresses, order};
@@ -15,15 +14,10 @@ use crate::format::{Place, STRIPE};
 /// A region, and an address in it or before it.
 pub type Order = (usize, BlockAddr);
 
-type RunKey = (u16, VolumeId);
-
-fn run_key((region, addr): Order) -> RunKey {
-    (region as u16, addr.volume())
-}
-
 /// One volume's part of a region.
 #[derive(Default)]
 struct Run {
+    volume: VolumeId,
     digest: u64,
     tally: Tally,
     /// In address order.
@@ -42,11 +36,11 @@ impl Run {
         self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
     }
 
-    /// Its stripes from the one at `from` on, which is in this run or an earlier one.
-    fn leaves(&self, key: RunKey, from: Order) -> impl Iterator<Item = (Order, LeafId)> {
-        let skip = if key == run_key(from) { self.find(from.1).unwrap_or_else(|at| at) } else { 0 };
+    /// Its stripes from the one at `from` on.
+    fn leaves(&self, region: usize, from: Order) -> impl Iterator<Item = (Order, LeafId)> {
+        let skip = if region == from.0 { self.find(from.1).unwrap_or_else(|at| at) } else { 0 };
         (self.stripes[skip..].iter())
-            .map(move |it| ((key.0.into(), BlockAddr(it.stripe * STRIPE_BLOCKS)), it.leaf))
+            .map(move |it| ((region, BlockAddr(it.stripe * STRIPE_BLOCKS)), it.leaf))
     }
 
     fn insert(&mut self, at: usize, entry: StripeRef) {
@@ -60,7 +54,8 @@ impl Run {
 
 #[derive(Default)]
 pub struct ShardIndex {
-    runs: BTreeMap<RunKey, Run>,
+    /// The runs of each region, by volume. Empty until the shard has a block.
+    regions: Vec<SmallVec<[Run; 1]>>,
     pub leaves: Leaves,
     /// The sum of the runs' own.
     pub tally: Tally,
@@ -70,17 +65,30 @@ pub struct ShardIndex {
 
 impl ShardIndex {
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.runs.keys().map(|&(_, volume)| volume)
+        self.regions.iter().flatten().map(|run| run.volume)
+    }
+
+    /// Each with its region.
+    fn runs(&self, from_region: usize) -> impl Iterator<Item = (usize, &Run)> {
+        let regions = self.regions.iter().enumerate().skip(from_region);
+        regions.flat_map(|(region, runs)| runs.iter().map(move |run| (region, run)))
     }
 
     pub fn get(&self, addr: BlockAddr) -> Option<Place> {
-        let run = self.runs.get(&run_key(order(addr)))?;
+        let runs = self.regions.get(addr.region())?;
+        let run = &runs[find_run(runs, addr.volume()).ok()?];
         Some(self.leaves.get(run.stripes[run.find(addr).ok()?].leaf, within_stripe(addr)))
     }
 
     /// As [`super::Index::swap`]. Says whether the volume may be new to the shard.
     pub fn swap(&mut self, first: BlockAddr, places: &mut [Place]) -> bool {
-        let run = self.runs.entry(run_key(order(first))).or_default();
+        self.regions.resize_with(REGIONS, SmallVec::new);
+        let (runs, volume) = (&mut self.regions[first.region()], first.volume());
+        let at = find_run(runs, volume).unwrap_or_else(|at| {
+            runs.insert(at, Run { volume, ..Run::default() });
+            at
+        });
+        let run = &mut runs[at];
         let is_new = run.stripes.is_empty();
         let at = run.find(first).unwrap_or_else(|at| {
             run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
@@ -103,21 +111,21 @@ impl ShardIndex {
 
     pub fn digests(&self) -> Vec<u64> {
         let mut digests = vec![0; REGIONS];
-        self.runs.iter().for_each(|(key, run)| digests[usize::from(key.0)] ^= run.digest);
+        self.runs(0).for_each(|(region, run)| digests[region] ^= run.digest);
         digests
     }
 
     pub fn stripes(&self, from: Order) -> impl Iterator<Item = (Order, [Place; STRIPE])> {
-        let runs = self.runs.range(run_key(from)..);
-        runs.flat_map(move |(&key, run)| run.leaves(key, from))
+        self.runs(from.0)
+            .flat_map(move |(region, run)| run.leaves(region, from))
             .map(|(at, leaf)| (at, self.leaves.places(leaf)))
     }
 
     pub fn owed(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {
         let from = after.unwrap_or_default();
-        (self.runs.range(run_key(from)..).take_while(|_| self.tally.owed > 0))
+        (self.runs(from.0).take_while(|_| self.tally.owed > 0))
             .filter(|(_, run)| run.tally.owed > 0)
-            .flat_map(move |(&key, run)| run.leaves(key, from))
+            .flat_map(move |(region, run)| run.leaves(region, from))
             .filter(|&(_, leaf)| self.leaves.has_flaw(leaf))
             .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
             .filter(move |&(addr, place)| place.flaw.is_some() && Some(order(addr)) > after)
@@ -125,7 +133,8 @@ impl ShardIndex {
     }
 
     pub fn drop_volume(&mut self, volume: VolumeId) {
-        for (_, run) in self.runs.extract_if(.., |key, _| key.1 == volume) {
+        let take = |runs: &mut SmallVec<_>| Some(runs.remove(find_run(runs, volume).ok()?));
+        for run in self.regions.iter_mut().filter_map(take) {
             self.tally = self.tally - run.tally;
             self.dropped.push(run);
         }
@@ -139,6 +148,10 @@ impl ShardIndex {
             };
         }
     }
+}
+
+fn find_run(runs: &[Run], volume: VolumeId) -> Result<usize, usize> {
+    runs.binary_search_by_key(&volume, |run| run.volume)
 }
 
 fn within_stripe(addr: BlockAddr) -> usize {

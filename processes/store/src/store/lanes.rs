@@ -79,6 +79,11 @@ impl Store {
         self.lane
     }
 
+    #[cfg(test)]
+    pub(crate) fn while_locked(&self, work: impl FnOnce()) {
+        self.shared.with(|_| work());
+    }
+
     pub(crate) fn wake_lane(&self, lane: usize) {
         self.shared.wake(lane);
     }

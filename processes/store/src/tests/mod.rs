@@ -12,6 +12,7 @@ mod damage;
 mod faults;
 mod files;
 mod golden;
+mod lanes;
 mod migration;
 mod power;
 mod random;

@@ -114,13 +114,18 @@ impl Model {
 
     /// Compares the states and digests, which is quick.
     pub fn resembles(&self, disk: &dyn Disk) -> bool {
-        let mut digests = vec![vec![0; REGIONS]; SHARDS];
-        for (addr, &(version, _)) in &self.blocks {
-            digests[addr.shard(SHARDS).0 as usize][addr.region()] ^= addr.digest(version);
-        }
-        (shards().zip(&self.states).zip(digests)).all(|((shard, state), digests)| {
-            disk.state(shard) == state && disk.digests(shard) == digests
-        })
+        shards().all(|shard| self.resembles_in(disk, shard))
+    }
+
+    pub fn resembles_in(&self, disk: &dyn Disk, shard: ShardId) -> bool {
+        let digests = || {
+            let mut digests = vec![0; REGIONS];
+            for (addr, it) in self.blocks.iter().filter(|it| it.0.shard(SHARDS) == shard) {
+                digests[addr.region()] ^= addr.digest(it.0);
+            }
+            digests
+        };
+        *disk.state(shard) == self.states[shard.0 as usize] && disk.digests(shard) == digests()
     }
 
     /// Compares the listings, page by page, and the versions.

@@ -59,7 +59,7 @@ impl Tiers {
         let may_have_forgotten = flash.is_salvaged() && path.join(FILE_NAME).exists();
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
             flash.clear_salvaged();
-            return Ok(Self { flash, backing: None });
+            return Ok(Self::of(flash));
         }
         durable::create_dirs(&path, 0o700)
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
@@ -79,6 +79,16 @@ impl Tiers {
         Ok(Self { flash, backing: Some(Box::new(backing)) })
     }
 
+    /// With no disk behind it.
+    pub(crate) fn of(flash: Store) -> Self {
+        Self { flash, backing: None }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn flash(&self) -> &Store {
+        &self.flash
+    }
+
     /// Deals the shards to `count` lanes, before the first poll. Blocks.
     ///
     /// Each lane has tickets, tags, a deadline and descriptors of its own, and sees only its own
@@ -94,7 +104,7 @@ impl Tiers {
         }
         let flashes = self.flash.into_lanes(count, &lane_of)?.into_iter();
         let Some(backing) = self.backing else {
-            return Ok(flashes.map(|flash| Self { flash, backing: None }).collect());
+            return Ok(flashes.map(Self::of).collect());
         };
         let (disk, capacity, scrub_period) = backing.into_parts();
         let (disks, cache) = (disk.into_lanes(count, &lane_of)?, Cache::new(count));

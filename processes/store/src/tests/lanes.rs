@@ -1,0 +1,363 @@
+//! Several lanes on one store, each with one shard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use std::{iter, thread};
+
+use onecopy_server_rules::disk::{Disk, Loaded, Ticket};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::crash::cuts;
+use super::directories;
+use super::driver::block;
+use super::medium::{Image, Medium};
+use super::model::{Change, Model, SHARDS, bytes, commit_all};
+use super::tier_rig::{self, FLASH_BLOCKS};
+use crate::{Store, StoreOptions, TierOptions, Tiers};
+
+/// One lane, and what its shard should hold.
+pub struct Lane {
+    pub tiers: Tiers,
+    shard: ShardId,
+    model: Model,
+    durable: Model,
+    in_doubt: Vec<(Ticket, Change)>,
+    reads: BTreeMap<u64, Option<u64>>,
+    counter: u64,
+}
+
+impl Lane {
+    /// Deals a store that holds `models`.
+    pub fn all(tiers: Tiers, models: [Model; SHARDS], life: u64) -> Vec<Self> {
+        let lanes = tiers.into_lanes(SHARDS, |shard| shard.0 as usize).unwrap();
+        let lane = |((mut tiers, model), number): ((Tiers, Model), u32)| {
+            commit_all(&mut tiers);
+            let (in_doubt, reads) = Default::default();
+            let (shard, counter) = (ShardId(number), life << 40 | u64::from(number) << 32);
+            Self { tiers, shard, durable: model.clone(), model, in_doubt, reads, counter }
+        };
+        lanes.into_iter().zip(models).zip(0..).map(lane).collect()
+    }
+
+    /// The first of its own blocks from `number` on.
+    fn block(&self, number: u64) -> BlockAddr {
+        let stripes = (0..).map(|stripe| block(number + stripe * 16));
+        stripes.into_iter().find(|addr| addr.shard(SHARDS) == self.shard).unwrap()
+    }
+
+    pub fn set(&mut self, number: u64, has_bytes: bool) {
+        self.counter += 1;
+        let value = (Version(self.counter), has_bytes.then_some(self.counter));
+        let change = Change::Write(self.block(number), value);
+        let ticket = change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
+        self.tiers.publish(ticket);
+        self.model.apply(change);
+        self.in_doubt.push((ticket, change));
+    }
+
+    pub fn read(&mut self, number: u64) {
+        self.counter += 1;
+        let addr = self.block(number);
+        self.reads.insert(self.counter, self.model.blocks.get(&addr).and_then(|it| it.1));
+        self.tiers.read(self.shard, addr, self.counter);
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        self.tiers.poll(now).unwrap();
+        while let Some(read) = self.tiers.next_read(now) {
+            match (read.loaded(), self.reads.remove(&read.tag).unwrap()) {
+                (Loaded::Data(found), Some(seed)) => assert!(*found.bytes.0 == bytes(seed)),
+                (Loaded::Zeros, None) => {}
+                (found, seed) => panic!("read {found:?} for {seed:?}"),
+            }
+            self.tiers.recycle(read);
+        }
+        let durable = self.tiers.durable();
+        for (_, change) in self.in_doubt.extract_if(.., |(ticket, _)| *ticket <= durable) {
+            self.durable.apply(change);
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.reads.is_empty() || !self.in_doubt.is_empty()
+    }
+
+    fn random_step(&mut self, rng: &mut SmallRng, blocks: u64, now: Time) {
+        match rng.random_range(0..10) {
+            0..4 => self.set(rng.random_range(0..blocks), rng.random_bool(0.7)),
+            4..7 => self.read(rng.random_range(0..blocks)),
+            _ => self.poll(now),
+        }
+    }
+
+    /// Says whether a descriptor had rung, or rings within `wait`.
+    pub fn take_ring(&self, wait: Duration) -> bool {
+        let bells = Vec::from_iter(self.tiers.descriptors());
+        let mut watched = Vec::from_iter(bells.iter().map(|it| PollFd::new(it, PollFlags::IN)));
+        let rung = poll(&mut watched, Some(&Timespec::try_from(wait).unwrap())).unwrap();
+        bells.iter().for_each(|bell| _ = rustix::io::read(bell, &mut [0; 8]));
+        rung > 0
+    }
+
+    /// The prefix of its records that `disk` holds, which must include all that were durable.
+    pub fn held_by(&self, disk: &dyn Disk) -> Model {
+        let (mut model, mut changes) = (self.durable.clone(), self.in_doubt.iter());
+        while !model.resembles_in(disk, self.shard) {
+            model.apply(changes.next().expect("it holds a prefix with all that was durable").1);
+        }
+        model
+    }
+
+    fn read_all(&mut self) {
+        let numbers = Vec::from_iter(self.model.blocks.keys().map(|addr| addr.block()));
+        numbers.into_iter().for_each(|number| self.read(number));
+    }
+}
+
+fn on(medium: &std::sync::Arc<Medium>, options: StoreOptions) -> Vec<Lane> {
+    Lane::all(Tiers::of(medium.open_with(options).unwrap()), Default::default(), 0)
+}
+
+/// Polls only the lanes whose deadlines have come, which must be enough to finish everything.
+fn settle(lanes: &mut [Lane], now: &mut Time) {
+    for _ in 0..1_000_000 {
+        let due = lanes.iter_mut().filter_map(|lane| Some((lane.tiers.deadline()?, lane)));
+        let Some((deadline, lane)) = due.min_by_key(|it| it.0) else {
+            return assert!(!lanes.iter().any(Lane::is_busy));
+        };
+        *now = deadline.max(*now);
+        lane.poll(*now);
+    }
+    panic!("the lanes never rest");
+}
+
+/// Deals a store that was opened after `lanes` crashed, and reads all of it back.
+pub fn restart(lanes: &[Lane], tiers: Tiers, life: u64) -> Vec<Lane> {
+    let models = std::array::from_fn(|lane| lanes[lane].held_by(&tiers));
+    let mut lanes = Lane::all(tiers, models, life);
+    lanes.iter_mut().for_each(Lane::read_all);
+    settle(&mut lanes, &mut Time::ZERO.clone());
+    lanes
+}
+
+#[test]
+fn a_power_cut_leaves_a_prefix_of_each_lane_while_they_take_turns_at_compactions() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    let (mut start, mut compactions) = (0, 0);
+    lanes.iter_mut().for_each(|lane| (0..1500).for_each(|it| lane.set(1000 + it * 16, false)));
+    while compactions < 2 {
+        // The last lane only ever works for the compaction.
+        let (lane, is_idle) = (&mut lanes[rng.random_range(0..SHARDS)], ShardId(2));
+        if lane.shard != is_idle {
+            (0..rng.random_range(0..60)).for_each(|_| lane.set(rng.random_range(0..9), false));
+            lane.set(rng.random_range(0..9), true);
+        }
+        now = now + Duration::from_millis(rng.random_range(0..8));
+        medium.take_steps();
+        lane.tiers.poll(now).unwrap();
+        if let Some(step) = medium.take_steps().first() {
+            let mut images = cuts(step, &mut rng);
+            let image = images.swap_remove(rng.random_range(0..images.len()));
+            let store = Medium::of(image).open().unwrap();
+            lanes.iter().for_each(|lane| _ = lane.held_by(&store));
+        }
+        lanes.iter_mut().filter(|_| rng.random_bool(0.3)).for_each(|lane| lane.poll(now));
+        let before = std::mem::replace(&mut start, medium.image().newest_head().start.offset);
+        compactions += usize::from(start != before);
+    }
+    restart(&lanes, Tiers::of(Medium::of(medium.image()).open().unwrap()), 1);
+}
+
+#[test]
+fn lanes_on_threads_behave_as_maps_and_sleep_only_when_they_may() {
+    let slowed = StoreOptions { read_latency: Duration::from_micros(50), ..Default::default() };
+    let one_tier = TierOptions { flash: slowed, ..Default::default() };
+    let two_tiers = TierOptions { flash_blocks: Some(FLASH_BLOCKS), ..one_tier };
+    for (dir, options) in
+        iter::zip(directories(), [one_tier; 2]).chain(iter::zip(directories(), [two_tiers; 2]))
+    {
+        let lanes = Lane::all(Tiers::open(dir.path(), options).unwrap(), Default::default(), 0);
+        let models = work_until_all_rest(lanes);
+        let tiers = Tiers::open(dir.path(), options).unwrap();
+        assert!((0..).zip(&models).all(|(shard, it)| it.resembles_in(&tiers, ShardId(shard))));
+        work_until_all_rest(Lane::all(tiers, models, 1));
+    }
+}
+
+/// A lane that has finished goes on polling, and only a ring or a deadline ends a sleep.
+fn work_until_all_rest(lanes: Vec<Lane>) -> [Model; SHARDS] {
+    let (finished, now) = (std::sync::atomic::AtomicUsize::new(0), onecopy_os::clock::now);
+    let turn = |lane: &mut Lane, longest: Duration| {
+        let wait = lane.tiers.deadline().map(|deadline| deadline - now());
+        let is_woken = lane.take_ring(wait.unwrap_or(longest)) || wait.is_some();
+        lane.poll(now());
+        is_woken
+    };
+    let work = |mut lane: Lane| {
+        let mut rng = SmallRng::seed_from_u64(lane.counter);
+        lane.read_all();
+        for _ in 0..100 {
+            (0..rng.random_range(1..80)).for_each(|_| lane.random_step(&mut rng, 150, now()));
+            while lane.is_busy() {
+                assert!(turn(&mut lane, Duration::from_secs(120)), "nothing woke the lane");
+            }
+        }
+        finished.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+        while finished.load(std::sync::atomic::Ordering::SeqCst) < SHARDS {
+            turn(&mut lane, Duration::from_millis(10));
+        }
+        lane.tiers.close().unwrap();
+        lane.model
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(lanes.into_iter().map(|lane| scope.spawn(|| work(lane))));
+        let mut models = threads.into_iter().map(|thread| thread.join().unwrap());
+        std::array::from_fn(|_| models.next().unwrap())
+    })
+}
+
+#[test]
+fn a_lane_is_not_woken_for_another_lanes_work_and_does_not_hold_it_up() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    lanes[0].set(0, true);
+    settle(&mut lanes, &mut now);
+    lanes.iter().for_each(|lane| _ = lane.take_ring(Duration::ZERO));
+    for number in 0..300 {
+        lanes[1].set(number % 5, true);
+        lanes[1].read(number % 7);
+        settle(&mut lanes[1..2], &mut now);
+    }
+    for lane in [&lanes[0], &lanes[2]] {
+        assert!(lane.tiers.deadline().is_none() && !lane.take_ring(Duration::ZERO));
+    }
+}
+
+#[test]
+fn reads_and_idle_turns_need_no_lock() {
+    let [_, dir] = directories();
+    let tiers = Tiers::open(dir.path(), TierOptions::default()).unwrap();
+    let (mut lanes, mut now) = (Lane::all(tiers, Default::default(), 0), Time::ZERO);
+    (0..20).for_each(|number| lanes[1].set(number, true));
+    settle(&mut lanes, &mut now);
+    let [holder, reader, _] = &mut lanes[..] else { unreachable!() };
+    // To take it again would hang or panic.
+    holder.tiers.flash().while_locked(|| {
+        (0..30).for_each(|number| reader.read(number));
+        (0..3).for_each(|_| reader.poll(now + Duration::from_secs(1)));
+        assert!(!reader.is_busy() && reader.tiers.has_room() && !reader.tiers.is_full());
+    });
+}
+
+#[test]
+fn the_lanes_share_the_slow_tiers_queue() {
+    let floor = Duration::from_micros(250);
+    let options = StoreOptions { read_latency: floor, queue_depth: 4, ..Default::default() };
+    let mut lanes = on(&Medium::of(Image::default()), options);
+    lanes.iter_mut().for_each(|lane| (0..4).for_each(|number| lane.read(number)));
+    for (floors, unfinished) in [(0, 12), (1, 8), (2, 4), (3, 0)] {
+        lanes.iter_mut().for_each(|lane| lane.poll(Time::ZERO + floor * floors));
+        assert_eq!(lanes.iter().map(|lane| lane.reads.len()).sum::<usize>(), unfinished);
+    }
+}
+
+#[test]
+fn a_slot_is_kept_from_other_lanes_while_it_is_read() {
+    let options =
+        StoreOptions { read_latency: Duration::from_secs(9), queue_depth: 1, ..Default::default() };
+    let (mut lanes, mut now) = (on(&Medium::of(Image::default()), options), Time::ZERO);
+    lanes[0].set(0, true);
+    settle(&mut lanes, &mut now);
+    (0..2).for_each(|_| lanes[0].read(0));
+    for lane in (0..30).map(|turn| turn % SHARDS) {
+        lanes[lane].set(0, true);
+        lanes[lane].poll(now);
+    }
+    assert_eq!(lanes[0].reads.len(), 2);
+    settle(&mut lanes, &mut now);
+}
+
+#[test]
+fn a_failed_sync_stops_every_lane() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    settle(&mut lanes, &mut now);
+    medium.state.lock().fail_sync = true;
+    lanes[1].set(0, true);
+    for lane in [1, 0, 2] {
+        assert_eq!(lanes[lane].tiers.deadline(), Some(Time::ZERO));
+        assert!(lanes[lane].tiers.poll(now).is_err() && lanes[lane].tiers.durable() == Ticket(0));
+    }
+}
+
+#[test]
+fn each_lane_drops_its_own_part_of_a_volume() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    lanes.iter_mut().for_each(|lane| (0..50).for_each(|number| lane.set(number, true)));
+    for lane in 0..SHARDS {
+        lanes[lane].tiers.drop_volumes(&|volume| volume == VolumeId(1));
+        lanes[lane].model.publish(Change::Drop(VolumeId(1)));
+        settle(&mut lanes, &mut now);
+        // The freed slots go to new blocks, and the other lanes' old ones must stay as they are.
+        lanes[lane + 1..].iter_mut().for_each(|it| (50..200).for_each(|at| it.set(at, true)));
+        lanes.iter_mut().for_each(|lane| (0..200).for_each(|number| lane.read(number)));
+        settle(&mut lanes, &mut now);
+        assert!(!Medium::of(medium.image()).open().unwrap().is_salvaged());
+    }
+    assert_eq!(Medium::of(medium.image()).open().unwrap().last_volume(), None);
+}
+
+#[test]
+fn the_disk_needs_rereading_until_no_lane_does() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    for (lane, is_needed, is_stored) in
+        [(0, true, true), (1, true, true), (0, false, true), (1, false, false)]
+    {
+        lanes[lane].tiers.set_needs_rereading(is_needed);
+        settle(&mut lanes, &mut now);
+        let restarted = on(&Medium::of(medium.image()), StoreOptions::default());
+        assert!(restarted.iter().all(|lane| lane.tiers.needs_rereading() == is_stored));
+    }
+}
+
+#[test]
+fn lanes_share_the_flash_cache_and_lose_nothing_in_a_crash_at_any_step_of_their_rounds() {
+    let ([_, dir], mut rng) = (directories(), SmallRng::seed_from_u64(1));
+    let open = || Tiers::open(dir.path(), tier_rig::options()).unwrap();
+    let (mut lanes, mut now) = (Lane::all(open(), Default::default(), 0), Time::ZERO);
+    for life in 1..=20 {
+        // In some lives one lane writes alone, and the others must make room for it.
+        let busy = if life % 4 == 0 { 1 } else { SHARDS };
+        for _ in 0..rng.random_range(200..2000) {
+            now = now + Duration::from_micros(rng.random_range(0..500));
+            lanes[rng.random_range(0..busy)].random_step(&mut rng, 150, now);
+            lanes[rng.random_range(0..SHARDS)].poll(now);
+        }
+        if life % 2 == 0 {
+            settle(&mut lanes, &mut now);
+            let on_flash: usize =
+                lanes.iter().map(|it| it.tiers.flash().index().block_count()).sum();
+            assert!((FLASH_BLOCKS / 2..=FLASH_BLOCKS).contains(&on_flash), "{on_flash} on flash");
+        }
+        // Something must take the store's place, so that the file is closed.
+        for lane in &mut lanes {
+            lane.tiers = Tiers::of(Medium::of(Image::default()).open().unwrap());
+        }
+        lanes = restart(&lanes, open(), life);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a shard has one lane")]
+fn two_lanes_cannot_write_one_shard() {
+    let store: Store = Medium::of(Image::default()).open().unwrap();
+    for mut lane in Tiers::of(store).into_lanes(2, |_| 0).unwrap() {
+        lane.stage_hole(ShardId(7), block(0), Version(1));
+    }
+}
