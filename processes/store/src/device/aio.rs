@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
-use std::{io, mem, ptr};
+use std::{io, mem, ptr, thread};
 
 use libc::{c_long, c_ulong};
 use onecopy_os::{Bell, spin};
@@ -75,7 +75,7 @@ impl Context {
     /// Says how many of the first requests the kernel took. An error is that of the very first.
     ///
     /// # Safety
-    /// Their buffers must stay, untouched, until their events have come or the context is dropped.
+    /// Their buffers must stay, untouched, until their events have come.
     unsafe fn submit(&self, requests: &mut [libc::iocb]) -> io::Result<usize> {
         let mut pointers = [ptr::null_mut(); DEPTH];
         let count = requests.len().min(DEPTH);
@@ -119,11 +119,15 @@ impl Context {
     }
 }
 
-/// Waits for the requests in flight.
+/// The kernel takes some 60 ms over it, which nobody need wait for. Nothing is in flight by then.
 impl Drop for Context {
     fn drop(&mut self) {
+        let id = self.0;
         // SAFETY: the context is ours, and nothing refers to its ring any more.
-        unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+        let destroy = move || _ = unsafe { libc::syscall(libc::SYS_io_destroy, id) };
+        if thread::Builder::new().name("store-close".to_owned()).spawn(destroy).is_err() {
+            destroy();
+        }
     }
 }
 
@@ -194,7 +198,6 @@ pub type Ended<T> = (T, Arc<Buffer>, io::Result<()>);
 
 /// Reads that one thread submits and collects.
 pub struct Reader<T> {
-    // Dropped first, which ends the reads before their buffers go.
     context: Context,
     file: Arc<File>,
     depth: usize,
@@ -253,6 +256,16 @@ impl<T> Reader<T> {
         };
         let (purpose, buffer) = self.reads.remove(key);
         Some((purpose, buffer, outcome))
+    }
+}
+
+/// Waits until the kernel is done with the buffers.
+impl<T> Drop for Reader<T> {
+    fn drop(&mut self) {
+        let mut in_flight = self.reads.len() - self.unsent.len() - self.refused.len();
+        while in_flight > 0 {
+            in_flight -= self.context.collect(1, &mut [Event::default(); DEPTH]);
+        }
     }
 }
 
