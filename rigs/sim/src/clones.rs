@@ -157,7 +157,7 @@ impl Sim {
             return Ok(true);
         }
         if let Some(holder) = self.rival_of(host).filter(|_| Guard::OneRunProposes.holds()) {
-            let [mut contender, held] = [host, holder].map(|it| self.server_on(it).run().clone());
+            let [mut contender, held] = [host, holder].map(|it| self.server_on(it).run());
             contender.since = contender.since.filter(|_| !is_starting);
             if !self.is_heard(holder) {
                 self.world.coordinators.bar(holder);

@@ -17,6 +17,10 @@ pub struct Config {
     pub seed: u64,
     /// Storage servers.
     pub servers: usize,
+    /// Each run of a server draws its number of lanes, from one to this many.
+    pub most_lanes: usize,
+    /// The typical time that anything takes to reach a lane from elsewhere in its process.
+    pub lane_delay: Duration,
     /// Database nodes.
     pub nodes: usize,
     /// How many of the first nodes are engines that attach the first volume.
@@ -29,7 +33,7 @@ pub struct Config {
     pub volumes: Vec<bool>,
     /// Frames in each node.
     pub cache_blocks: usize,
-    /// Slots in each server.
+    /// Slots in each lane of a server.
     pub ram_blocks: usize,
     /// For every server.
     pub server: ServerSettings,
@@ -62,6 +66,8 @@ impl Default for Config {
         Self {
             seed: 0,
             servers: 2,
+            most_lanes: 1,
+            lane_delay: us(20),
             nodes: 3,
             engines: 0,
             homes: vec![[ServerId(0), ServerId(1)]],
@@ -99,21 +105,27 @@ impl Config {
         self
     }
 
+    /// Gives the servers up to four lanes, and often more shards to fill them.
+    pub(crate) fn with_lanes(mut self, dice: &mut Dice) -> Self {
+        (self.most_lanes, self.lane_delay) = (4, dice.any_scale(us(5)..=ms(5)));
+        let more = dice.pick(&[0, 1, 2, 4]);
+        self.homes.extend((0..more).map(|_| draw_home(dice, self.servers)));
+        self
+    }
+
     /// Draws a small cluster in which any setting may be at an extreme.
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         use Sharing::{Adaptive, Borrow, Flash, Move, Ram};
         let servers = dice.pick(&[2, 2, 2, 3, 3, 4]);
         let population = dice.pick(&[Population::ByLoad, Population::Ship, Population::Reload]);
-        let home = |dice: &mut Dice| {
-            let first = dice.below(servers);
-            [first, (first + 1 + dice.below(servers - 1)) % servers].map(|id| ServerId(id as u32))
-        };
         Self {
             seed: dice.any(),
             servers,
+            most_lanes: 1,
+            lane_delay: us(20),
             nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),
             engines: 0,
-            homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| home(dice)).collect(),
+            homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| draw_home(dice, servers)).collect(),
             first_version: Version::ZERO,
             volumes: dice.pick(&[&[true][..], &[true], &[true, false], &[false]]).to_vec(),
             cache_blocks: dice.pick(&[0, 1, 1, 2, 2, 4, 16, 64]),
@@ -141,6 +153,11 @@ impl Config {
             trace: false,
         }
     }
+}
+
+fn draw_home(dice: &mut Dice, servers: usize) -> [ServerId; 2] {
+    let first = dice.below(servers);
+    [first, (first + 1 + dice.below(servers - 1)) % servers].map(|id| ServerId(id as u32))
 }
 
 /// Random operations, in bursts so that they race.

@@ -40,6 +40,14 @@ pub enum Fault {
     Thaw(Host),
     /// Ends a pause of the whole machine, in which its clock stood still. Its wall clock jumps.
     ThawBehind(Host),
+    /// Pauses one lane of a server. Its number is counted round the lanes that there are.
+    PauseLane(usize, usize),
+    /// The lanes of a server get no report and no message from each other.
+    MuteLanes(usize),
+    /// Ends both.
+    ResumeLanes(usize),
+    /// A server has this many lanes from its next start on.
+    SetLanes(usize, usize),
     /// Holds back all that the first sends to the second.
     Cut(Host, Host),
     /// Cuts every path to and from a host.
@@ -126,6 +134,7 @@ impl Sim {
         for host in [Host::Coordinators].into_iter().chain(self.hosts()) {
             if let Host::Server(server) = host {
                 self.apply(Fault::ResumeDisk(server))?;
+                self.apply(Fault::ResumeLanes(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
                 self.servers[server].disk.reserve = None;
                 self.servers[server].disk.unreliability = Unreliability::default();
@@ -183,6 +192,16 @@ impl Sim {
             Fault::Freeze(host) => world.freeze(host),
             Fault::Thaw(host) => world.thaw(host),
             Fault::ThawBehind(host) => self.thaw_behind(host)?,
+            Fault::PauseLane(at, lane) => {
+                self.servers[at].process.iter_mut().for_each(|it| it.pause(world, lane));
+            }
+            Fault::MuteLanes(at) => {
+                self.servers[at].process.iter_mut().for_each(|it| it.shared.is_muted = true);
+            }
+            Fault::ResumeLanes(at) => {
+                self.servers[at].process.iter_mut().for_each(|it| it.resume_lanes(world));
+            }
+            Fault::SetLanes(at, count) => self.servers[at].next_lanes = Some(count),
             Fault::Cut(from, to) => world.network.cut(from, to),
             Fault::Isolate(host) => world.isolate(host),
             Fault::Rejoin(host) => world.rejoin(host),

@@ -26,6 +26,6 @@ pub use config::{Config, Load};
 pub use damage::Wear;
 pub use dice::{ms, us};
 pub use faults::Fault;
-pub use plans::{Plan, Totals, run_seed, scale};
+pub use plans::{Plan, Totals, run_seed, run_seed_in_one_lane, scale};
 pub use sim::Sim;
 pub use timeline::Host;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use onecopy_sim::{Plan, Totals, run_seed, scale};
+use onecopy_sim::{Plan, Totals, run_seed, run_seed_in_one_lane, scale};
 use rayon::prelude::*;
 
 /// A search stops after this many failures.
@@ -25,6 +25,9 @@ enum Command {
     Replay {
         /// Which.
         seed: u64,
+        /// Gives every server one lane, as the seeds that failed before there were more had.
+        #[arg(long)]
+        one_lane: bool,
     },
     /// Runs a large cluster and counts its messages.
     Scale {
@@ -34,15 +37,19 @@ enum Command {
         /// Storage servers.
         #[arg(long, default_value_t = 750, value_parser = clap::value_parser!(u16).range(2..))]
         servers: u16,
+        /// Lanes in each server.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
+        lanes: u8,
     },
 }
 
 fn main() -> Result<()> {
     let totals = match Command::parse() {
         Command::Search { count, from } => search(from, count)?,
-        Command::Replay { seed } => run_seed(seed, true)?,
-        Command::Scale { nodes, servers } => {
-            let (phases, totals) = scale::run(nodes.into(), servers.into())?;
+        Command::Replay { seed, one_lane: true } => run_seed_in_one_lane(seed, true)?,
+        Command::Replay { seed, .. } => run_seed(seed, true)?,
+        Command::Scale { nodes, servers, lanes } => {
+            let (phases, totals) = scale::run(nodes.into(), servers.into(), lanes.into())?;
             print_phases(&phases);
             totals
         }

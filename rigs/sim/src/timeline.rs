@@ -6,9 +6,11 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_server_rules::LaneMessage;
 use onecopy_server_rules::disk::Ticket;
+use onecopy_wire::frame::Caller;
 use onecopy_wire::map::{MapUpdate, Proposal};
-use onecopy_wire::{ServerId, Time};
+use onecopy_wire::{LaneId, ServerId, Time};
 use slab::Slab;
 
 use crate::faults::Fault;
@@ -55,10 +57,23 @@ pub struct Process {
 pub enum Input {
     Tick,
     Synced(Ticket),
-    Loaded(u64),
     Map(Rc<MapUpdate>),
+    Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
+}
+
+/// What wakes one lane of a server.
+#[derive(Clone)]
+pub enum LaneInput {
+    Tick,
+    Map(Rc<MapUpdate>),
+    Durable(Ticket),
+    Loaded(u64),
+    Message(LaneId, LaneMessage),
+    Hello(End, Box<Caller>),
+    Leave,
+    Evacuate,
 }
 
 pub enum Event {

@@ -2,6 +2,7 @@
 //!
 //! Each [`Query`] gets one [`Answer`]. Scans come in bounded pages, so they never stall a process.
 
+pub mod lanes;
 mod merge;
 mod status;
 

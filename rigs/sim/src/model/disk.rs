@@ -2,16 +2,18 @@
 //! server which breaks its side of that contract.
 
 mod harm;
+mod reads;
 mod replaced;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
+use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, LaneId, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::image::{Cell, Harm, Image};
@@ -47,6 +49,11 @@ pub struct SimDisk {
     pub failed_reads: Vec<(BlockAddr, Version)>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
+    /// The lane that is using it.
+    pub lane: LaneId,
+    table: LaneTable,
+    /// The lanes that have noted that it needs rereading.
+    rereading: BTreeSet<LaneId>,
     /// The staged states and the published blocks.
     visible: Image,
     unsynced: VecDeque<Staged>,
@@ -54,9 +61,9 @@ pub struct SimDisk {
     last_ticket: Ticket,
     /// As the server last said.
     committed: FxHashMap<ShardId, Version>,
-    reads: FxHashMap<u64, (BlockAddr, Cell)>,
+    reads: FxHashMap<(LaneId, u64), (BlockAddr, Cell)>,
     /// The tags of reads that the host has yet to schedule.
-    pub new_reads: Vec<u64>,
+    pub new_reads: Vec<(LaneId, u64)>,
     /// The writes staged since their shard's history was last replaced.
     applied: FxHashMap<(ShardId, Stamp), Version>,
     /// The first misuse, for the host to report.
@@ -66,6 +73,12 @@ pub struct SimDisk {
 impl SimDisk {
     pub fn holding(image: Image) -> Self {
         Self { visible: image.clone(), durable: image, ..Self::default() }
+    }
+
+    /// Gives each shard to a lane.
+    pub fn open_for(&mut self, table: LaneTable) {
+        self.rereading = table.lanes().filter(|_| self.durable.needs_rereading).collect();
+        self.table = table;
     }
 
     /// How many staged records are not durable yet.
@@ -145,10 +158,6 @@ impl SimDisk {
         };
     }
 
-    pub fn finish_read(&mut self, tag: u64) -> (BlockAddr, Cell) {
-        self.reads.remove(&tag).unwrap_or_default()
-    }
-
     /// Whether a good copy of this version waits for a sync.
     pub fn is_syncing(&self, addr: BlockAddr, version: Version) -> bool {
         let mut blocks = self.unsynced.iter().filter_map(|it| it.block);
@@ -161,6 +170,7 @@ impl SimDisk {
         record: Record<'static>,
         block: Option<(BlockAddr, Cell)>,
     ) -> Ticket {
+        self.check_owner(shard);
         self.last_ticket.0 += 1;
         let may_be_undone = block.is_some_and(|(addr, cell)| self.keep_replaced(shard, addr, cell));
         if let Some((addr, cell)) = block {
@@ -192,9 +202,16 @@ impl SimDisk {
     }
 
     fn start_read(&mut self, addr: BlockAddr, cell: Cell, tag: u64) {
-        let fresh = self.reads.insert(tag, (addr, cell)).is_none();
+        let fresh = self.reads.insert((self.lane, tag), (addr, cell)).is_none();
         self.judge(ensure(fresh, Promise::Contract, || format!("two reads have the tag {tag}")));
-        self.new_reads.push(tag);
+        self.new_reads.push((self.lane, tag));
+    }
+
+    fn check_owner(&mut self, shard: ShardId) {
+        let (lane, owner) = (self.lane, self.table.lane_of(shard));
+        self.judge(ensure(lane == owner, Promise::Contract, || {
+            format!("lane {lane} uses shard {shard}, which lane {owner} has")
+        }));
     }
 
     fn judge(&mut self, verdict: Verdict) {
@@ -256,6 +273,7 @@ impl Disk for SimDisk {
     }
 
     fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        self.check_owner(shard);
         self.start_read(addr, self.visible.shard(shard).cell(addr), tag);
     }
 
@@ -273,8 +291,8 @@ impl Disk for SimDisk {
 
     fn probe(&mut self, tag: u64) {
         let cell = Cell { stamp: Some(Stamp::DIRTY), ..Cell::default() };
-        self.reads.insert(tag, (BlockAddr::default(), cell));
-        self.new_reads.push(tag);
+        self.reads.insert((self.lane, tag), (BlockAddr::default(), cell));
+        self.new_reads.push((self.lane, tag));
     }
 
     fn state(&self, shard: ShardId) -> &ShardState {
@@ -337,16 +355,20 @@ impl Disk for SimDisk {
     }
 
     fn needs_rereading(&self) -> bool {
-        self.durable.needs_rereading
+        self.rereading.contains(&self.lane)
     }
 
     fn set_needs_rereading(&mut self, is_needed: bool) {
-        self.durable.needs_rereading = is_needed;
+        match is_needed {
+            true => self.rereading.insert(self.lane),
+            false => self.rereading.remove(&self.lane),
+        };
+        self.durable.needs_rereading = !self.rereading.is_empty();
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         for (shard, addr, _) in self.visible.cells() {
-            if is_deleted(addr.volume()) {
+            if is_deleted(addr.volume()) && self.table.lane_of(shard) == self.lane {
                 self.visible.shard_mut(shard).set(addr, Cell::default());
                 self.visible.shard_mut(shard).replaced.retain(|it| it.addr != addr);
             }

@@ -1,4 +1,4 @@
-//! A server's connections: who is at the far end of each, and the handshakes that decide it.
+//! A lane's connections: who is at the far end of each, and what the lane sends on them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,12 +11,13 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
-use onecopy_wire::{LaneId, Member, Time};
+use onecopy_wire::{LaneId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
+use super::lane::Shared;
 use super::network::End;
 use crate::dice::ms;
-use crate::timeline::Host;
+use crate::timeline::{Host, Input, LaneInput};
 use crate::world::World;
 
 const DIAL_GAP: Duration = ms(100);
@@ -33,8 +34,8 @@ pub enum Role {
 pub struct Links {
     roles: FxHashMap<End, Role>,
     peers: BTreeMap<ServerLane, End>,
-    /// The partners, and when this server last dialled each. The lower id dials.
-    dialled: BTreeMap<ServerLane, Time>,
+    /// The partners, and when and how this lane dials each. The lower id dials.
+    dialled: BTreeMap<ServerLane, (Time, Route)>,
 }
 
 impl Links {
@@ -72,30 +73,38 @@ impl Links {
     }
 
     /// Dials the partners that have no link.
-    pub fn redial(&mut self, world: &mut World, host: Host, me: Member) {
+    pub fn redial(
+        &mut self,
+        world: &mut World,
+        host: Host,
+        me: ServerId,
+        hello: impl Fn(Route) -> PartnerHello,
+    ) {
         let now = world.timeline.now();
-        let is_due = |&(peer, &last): &(&ServerLane, &Time)| match self.peers.get(peer) {
-            None => now - last >= DIAL_GAP,
-            Some(end) => self.roles[end] != Role::Peer(*peer) && now - last >= DIAL_PATIENCE,
-        };
+        let is_due =
+            |&(peer, &(last, _)): &(&ServerLane, &(Time, Route))| match self.peers.get(peer) {
+                None => now - last >= DIAL_GAP,
+                Some(end) => self.roles[end] != Role::Peer(*peer) && now - last >= DIAL_PATIENCE,
+            };
         let due: Vec<_> = self
             .dialled
-            .range(ServerLane::first_of(me.server)..)
+            .range(ServerLane::first_of(me)..)
             .filter(is_due)
-            .map(|(&peer, _)| peer)
+            .map(|(&peer, &(_, route))| (peer, route))
             .collect();
-        for peer in due {
-            self.dialled.insert(peer, now);
-            let end = world.dial(host, peer.server.into(), Caller::Server(PartnerHello::of(me)));
+        for (peer, route) in due {
+            self.dialled.insert(peer, (now, route));
+            let end = world.dial(host, peer.server.into(), Caller::Server(hello(route)));
             self.assign(world, end, Role::Dialling(peer));
         }
     }
 }
 
-/// The network, as one server sees it.
+/// The network, as one lane sees it.
 pub struct ServerWires<'a> {
-    pub host: Host,
     pub world: &'a mut World,
+    pub shared: &'a mut Shared,
+    pub lane: LaneId,
     pub links: &'a mut Links,
 }
 
@@ -108,7 +117,7 @@ impl ServerNet for ServerWires<'_> {
         if let ToNode::Reply { addr, reply: Reply::Block { .. }, .. } = message {
             let shard = addr.shard(self.world.config.homes.len());
             self.world.ledger.note_served(
-                self.host,
+                self.shared.host,
                 end,
                 self.world.network.host_of(end.far()),
                 shard,
@@ -123,8 +132,8 @@ impl ServerNet for ServerWires<'_> {
         }
     }
 
-    fn add_partner(&mut self, server: ServerLane, _: Route) {
-        self.links.dialled.insert(server, Time::ZERO);
+    fn add_partner(&mut self, server: ServerLane, route: Route) {
+        self.links.dialled.insert(server, (Time::ZERO, route));
     }
 
     fn remove_partner(&mut self, server: ServerLane) {
@@ -145,16 +154,24 @@ impl ServerNet for ServerWires<'_> {
         }
     }
 
-    fn report(&mut self, _: Arc<LaneReport>) {}
+    fn report(&mut self, report: Arc<LaneReport>) {
+        self.shared.reports.insert(self.lane, report);
+    }
 
-    fn to_lane(&mut self, _: LaneId, _: LaneMessage) {}
+    fn to_lane(&mut self, lane: LaneId, message: LaneMessage) {
+        if !self.shared.is_muted {
+            let delay = self.world.dice.around(self.world.config.lane_delay);
+            let input = LaneInput::Message(self.lane, message);
+            self.world.wake(self.shared.host, delay, Input::Lane(lane, input));
+        }
+    }
 
     fn propose(&mut self, proposals: &[Proposal]) {
-        self.world.propose(self.host, proposals);
+        self.world.propose(self.shared.host, proposals);
     }
 
     fn observe(&mut self, event: CopyEvent) {
-        self.world.observe(self.host, event);
+        self.world.observe(self.shared.host, event);
     }
 }
 

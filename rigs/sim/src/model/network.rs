@@ -64,6 +64,8 @@ pub struct Network {
     cuts: BTreeSet<(Host, Host)>,
     /// What is on its way to these ends waits, and is not lost.
     detained: BTreeSet<End>,
+    /// The lanes that have these ends are paused.
+    unread: BTreeSet<End>,
     /// Ends whose next packet is due but cannot be delivered.
     stalled: Vec<End>,
     scratch: Vec<u8>,
@@ -93,6 +95,11 @@ impl Network {
         self.detained.extend(self.ends_of(host).into_iter().map(End::far));
     }
 
+    /// Packets for these ends wait until [`World::read_again`].
+    pub fn leave_unread(&mut self, ends: impl IntoIterator<Item = End>) {
+        self.unread.extend(ends);
+    }
+
     /// Ends the cuts that `chosen` picks. Call [`World::retransmit`] next.
     pub fn mend(&mut self, chosen: impl Fn(Host, Host) -> bool) {
         self.cuts.retain(|&(from, to)| !chosen(from, to));
@@ -115,6 +122,7 @@ impl Network {
     pub fn abandon(&mut self, end: End) {
         self.sockets[end.0].state = State::Closed;
         self.open.remove(&(self.host_of(end), end));
+        self.unread.remove(&end);
     }
 
     fn accept(&mut self, end: End) {
@@ -169,6 +177,21 @@ impl World {
             self.reset(end.far(), Duration::ZERO);
         } else {
             self.transmit(Duration::ZERO, end.far(), Packet::Closed);
+        }
+    }
+
+    /// Closes a connection on which nothing is left unread, so that all that was sent arrives.
+    pub fn close_after_sending(&mut self, end: End) {
+        self.network.abandon(end);
+        self.transmit(Duration::ZERO, end.far(), Packet::Closed);
+    }
+
+    pub fn read_again(&mut self, ends: impl IntoIterator<Item = End>) {
+        for end in ends {
+            self.network.unread.remove(&end);
+            if self.network.stalled.extract_if(.., |it| *it == end).count() > 0 {
+                self.timeline.after(self.dice.up_to(us(500)), Event::Arrive(end));
+            }
         }
     }
 
@@ -260,7 +283,7 @@ impl World {
         self.network.sockets[end.0].incoming.front().filter(|(due, _)| *due <= now)?;
         let machine = self.machine(to);
         let is_held = self.network.is_cut(from, to) || self.network.detained.contains(&end);
-        if machine.frozen || !machine.powered || is_held {
+        if machine.frozen || !machine.powered || is_held || self.network.unread.contains(&end) {
             self.network.stalled.push(end);
             return None;
         }

@@ -113,8 +113,17 @@ impl Add for Totals {
 
 /// Runs one seed. With `trace` it prints every step.
 pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
+    run(seed, trace, |config| config.with_lanes(&mut Dice::new(!seed)))
+}
+
+/// The same, with one lane in every server and no shards added for more.
+pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
+    run(seed, trace, |config| config)
+}
+
+fn run(seed: u64, trace: bool, adjust: impl FnOnce(Config) -> Config) -> Verdict<Totals> {
     let dice = &mut Dice::new(seed);
-    let mut config = Config { trace, ..Config::draw(dice) };
+    let mut config = adjust(Config { trace, ..Config::draw(dice) });
     if Plan::of(seed) == Plan::Attachments {
         config.engines = dice.pick(&[1, 2, 2, 3]);
         config.nodes = config.nodes.max(config.engines);

@@ -30,7 +30,7 @@ pub struct Phase {
 }
 
 /// Forms a cluster of at least two servers, loads it, and kills and freezes a server.
-pub fn run(nodes: usize, servers: usize) -> Verdict<(Vec<Phase>, Totals)> {
+pub fn run(nodes: usize, servers: usize, lanes: usize) -> Verdict<(Vec<Phase>, Totals)> {
     let domains: Vec<_> = (0..servers as u32).map(|id| (ServerId(id), id)).collect();
     let map = initial_map(&domains).expect("there are two servers");
     let homes = map.shards.iter().map(|entry| entry.home).collect();
@@ -48,6 +48,10 @@ pub fn run(nodes: usize, servers: usize) -> Verdict<(Vec<Phase>, Totals)> {
     let fail =
         |fault| move |sim: &mut Sim| sim.inject(&[fault]).and_then(|()| sim.run_for(ms(3000)));
     let sim = &mut Sim::boot(Config { ram_blocks: 256, ..config })?;
+    for host in (0..servers).filter(|_| lanes > 1) {
+        let restart = [Fault::Crash(Host::Server(host)), Fault::Start(Host::Server(host))];
+        sim.inject(&[&[Fault::SetLanes(host, lanes)], &restart[..]].concat())?;
+    }
     let mut phases = vec![measure(sim, "forming", Sim::await_health)?];
     sim.set_load(Some(load));
     phases.push(measure(sim, "nodes connecting", |sim| sim.run_without_failover(ms(5000)))?);

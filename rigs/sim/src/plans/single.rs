@@ -35,6 +35,9 @@ fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
     let host = Host::Server(server);
     let nodes = (0..sim.nodes.len()).map(Host::Node);
     let others = (0..sim.servers.len()).map(Host::Server).filter(|&other| other != host);
+    if sim.world.config.most_lanes > 1 && dice.chance(0.2) {
+        return vec![Fault::PauseLane(server, dice.below(4))];
+    }
     match dice.below(12) {
         0 => vec![Fault::Crash(host)],
         1 => vec![Fault::PowerCut(host)],

@@ -32,6 +32,7 @@ pub enum Kind {
     Garbling,
     Cloning,
     Unlink,
+    LaneTrouble,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
@@ -64,6 +65,9 @@ pub const MOVES: [(Kind, u32, Option<Failure>); 2] =
 
 pub const UNLINK: (Kind, u32, Option<Failure>) = (Kind::Unlink, 15, Some(Failure::DiskBehind));
 
+/// What a storm may have if servers have several lanes.
+const LANE_TROUBLE: (Kind, u32, Option<Failure>) = (Kind::LaneTrouble, 12, None);
+
 pub fn run(
     sim: &mut Sim,
     dice: &mut Dice,
@@ -71,8 +75,9 @@ pub fn run(
     extra: &[(Kind, u32, Option<Failure>)],
 ) -> Verdict {
     let always = dice.pick(&[Kind::Restart, Kind::Pause, Kind::OneWayCut]);
+    let possible = KINDS.iter().chain((sim.world.config.most_lanes > 1).then_some(&LANE_TROUBLE));
     let kinds: Vec<_> =
-        KINDS.iter().filter(|it| it.0 == always || dice.chance(0.4)).chain(extra).collect();
+        possible.filter(|it| it.0 == always || dice.chance(0.4)).chain(extra).collect();
     let weights: Vec<_> = kinds.iter().map(|it| it.1).collect();
     let mut excused = vec![Failure::Unavailable, Failure::OutcomeUnknown];
     sim.excuse(&excused);
@@ -119,6 +124,10 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
             hit.map(|&host| (PowerCut(host), Start(host))).unzip()
         }
         Kind::Pause => one(Freeze(host), dice.pick(&[Thaw(host), ThawBehind(host)])),
+        Kind::LaneTrouble => {
+            let pause = PauseLane(at, dice.below(4));
+            one(dice.pick(&[pause, pause, MuteLanes(at)]), ResumeLanes(at))
+        }
         Kind::OneWayCut => {
             one(dice.pick(&[Cut(server, anyone), Cut(anyone, server)]), Rejoin(host))
         }

@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
-use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms, run_seed_in_one_lane};
 use onecopy_wire::session::Placement;
 
 use crate::script::*;
@@ -20,10 +20,11 @@ pub fn needs(guard: Guard, promise: Promise, scenario: impl Fn() -> Verdict) {
 }
 
 pub fn some_seed_needs(guard: Guard, promise: Promise, first: u64) {
-    let breaks = |&seed: &u64| run_seed(seed, false).is_err_and(|it| it.promise == promise);
+    let breaks =
+        |&seed: &u64| run_seed_in_one_lane(seed, false).is_err_and(|it| it.promise == promise);
     let seed =
         guard.without(|| (first..first + SEEDS).find(breaks)).expect("no check missed the guard");
-    run_seed(seed, false).unwrap();
+    run_seed_in_one_lane(seed, false).unwrap();
 }
 
 macro_rules! found_by_seeds {

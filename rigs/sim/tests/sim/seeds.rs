@@ -1,6 +1,6 @@
 //! Random runs.
 
-use onecopy_sim::{Plan, run_seed, scale};
+use onecopy_sim::{Plan, run_seed, run_seed_in_one_lane, scale};
 use rayon::prelude::*;
 
 /// Seeds that once failed. `journal/simulator.md` says why.
@@ -64,6 +64,11 @@ fn random_runs_with_deleted_files_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_pass() {
     run_all(REGRESSIONS.par_iter().copied());
+    REGRESSIONS.par_iter().for_each(|&seed| {
+        if let Err(violation) = run_seed_in_one_lane(seed, false) {
+            panic!("{violation}\nsee it with `cargo run -p onecopy-sim replay {seed} --one-lane`");
+        }
+    });
 }
 
 #[test]
@@ -77,7 +82,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_server_sends_no_more_in_a_larger_cluster() {
-    let under_load = |nodes, servers| scale::run(nodes, servers).unwrap().0[2].per_server;
+    let under_load = |nodes, servers| scale::run(nodes, servers, 1).unwrap().0[2].per_server;
     let (small, large) = (under_load(4, 12), under_load(12, 36));
     assert!(large < small * 1.5, "{small} and {large} messages a second");
 }

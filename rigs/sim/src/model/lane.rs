@@ -1,0 +1,210 @@
+//! One lane of a server: a production [`Server`], and the handshakes on its connections.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use onecopy_protocol::runs::Reach;
+use onecopy_server_rules::{LaneReport, Ruling, Server, ServerIo};
+use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
+use onecopy_wire::lanes::{LaneTable, ServerLane};
+use onecopy_wire::{BLOCK_SIZE, LaneId, Member};
+
+use super::disk::SimDisk;
+use super::links::{Links, Role, ServerWires};
+use super::network::{End, Packet, decode};
+use crate::timeline::{Host, LaneInput};
+use crate::trace::Short;
+use crate::world::World;
+
+/// What the lanes of one process have in common.
+pub struct Shared {
+    pub host: Host,
+    pub me: Member,
+    pub table: LaneTable,
+    pub reach: Reach,
+    /// The last of each lane.
+    pub reports: BTreeMap<LaneId, Arc<LaneReport>>,
+    /// Its lanes hear nothing of each other.
+    pub is_muted: bool,
+}
+
+/// All that a lane acts on.
+pub struct Surroundings<'a> {
+    pub world: &'a mut World,
+    pub disk: &'a mut SimDisk,
+    pub shared: &'a mut Shared,
+}
+
+pub struct Lane {
+    id: LaneId,
+    pub server: Server,
+    pub links: Links,
+    held_hellos: BTreeMap<End, Caller>,
+    /// While its thread does not run, what waits for it.
+    pub backlog: Option<Vec<LaneInput>>,
+    /// It has yet to notice that the wall clock has jumped.
+    pub has_jumped: bool,
+}
+
+impl Lane {
+    pub fn start(at: &mut Surroundings<'_>, id: LaneId) -> Self {
+        let (map, settings) = (at.world.coordinators.map().clone(), at.world.config.server);
+        let arena = Box::new(vec![0; at.world.config.ram_blocks * BLOCK_SIZE]);
+        let (me, table, mut links) = (at.shared.me, at.shared.table.clone(), Links::default());
+        let server =
+            at.io(id, &mut links, |io| Server::new(io, me, (id, table), &map, settings, arena));
+        Self { id, server, links, held_hellos: BTreeMap::new(), backlog: None, has_jumped: false }
+    }
+
+    pub fn has_end(&self, end: End) -> bool {
+        self.links.role(end).is_some() || self.held_hellos.contains_key(&end)
+    }
+
+    pub fn drive<T>(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
+    ) -> T {
+        at.io(self.id, &mut self.links, |io| {
+            if std::mem::take(&mut self.has_jumped) {
+                self.server.on_clock_jump(io);
+            }
+            event(&mut self.server, io)
+        })
+    }
+
+    pub fn tick(&mut self, at: &mut Surroundings<'_>) {
+        for (_, report) in at.shared.reports.iter().filter(|(lane, _)| **lane != self.id) {
+            if !at.shared.is_muted && at.world.dice.chance(0.9) {
+                self.server.on_report(Arc::clone(report));
+            }
+        }
+        self.drive(at, Server::tick);
+        let Shared { host, me, ref table, .. } = *at.shared;
+        let hello = |route| PartnerHello { member: me, table: table.clone(), lane: self.id, route };
+        self.links.redial(at.world, host, me.server, hello);
+    }
+
+    pub fn on_packet(&mut self, at: &mut Surroundings<'_>, end: End, packet: Packet) {
+        let (host, id, from) = (at.shared.host, self.id, at.world.network.host_of(end.far()));
+        let role = self.links.role(end);
+        let Packet::Frame(bytes) = packet else {
+            at.world.trace(host, format_args!("lane {id} <- {from:?} closed"));
+            self.links.close(at.world, end);
+            self.held_hellos.remove(&end);
+            return self.on_closed(at, end, role);
+        };
+        match role.expect("a caller waits for its greeting") {
+            Role::Dialling(peer) => self.on_greeting(at, end, peer, decode(&bytes)),
+            Role::Node => {
+                let message = decode(&bytes);
+                at.world.trace(host, format_args!("lane {id} <- {from:?} {message:?}"));
+                self.drive(at, |server, io| server.on_node_message(io, end.into(), message));
+            }
+            Role::Peer(peer) => {
+                let message = decode(&bytes);
+                at.world.trace(host, format_args!("lane {id} <- s{peer} {:?}", Short(&message)));
+                self.drive(at, |server, io| server.on_peer_message(io, peer, message));
+            }
+        }
+    }
+
+    pub fn on_closed(&mut self, at: &mut Surroundings<'_>, end: End, role: Option<Role>) {
+        self.drive(at, |server, io| match role {
+            Some(Role::Node) => server.on_node_down(io, end.into()),
+            Some(Role::Peer(peer)) => server.on_peer_down(io, peer),
+            Some(Role::Dialling(_)) | None => {}
+        });
+    }
+
+    pub fn on_hello(&mut self, at: &mut Surroundings<'_>, end: End, caller: Caller) {
+        if let Caller::Node { node, dial, .. } = caller
+            && self.drive(at, |it, io| it.holds_hello(io, end.into(), node, dial))
+        {
+            self.held_hellos.insert(end, caller);
+        } else {
+            self.admit(at, end, caller);
+        }
+    }
+
+    pub fn answer_held_hellos(&mut self, at: &mut Surroundings<'_>) {
+        while let Some((conn, ruling)) = self.server.next_ruling() {
+            match (self.held_hellos.remove(&conn.into()), ruling) {
+                (None, _) => {}
+                (Some(caller), Ruling::Reconsider) => self.on_hello(at, conn.into(), caller),
+                (Some(caller), Ruling::Late) => self.admit(at, conn.into(), caller),
+                (Some(_), Ruling::Copy) => {
+                    at.world.send(conn.into(), &Greeting::Copy);
+                    self.links.close(at.world, conn.into());
+                }
+            }
+        }
+    }
+
+    pub fn note_reach(&mut self, shared: &mut Shared, reach: Reach) {
+        shared.reach = shared.reach.max(reach);
+        self.server.note_dialled();
+    }
+
+    fn on_greeting(&mut self, at: &mut Surroundings<'_>, end: End, peer: ServerLane, it: Greeting) {
+        match it {
+            Greeting::Welcome(member) if self.server.may_link(member, peer.lane) => {
+                self.link_up(at, end, peer, member);
+            }
+            Greeting::Lanes(table) => {
+                self.links.close(at.world, end);
+                self.drive(at, |server, io| server.on_peer_lanes(io, peer.server, &table));
+            }
+            _ => self.links.close(at.world, end),
+        }
+    }
+
+    fn admit(&mut self, at: &mut Surroundings<'_>, end: End, caller: Caller) {
+        if let Caller::Server(hello) = &caller
+            && !self.may_admit(at, hello)
+        {
+            return self.links.close(at.world, end);
+        }
+        let is_node = matches!(caller, Caller::Node { .. });
+        self.note_reach(at.shared, if is_node { Reach::Nodes } else { Reach::Others });
+        at.world.send(end, &Greeting::Welcome(at.shared.me));
+        match caller {
+            Caller::Server(hello) => self.link_up(at, end, hello.origin(), hello.member),
+            Caller::Node { node, dial, label, .. } => {
+                self.links.assign(at.world, end, Role::Node);
+                if !self.drive(at, |it, io| it.on_node_up(io, end.into(), node, dial, &label)) {
+                    self.links.close(at.world, end);
+                }
+            }
+            Caller::Admin => unreachable!("tools ask the machine directly"),
+        }
+    }
+
+    fn may_admit(&mut self, at: &mut Surroundings<'_>, hello: &PartnerHello) -> bool {
+        self.drive(at, |server, io| server.on_peer_lanes(io, hello.member.server, &hello.table))
+            && self.links.expects(hello.origin())
+            && self.server.may_link(hello.member, hello.lane)
+    }
+
+    fn link_up(&mut self, at: &mut Surroundings<'_>, end: End, peer: ServerLane, member: Member) {
+        let (id, name) = (self.id, Short(Some(member)));
+        at.world.trace(at.shared.host, format_args!("lane {id} linked to {name:?} on s{peer}"));
+        self.links.assign(at.world, end, Role::Peer(peer));
+        self.drive(at, |server, io| server.on_peer_up(io, member, peer.lane));
+    }
+}
+
+impl Surroundings<'_> {
+    /// The world as a lane sees it, for one event.
+    pub fn io<T>(
+        &mut self,
+        lane: LaneId,
+        links: &mut Links,
+        event: impl FnOnce(&mut ServerIo<'_>) -> T,
+    ) -> T {
+        self.disk.lane = lane;
+        let now = self.world.clock(self.shared.host);
+        let net = &mut ServerWires { world: self.world, shared: self.shared, lane, links };
+        event(&mut ServerIo { now, net, disk: self.disk })
+    }
+}

@@ -1,0 +1,178 @@
+//! A server's running process. Its lanes get their inputs at different times, and may pause.
+
+use std::collections::BTreeMap;
+
+use onecopy_protocol::runs::{Reach, Run};
+use onecopy_protocol::timing::TICK;
+use onecopy_server_rules::{Server, lane_for};
+use onecopy_wire::LaneId;
+use onecopy_wire::frame::{Caller, Greeting, Hello, PartnerHello};
+use onecopy_wire::inspect::{Answer, Query, lanes};
+
+use super::disk::SimDisk;
+use super::lane::{Lane, Shared, Surroundings};
+use super::network::{End, Packet, decode};
+use crate::dice::us;
+use crate::timeline::{Host, Input, LaneInput};
+use crate::world::World;
+
+pub struct ServerProcess {
+    run: Run,
+    pub shared: Shared,
+    lanes: Vec<Lane>,
+}
+
+impl ServerProcess {
+    pub fn start(world: &mut World, disk: &mut SimDisk, run: Run, mut shared: Shared) -> Self {
+        let ids = shared.table.lanes();
+        disk.open_for(shared.table.clone());
+        let at = &mut Surroundings { world, disk, shared: &mut shared };
+        let lanes = ids.map(|id| Lane::start(at, id)).collect();
+        Self { run, shared, lanes }
+    }
+
+    pub fn run(&self) -> Run {
+        Run { reach: self.shared.reach, ..self.run.clone() }
+    }
+
+    pub fn has_left(&self, world: &World) -> bool {
+        self.lanes.iter().all(|lane| lane.server.has_left(world.clock(self.shared.host)))
+    }
+
+    /// Goes on running on `host`, where every connection that it had is reset.
+    pub fn resume_on(&mut self, world: &mut World, disk: &mut SimDisk, host: Host) {
+        self.shared.host = host;
+        let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+        for lane in &mut self.lanes {
+            for (end, role) in lane.links.lose_all() {
+                lane.on_closed(at, end, Some(role));
+            }
+        }
+    }
+
+    /// Gives every lane an input. The first gets it now, and each other one a little later.
+    pub fn tell_all(&mut self, world: &mut World, disk: &mut SimDisk, input: &LaneInput) {
+        for lane in self.shared.table.lanes().skip(1) {
+            let delay = match input {
+                LaneInput::Tick => TICK / 5 * lane.0.into() + world.dice.up_to(TICK / 10),
+                _ => world.dice.around(world.config.lane_delay),
+            };
+            world.wake(self.shared.host, delay, Input::Lane(lane, input.clone()));
+        }
+        self.tell(world, disk, LaneId(0), input.clone());
+    }
+
+    pub fn tell(&mut self, world: &mut World, disk: &mut SimDisk, id: LaneId, input: LaneInput) {
+        let lane = &mut self.lanes[usize::from(id.0)];
+        if let Some(backlog) = &mut lane.backlog {
+            return backlog.extend(Some(input).filter(|it| !matches!(it, LaneInput::Tick)));
+        }
+        let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+        match input {
+            LaneInput::Tick => lane.tick(at),
+            LaneInput::Map(update) => lane.drive(at, |it, io| it.on_map(io, (*update).clone())),
+            LaneInput::Durable(ticket) => lane.drive(at, |it, io| it.on_durable(io, ticket)),
+            LaneInput::Loaded(tag) => {
+                let read = at.disk.finish_read(&mut at.world.dice, (id, tag));
+                at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));
+                lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
+            }
+            LaneInput::Message(from, message) => {
+                at.world.trace(at.shared.host, format_args!("lane {id} <- {from} {message:?}"));
+                lane.drive(at, |it, io| it.on_lane_message(io, from, message));
+            }
+            LaneInput::Hello(end, caller) => {
+                lane.on_hello(at, end, *caller);
+                at.world.read_again([end]);
+            }
+            LaneInput::Leave => lane.drive(at, Server::leave),
+            LaneInput::Evacuate => lane.drive(at, Server::evacuate),
+        }
+    }
+
+    /// Each lane notices before its next event.
+    pub fn jump_clock(&mut self, world: &mut World, disk: &mut SimDisk) {
+        let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+        for lane in &mut self.lanes {
+            lane.has_jumped = true;
+            if lane.backlog.is_none() {
+                lane.drive(at, |_, _| {});
+            }
+        }
+    }
+
+    /// Stops the thread of the `turn`th lane, counted round.
+    pub fn pause(&mut self, world: &mut World, turn: usize) {
+        let index = turn % self.lanes.len();
+        let lane = &mut self.lanes[index];
+        lane.backlog.get_or_insert_default();
+        let ends = world.network.ends_of(self.shared.host).into_iter();
+        world.network.leave_unread(ends.filter(|&end| lane.has_end(end)));
+    }
+
+    pub fn resume_lanes(&mut self, world: &mut World) {
+        self.shared.is_muted = false;
+        for (id, lane) in self.shared.table.lanes().zip(&mut self.lanes) {
+            let Some(backlog) = lane.backlog.take() else { continue };
+            for input in backlog {
+                let delay = world.dice.up_to(us(500));
+                world.wake(self.shared.host, delay, Input::Lane(id, input));
+            }
+            let ends = world.network.ends_of(self.shared.host).into_iter();
+            world.read_again(ends.filter(|&end| lane.has_end(end)));
+        }
+    }
+
+    pub fn on_packet(&mut self, world: &mut World, disk: &mut SimDisk, end: End, packet: Packet) {
+        match (self.lanes.iter_mut().find(|lane| lane.has_end(end)), packet) {
+            (Some(lane), packet) => {
+                let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+                lane.on_packet(at, end, packet);
+            }
+            (None, Packet::Frame(bytes)) => {
+                self.on_hello(world, disk, end, decode::<Hello>(&bytes).caller);
+            }
+            (None, Packet::Closed) => world.close(end),
+        }
+    }
+
+    pub fn answer_held_hellos(&mut self, world: &mut World, disk: &mut SimDisk) {
+        let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+        for lane in self.lanes.iter_mut().filter(|lane| lane.backlog.is_none()) {
+            lane.answer_held_hellos(at);
+        }
+    }
+
+    /// The checks see even into a lane that is paused.
+    pub fn ask(&mut self, world: &mut World, disk: &mut SimDisk, query: &Query) -> Answer {
+        self.lanes[0].note_reach(&mut self.shared, Reach::Others);
+        let only = match *query {
+            Query::Digests(shard) | Query::Owed { shard, .. } => {
+                Some(self.shared.table.lane_of(shard))
+            }
+            _ => None,
+        };
+        let (ids, mut answers) = (self.shared.table.lanes(), BTreeMap::new());
+        let at = &mut Surroundings { world, disk, shared: &mut self.shared };
+        for (id, lane) in ids.zip(&mut self.lanes).filter(|it| only.is_none_or(|id| id == it.0)) {
+            let part = lanes::part_of(query, id.0.into());
+            let answer = at.io(id, &mut lane.links, |io| lane.server.inspect(io, &part));
+            answers.insert(id.0.into(), answer);
+        }
+        lanes::merge(query, answers, self.lanes.len())
+    }
+
+    fn on_hello(&mut self, world: &mut World, disk: &mut SimDisk, end: End, caller: Caller) {
+        let (Caller::Node { route, .. } | Caller::Server(PartnerHello { route, .. })) = caller
+        else {
+            unreachable!("tools ask the machine directly")
+        };
+        if let Some(lane) = lane_for(&self.shared.table, route) {
+            world.network.leave_unread([end]);
+            self.tell(world, disk, lane, LaneInput::Hello(end, caller.into()));
+        } else {
+            world.send(end, &Greeting::Lanes(self.shared.table.clone()));
+            world.close_after_sending(end);
+        }
+    }
+}
