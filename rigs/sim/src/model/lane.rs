@@ -42,8 +42,6 @@ pub struct Lane {
     held_hellos: BTreeMap<End, Caller>,
     /// While its thread does not run, what waits for it.
     pub backlog: Option<Vec<LaneInput>>,
-    /// It has yet to notice that the wall clock has jumped.
-    pub has_jumped: bool,
 }
 
 impl Lane {
@@ -53,7 +51,7 @@ impl Lane {
         let (me, table, mut links) = (at.shared.me, at.shared.table.clone(), Links::default());
         let server =
             at.io(id, &mut links, |io| Server::new(io, me, (id, table), &map, settings, arena));
-        Self { id, server, links, held_hellos: BTreeMap::new(), backlog: None, has_jumped: false }
+        Self { id, server, links, held_hellos: BTreeMap::new(), backlog: None }
     }
 
     pub fn has_end(&self, end: End) -> bool {
@@ -65,12 +63,7 @@ impl Lane {
         at: &mut Surroundings<'_>,
         event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
     ) -> T {
-        at.io(self.id, &mut self.links, |io| {
-            if std::mem::take(&mut self.has_jumped) {
-                self.server.on_clock_jump(io);
-            }
-            event(&mut self.server, io)
-        })
+        at.io(self.id, &mut self.links, |io| event(&mut self.server, io))
     }
 
     pub fn tick(&mut self, at: &mut Surroundings<'_>) {

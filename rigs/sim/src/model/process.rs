@@ -90,15 +90,10 @@ impl ServerProcess {
         }
     }
 
-    /// Each lane notices before its next event.
+    /// A lane notices before its next event, so even a paused one can show nothing of its RAM.
     pub fn jump_clock(&mut self, world: &mut World, disk: &mut SimDisk) {
         let at = &mut Surroundings { world, disk, shared: &mut self.shared };
-        for lane in &mut self.lanes {
-            lane.has_jumped = true;
-            if lane.backlog.is_none() {
-                lane.drive(at, |_, _| {});
-            }
-        }
+        self.lanes.iter_mut().for_each(|lane| lane.drive(at, Server::on_clock_jump));
     }
 
     /// Stops the thread of the `turn`th lane, counted round.
