@@ -1,5 +1,5 @@
 /* The library leaves its host's signals alone, and lives with a limit on threads.
- * Usage: host CLUSTER_FILE VOLUME. */
+ * Usage: host CLUSTER_FILE VOLUME COORDINATOR_PID... */
 #define _GNU_SOURCE
 #include <assert.h>
 #include <dlfcn.h>
@@ -8,6 +8,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -27,7 +28,7 @@ int main(int argc, char **argv) {
     OnecopyPage *page;
     sigset_t wanted;
     int taken, limit = 0;
-    assert(argc == 3);
+    assert(argc > 3);
     OK(onecopy_connect(argv[1], NULL, &client));
     OK(onecopy_volume_open(client, argv[2], &volume));
 
@@ -38,8 +39,13 @@ int main(int argc, char **argv) {
     assert(sigwait(&wanted, &taken) == 0 && taken == SIGTERM);
 
     threads_left = 0;
-    assert(onecopy_volume_open(client, "another", &again) == ONECOPY_STATUS_FAILED);
-    assert(strstr(onecopy_last_error(), "cannot start a thread"));
+    /* An open needs threads only once the coordinators' leader is silent. */
+    for (int at = 3; at < argc; at++) assert(kill(atoi(argv[at]), SIGSTOP) == 0);
+    OnecopyStatus status;
+    do status = onecopy_volume_open(client, "another", &again);
+    while (status == ONECOPY_STATUS_UNKNOWN_VOLUME);
+    assert(status == ONECOPY_STATUS_FAILED && strstr(onecopy_last_error(), "cannot start a thread"));
+    for (int at = 3; at < argc; at++) assert(kill(atoi(argv[at]), SIGCONT) == 0);
     assert(onecopy_read(volume, 1000000, &page, NULL) == ONECOPY_STATUS_OUT_OF_RANGE);
     while (onecopy_connect(argv[1], NULL, &other) != ONECOPY_STATUS_OK) {
         assert(strstr(onecopy_last_error(), "cannot start a thread"));

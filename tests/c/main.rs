@@ -13,7 +13,7 @@ use std::{env, fs};
 
 use common::TestCluster;
 use detour::{BLOCKS, Detour, DoomedWriter};
-use onecopy_launch::Process;
+use onecopy_launch::{Process, Role};
 
 /// Installs the header and one library. The command builds `source` against them and runs it.
 fn program(source: &str, library: &str) -> (TestCluster, Command) {
@@ -38,6 +38,10 @@ fn program(source: &str, library: &str) -> (TestCluster, Command) {
 /// Tells what the program prints.
 fn build_and_run(source: &str, library: &str) -> String {
     let (_cluster, mut command) = program(source, library);
+    run(&mut command)
+}
+
+fn run(command: &mut Command) -> String {
     let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.is_empty(), "{}: {said}", output.status);
@@ -91,5 +95,7 @@ fn a_child_is_refused_its_parents_handles_and_harms_nobody_by_freeing_them() {
 
 #[test]
 fn the_library_takes_no_signal_and_survives_a_limit_on_threads() {
-    assert_eq!(build_and_run("tests/c/host.c", "libonecopy.so"), "");
+    let (cluster, mut command) = program("tests/c/host.c", "libonecopy.so");
+    let pids = [0, 1, 2].map(|id| cluster.pid(Role::Coordinator(id)).unwrap().to_string());
+    assert_eq!(run(command.arg(pids.join(" "))), "");
 }
