@@ -33,7 +33,7 @@ pub struct Config {
     pub volumes: Vec<bool>,
     /// Frames in each node.
     pub cache_blocks: usize,
-    /// Slots in each lane of a server.
+    /// Slots in each server.
     pub ram_blocks: usize,
     /// For every server.
     pub server: ServerSettings,

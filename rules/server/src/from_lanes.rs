@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_wire::{LaneId, Time};
+use onecopy_wire::LaneId;
 
 use crate::host::Cx;
 use crate::shards::Shards;
@@ -27,11 +27,6 @@ impl Server {
                 }
             }
         });
-    }
-
-    /// The other lanes that hang, as far as this one can tell.
-    pub fn silent_lanes(&self, now: Time) -> Vec<LaneId> {
-        self.host.siblings.silent(now).collect()
     }
 }
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::SUSPECT;
 use onecopy_wire::{LaneId, Member, ServerId, ShardId, Time, Version};
 
 /// An older report says nothing of the present.
@@ -75,14 +74,13 @@ pub enum LaneMessage {
 /// The last report of each other lane.
 pub(crate) struct Siblings {
     reports: Vec<(LaneId, Option<Arc<LaneReport>>)>,
-    started: Time,
     /// That of the last tick.
     now: Time,
 }
 
 impl Siblings {
     pub fn new(now: Time, lanes: impl Iterator<Item = LaneId>) -> Self {
-        Self { reports: lanes.map(|lane| (lane, None)).collect(), started: now, now }
+        Self { reports: lanes.map(|lane| (lane, None)).collect(), now }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -112,13 +110,6 @@ impl Siblings {
 
     pub fn all_run(&self) -> bool {
         self.fresh().count() == self.reports.len()
-    }
-
-    /// Those that have been silent for so long that their partners take them for failed.
-    pub fn silent(&self, now: Time) -> impl Iterator<Item = LaneId> {
-        self.reports.iter().filter_map(move |(lane, report)| {
-            (now - report.as_ref().map_or(self.started, |it| it.made) > SUSPECT).then_some(*lane)
-        })
     }
 
     /// The worst that any of them sees of the disk.

@@ -10,9 +10,9 @@ use std::time::Duration;
 use onecopy_net::LinkId;
 use onecopy_os::{clock, work};
 use onecopy_wire::Time;
-use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus};
+use onecopy_wire::inspect::{Answer, FRAME_PAGE, PAGE, Query, Scope, ServerStatus, lanes};
 
-use super::{Front, answers};
+use super::Front;
 use crate::mail::{Letter, Question};
 use crate::rights;
 
@@ -88,7 +88,7 @@ impl Front {
         if inquiry.answers.len() < inquiry.lanes.len() {
             return drop(self.inquiries.open.insert(number, inquiry));
         }
-        let mut answer = answers::merge(&inquiry.query, inquiry.answers, count);
+        let mut answer = lanes::merge(&inquiry.query, inquiry.answers, count);
         if let Answer::Status(status) = &mut answer {
             self.describe_process(status);
         }
@@ -136,7 +136,7 @@ impl Front {
 
     fn ask_lanes(&mut self, number: u64, inquiry: Inquiry) {
         let is_asked = |lane| {
-            let query = answers::part_of(&inquiry.query, lane);
+            let query = lanes::part_of(&inquiry.query, lane);
             let access = rights::limits(&self.links, inquiry.tool).cloned();
             let letter = Letter::Question(Question { number, query, access }.into());
             !self.lanes.is_hung(lane) && self.process.mailboxes[lane].post(letter)

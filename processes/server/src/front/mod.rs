@@ -1,7 +1,6 @@
 //! The server's first thread. It takes each connection as far as its hello, serves the tools, passes
 //! the map on, and watches the lanes. It sleeps between events, and no request passes through it.
 
-mod answers;
 mod gate;
 mod hellos;
 mod inquiries;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onecopy_protocol::runs::Reach;
-use onecopy_server_rules::{LaneReport, Ruling, Server, ServerIo};
+use onecopy_server_rules::{Arena, LaneReport, Ruling, Server, ServerIo};
 use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::lanes::{LaneTable, ServerLane};
-use onecopy_wire::{BLOCK_SIZE, LaneId, Member};
+use onecopy_wire::{LaneId, Member};
 
 use super::disk::SimDisk;
 use super::links::{Links, Role, ServerWires};
@@ -45,9 +45,8 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn start(at: &mut Surroundings<'_>, id: LaneId) -> Self {
+    pub fn start(at: &mut Surroundings<'_>, id: LaneId, arena: Arena) -> Self {
         let (map, settings) = (at.world.coordinators.map().clone(), at.world.config.server);
-        let arena = Box::new(vec![0; at.world.config.ram_blocks * BLOCK_SIZE]);
         let (me, table, mut links) = (at.shared.me, at.shared.table.clone(), Links::default());
         let server =
             at.io(id, &mut links, |io| Server::new(io, me, (id, table), &map, settings, arena));

@@ -1,34 +1,53 @@
 //! A server's running process. Its lanes get their inputs at different times, and may pause.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use onecopy_protocol::runs::{Reach, Run};
 use onecopy_protocol::timing::TICK;
-use onecopy_server_rules::{Server, lane_for};
+use onecopy_server_rules::{Arena, RamPool, Server, lane_for};
 use onecopy_wire::LaneId;
 use onecopy_wire::frame::{Caller, Greeting, Hello, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query, lanes};
+use onecopy_wire::lanes::LaneTable;
 
 use super::disk::SimDisk;
 use super::lane::{Lane, Shared, Surroundings};
 use super::network::{End, Packet, decode};
 use crate::dice::us;
 use crate::timeline::{Host, Input, LaneInput};
+use crate::trace::Short;
 use crate::world::World;
 
 pub struct ServerProcess {
     run: Run,
     pub shared: Shared,
+    ram_pool: RamPool,
     lanes: Vec<Lane>,
 }
 
 impl ServerProcess {
-    pub fn start(world: &mut World, disk: &mut SimDisk, run: Run, mut shared: Shared) -> Self {
-        let ids = shared.table.lanes();
-        disk.open_for(shared.table.clone());
+    pub fn start(
+        world: &mut World,
+        disk: &mut SimDisk,
+        (host, run): (Host, Run),
+        count: usize,
+    ) -> Self {
+        let (me, reach) = (run.member, run.reach);
+        let table = LaneTable::deal(me.server, &world.coordinators.map().shards, count);
+        world.trace(host, format_args!("runs as {:?} with {table:?}", Short(Some(me))));
+        disk.open_for(table.clone());
+        let allocate = |bytes| Ok::<Arena, Infallible>(Box::new(vec![0; bytes]));
+        let Ok((mut ram_pool, arenas)) = RamPool::new(world.config.ram_blocks, count, allocate);
+        let (ids, reports) = (table.lanes(), BTreeMap::new());
+        let mut shared = Shared { host, me, table, reach, reports, is_muted: false };
         let at = &mut Surroundings { world, disk, shared: &mut shared };
-        let lanes = ids.map(|id| Lane::start(at, id)).collect();
-        Self { run, shared, lanes }
+        let mut lanes = Vec::from_iter(ids.zip(arenas).map(|(id, it)| Lane::start(at, id, it)));
+        lanes.iter().for_each(|lane| lane.server.claim_ram(&mut ram_pool));
+        for lane in &mut lanes {
+            lane.drive(at, |server, io| server.take_first_ram(io, &mut ram_pool));
+        }
+        Self { run, shared, ram_pool, lanes }
     }
 
     pub fn run(&self) -> Run {
@@ -69,7 +88,10 @@ impl ServerProcess {
         }
         let at = &mut Surroundings { world, disk, shared: &mut self.shared };
         match input {
-            LaneInput::Tick => lane.tick(at),
+            LaneInput::Tick => {
+                lane.tick(at);
+                lane.server.share_ram(&mut self.ram_pool);
+            }
             LaneInput::Map(update) => lane.drive(at, |it, io| it.on_map(io, (*update).clone())),
             LaneInput::Durable(ticket) => lane.drive(at, |it, io| it.on_durable(io, ticket)),
             LaneInput::Loaded(tag) => {

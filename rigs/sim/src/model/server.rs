@@ -1,21 +1,17 @@
 //! A server's machine: its disk, the timing of that, and the process that runs on it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onecopy_protocol::runs::Run;
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId};
 
 use super::disk::SimDisk;
 use super::image::Image;
-use super::lane::Shared;
 use super::network::{End, Packet};
 use super::process::ServerProcess;
 use crate::check::Verdict;
 use crate::timeline::{Host, Input, LaneInput};
-use crate::trace::Short;
 use crate::world::World;
 
 const CRAWL: Duration = Duration::from_millis(900);
@@ -105,13 +101,9 @@ impl ServerHost {
             (Some(count), _) | (None, count @ 1) => count,
             (None, most) => 1 + world.dice.below(most),
         };
-        let table = LaneTable::deal(self.id, &world.coordinators.map().shards, count);
-        world.trace(self.host, format_args!("runs as {:?} with {table:?}", Short(Some(me))));
         let since = Some(world.timeline.now().0);
         let run = Run { since, ..Run::starting(me, self.address.clone()) };
-        let (host, reach, reports) = (self.host, run.reach, BTreeMap::new());
-        let shared = Shared { host, me, table, reach, reports, is_muted: false };
-        self.process = Some(ServerProcess::start(world, &mut self.disk, run, shared));
+        self.process = Some(ServerProcess::start(world, &mut self.disk, (self.host, run), count));
         self.disk_users.push(me.incarnation);
     }
 
