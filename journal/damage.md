@@ -127,7 +127,7 @@ The store never overwrites in place, so keeping a version only delays the freein
 - With two tiers the version before is often the disk's. Flash then keeps an empty place, which only stops the block from moving down.
 - At first a repair kept the bytes that it replaced, too. Nothing ever asked for them, as the block still had that version. In seed 67,895 they were good,
   the disk lost the repair, and the partner lost its index before they were freed. A repair now frees them at once, as it always had, so that seed's faults take
-  the last copy. Only reading each repair back would save it.
+  the last copy. Only reading each repair back would save it. Seed 23,945 had the same unused second copy after a hole was filled, and that is freed too.
 
 Under `write-heavy` on tmpfs, the list's B-tree took about 2% of the two servers' samples, and the files grew from 558 to 559 MiB. Six pairs of runs on a
 busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 after, lower in five. That is too noisy for a figure, and may hide more than the 2%.

@@ -44,6 +44,9 @@ impl Replaced {
         match replaced {
             Some(old) => {
                 if old.is_hole() {
+                    // The block has that version again, so nobody will ask for the kept one.
+                    let is_back = |key: &Key, _: &mut _| key.2 == new.version;
+                    self.0.extract_if(of_block.clone(), is_back).filter_map(slot).for_each(free);
                     let waiting = self.0.range_mut(of_block);
                     waiting.for_each(|(_, it)| it.until = Some(new.version));
                 }
@@ -130,4 +133,30 @@ impl Replaced {
 
 fn slot((_, kept): (Key, Kept)) -> Option<Slot> {
     kept.place.slot()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{Body, Location, Sum};
+
+    #[test]
+    fn filling_a_hole_frees_what_was_kept_of_its_own_version_only() {
+        let at = |version, slot| {
+            Place::sound(Version(version), Body::At(Location { slot, sum: Sum::Checksum(0) }))
+        };
+        let (mut replaced, block, mut freed) =
+            (Replaced::default(), (ShardId(0), BlockAddr(0)), Vec::new());
+        let hole = Place::hole(Version(2), at(3, 30).location());
+        let steps = [
+            (at(2, 20), Some(at(1, 10))),
+            (at(3, 30), Some(at(2, 20))),
+            (hole, None),
+            (at(2, 21), Some(hole)),
+        ];
+        for (new, old) in steps {
+            replaced.note_block(block, new, old, |slot| freed.push(slot));
+        }
+        assert_eq!((freed, Vec::from_iter(replaced.slots())), (vec![20], vec![10, 30]));
+    }
 }

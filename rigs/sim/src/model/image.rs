@@ -148,6 +148,10 @@ impl ShardImage {
         new: Cell,
         old: Option<Cell>,
     ) -> Vec<Replaced> {
+        let is_filled = old.is_some_and(Cell::is_hole);
+        let is_back =
+            |it: &mut Replaced| is_filled && (it.addr, it.cell.version) == (addr, new.version);
+        let ended = self.replaced.extract_if(.., is_back).collect();
         let of_block = self.replaced.iter_mut().filter(|it| it.addr == addr);
         if let Some(cell) = old {
             let until = Some(new.version);
@@ -161,7 +165,7 @@ impl ShardImage {
         } else {
             return self.replaced.extract_if(.., |it| it.addr == addr).collect();
         }
-        Vec::new()
+        ended
     }
 
     /// Returns what is no longer kept.
