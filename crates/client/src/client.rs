@@ -1,27 +1,25 @@
 //! Starts and ends a database node.
 
+use std::iter::Sum;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{fmt, io, mem};
 
 use onecopy_auth::Credential;
 use onecopy_cluster::{ClusterFile, Control, Interest, MapLink};
-use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::Poller;
-use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
-use onecopy_pool::{Pool, Reader, Striped};
-use onecopy_protocol::node::{Node, NodeSettings};
-use onecopy_protocol::settings::Population;
+use onecopy_pool::{Budget, Page, Pool, Reader, Striped};
+use onecopy_protocol::node::Frames;
 use onecopy_wire::NodeId;
-use onecopy_wire::map::ClusterMap;
 
 use crate::hub::{Hub, background};
-use crate::runtime::{AnyFrames, Identity, Runtime};
+use crate::lanes::Site;
+use crate::runtime::{AnyFrames, Common, Runtime};
 use crate::{Counters, Error, Options, Queue, Result};
 
 /// How many changes to the map may wait for the background thread.
@@ -40,8 +38,10 @@ pub struct Client(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub hub: Arc<Hub>,
-    pub pool: Reader,
-    /// The hits that never reached the runtime.
+    pub common: Arc<Common>,
+    /// By shard, its lane's. Just one if there is one lane.
+    pub pools: Box<[Reader]>,
+    /// The hits that never reached a lane.
     pub hits: Striped<AtomicU64>,
     pub shards: usize,
     id: NodeId,
@@ -52,16 +52,17 @@ pub(crate) struct Shared {
 }
 
 impl Client {
-    /// Fetches the map from the coordinators. Servers are dialled when they are first needed.
+    /// Fetches the map from the coordinators. Servers are dialled when they are first needed,
+    /// though a small cluster's are asked at once how many lanes they have.
     pub fn connect(file: &ClusterFile, options: Options) -> Result<Self> {
-        Self::start(file, &options, |pool, _| Ok(Box::new(pool)))
+        Self::start(file, &options, |pools, _| Ok((pools[0].budget(), boxed(pools))))
     }
 
-    /// `frames` is given the pool and the number of shards, and tells what the node governs.
+    /// `frames` is given the lanes' pools and the number of shards, and tells what the lanes govern.
     pub(crate) fn start(
         file: &ClusterFile,
         options: &Options,
-        frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
+        frames: impl FnOnce(Vec<Pool>, usize) -> io::Result<(Budget, Vec<Box<AnyFrames>>)>,
     ) -> Result<Self> {
         options.validate()?;
         let credential = file.client_credential()?;
@@ -75,22 +76,18 @@ impl Client {
             let _ = sender.send(update);
             waker.wake();
         });
-        let seed = NodeId(random::number());
-        let id = credential.holder().node_id(seed);
         let map = link.first_map(options.connect_timeout)?;
-        let shards = map.shards.len();
         let (size_bell, sizes_wanted) = mpsc::sync_channel(1);
-        let copy_log = CopyLog::from_env(Owner::Node(id)).map_err(Error::system("log copies"))?;
-        let label = options.label.clone();
-        let identity = Identity { credential: credential.clone(), seed, label, copy_log };
-        let (runtime, pool) = runtime(file, options, identity, map, size_bell, frames)?;
-        let hub = Hub::new(runtime, poller.waker(), options, poll);
+        let site = Site { file: &file.as_of(&map), credential: &credential, map: &map, options };
+        let (parts, pools) = site.build(poller.waker(), size_bell, frames)?;
+        let hub = Hub::new(parts, options, poll).map_err(Error::system("make a poller"))?;
         let client = Shared {
-            hub: Arc::new(hub.map_err(Error::system("make a poller"))?),
-            pool,
+            common: Arc::clone(&hub.common),
+            id: credential.holder().node_id(hub.common.seed),
+            hub: Arc::new(hub),
+            pools,
             hits: Striped::default(),
-            shards,
-            id,
+            shards: map.shards.len(),
             control: link.control().with_timeout(options.connect_timeout),
             connect_timeout: options.connect_timeout,
             credential,
@@ -128,15 +125,24 @@ impl Client {
 
     /// What the node has done so far.
     pub fn counters(&self) -> Counters {
-        let mut counters =
-            self.0.hub.with_own_runtime(|runtime| runtime.counters()).unwrap_or_default();
+        let mut counters: Counters = self.sum(|runtime| runtime.counters());
         counters.local_hits += self.0.hits.iter().map(|hits| hits.load(Relaxed)).sum::<u64>();
         counters
     }
 
     /// How many blocks its cache holds.
     pub fn cached_blocks(&self) -> usize {
-        self.0.hub.with_own_runtime(|runtime| runtime.cached_blocks()).unwrap_or(0)
+        self.sum(|runtime| runtime.cached_blocks())
+    }
+
+    /// How many lanes it has. See [`Options::lanes`].
+    pub fn lanes(&self) -> usize {
+        self.0.hub.shares.count()
+    }
+
+    fn sum<T: Sum>(&self, of_lane: impl FnMut(&mut Runtime) -> T) -> T {
+        let lanes = if self.is_inherited() { 0 } else { usize::MAX };
+        self.0.hub.each_lane(of_lane).take(lanes).sum()
     }
 
     /// Gives every cached block up and tells the servers, so that nobody waits for a lease. Calls
@@ -146,27 +152,8 @@ impl Client {
     }
 }
 
-fn runtime(
-    file: &ClusterFile,
-    options: &Options,
-    identity: Identity,
-    map: ClusterMap,
-    size_bell: SyncSender<()>,
-    frames: impl FnOnce(Pool, usize) -> io::Result<Box<AnyFrames>>,
-) -> Result<(Runtime, Reader)> {
-    let reserving = || Error::system("reserve memory for a cache of this size");
-    let pool = Pool::new(options.frames(), map.shards.len()).map_err(reserving())?;
-    let reader = pool.reader();
-    let frames = frames(pool, map.shards.len()).map_err(reserving())?;
-    let population = match identity.credential.holder().is_read_only() {
-        // No server would take its bytes.
-        true => Population::Reload,
-        false => options.population.unwrap_or(file.population),
-    };
-    let file = &file.as_of(&map);
-    let node = Node::new(map, NodeSettings { population, timeout: options.timeout }, frames);
-    let runtime = Runtime::new(file, identity, node, options, size_bell);
-    Ok((runtime.map_err(Error::system("make a poller"))?, reader))
+pub(crate) fn boxed<F: Frames<Page = Page> + Send + 'static>(all: Vec<F>) -> Vec<Box<AnyFrames>> {
+    all.into_iter().map(|frames| Box::new(frames) as _).collect()
 }
 
 impl Shared {

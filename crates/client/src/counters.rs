@@ -1,5 +1,7 @@
 //! What a node has done.
 
+use std::iter::Sum;
+
 use serde::{Deserialize, Serialize};
 
 /// Totals since the client connected. Reads count scans and prefetches too.
@@ -27,4 +29,22 @@ pub struct Counters {
     pub recalls: u64,
     /// Connections that ended, and dials that failed.
     pub disconnections: u64,
+}
+
+impl Sum for Counters {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, it| Self {
+            local_hits: sum.local_hits + it.local_hits,
+            ram_hits: sum.ram_hits + it.ram_hits,
+            peer_hits: sum.peer_hits + it.peer_hits,
+            flash_reads: sum.flash_reads + it.flash_reads,
+            writes: sum.writes + it.writes,
+            conflicts: sum.conflicts + it.conflicts,
+            failures: sum.failures + it.failures,
+            evictions: sum.evictions + it.evictions,
+            shipped_evictions: sum.shipped_evictions + it.shipped_evictions,
+            recalls: sum.recalls + it.recalls,
+            disconnections: sum.disconnections + it.disconnections,
+        })
+    }
 }

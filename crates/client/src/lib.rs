@@ -17,21 +17,26 @@
 //! - A hit takes no lock and makes no system call.
 //! - An operation runs to its end whether or not its caller still waits, so no grant is orphaned.
 //! - Some thread always answers recalls and renews leases, whatever the application is doing.
-//! - No code of the application (a waker, an iterator) runs under the runtime's lock.
+//! - No code of the application (a waker, an iterator) runs under a lane's lock.
 
+mod admission;
+mod catalog;
 mod client;
 mod counters;
 mod engine_mode;
 mod error;
 mod hub;
+mod lanes;
 mod limit;
 mod mailbox;
 mod open;
 mod options;
 mod queue;
+mod recipient;
 mod recording;
 mod request;
 mod runtime;
+mod sync;
 mod volume;
 
 pub use client::Client;

@@ -41,8 +41,8 @@ impl Client {
         find: impl Fn(&Volumes) -> Option<&map::Volume>,
     ) -> Result<Option<map::Volume>> {
         let hub = &self.0.hub;
-        let known = || hub.with_runtime(|runtime| find(runtime.volumes()).cloned());
-        if hub.with_runtime(|runtime| runtime.is_closed()) {
+        let known = || find(hub.common.catalog.lock().volumes()).cloned();
+        if hub.common.is_closed() {
             return Err(Error::Closed);
         }
         let began = clock::now();
@@ -55,10 +55,7 @@ impl Client {
             // They may only have been slow, and only they can say that there is no such volume.
             Err(_) => Some(self.0.control.clone().with_timeout(give_up - clock::now()).volumes()?),
         };
-        hub.with_runtime(|runtime| {
-            runtime.on_map(MapUpdate { volumes: answer, ..MapUpdate::default() })
-        });
-        hub.send();
+        hub.on_map(&MapUpdate { volumes: answer, ..MapUpdate::default() });
         Ok(known())
     }
 
@@ -66,11 +63,11 @@ impl Client {
     fn hears_from_primaries(&self, since: Time, by: Time) -> bool {
         let (hub, give_up) = (&self.0.hub, by.min(clock::now() + PRIMARIES_TIMEOUT));
         loop {
-            let has_heard =
-                hub.with_runtime(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));
-            hub.send();
-            if has_heard != Some(false) || clock::now() >= give_up {
-                return has_heard == Some(true);
+            let lanes = hub.each_lane(|it| it.drive(|node, io| node.hear_of_deletions(io, since)));
+            let has_heard = lanes.filter(|&has_heard| has_heard != Some(true)).count() == 0;
+            hub.send_all();
+            if has_heard || hub.common.is_closed() || clock::now() >= give_up {
+                return has_heard;
             }
             thread::sleep(LOOK_GAP);
         }

@@ -1,8 +1,10 @@
 //! What an application chooses when it connects.
 
+use std::num::NonZero;
+use std::thread;
 use std::time::Duration;
 
-use onecopy_protocol::node::NodeSettings;
+use onecopy_protocol::node::{MAX_NODE_LANES, NodeSettings};
 use onecopy_protocol::settings::Population;
 use onecopy_wire::BLOCK_SIZE;
 
@@ -12,6 +14,11 @@ const DAY: Duration = Duration::from_hours(24);
 const MAX_LABEL_BYTES: usize = 256;
 /// A node looks at each operation in flight in every tick.
 const MAX_IN_FLIGHT: usize = 16_384;
+
+/// By default a node has a lane for so many cores, and for so many frames unless it has none.
+const CORES_A_LANE: usize = 2;
+const FRAMES_A_LANE: usize = 16;
+const USUAL_MOST_LANES: usize = 16;
 
 /// Which thread reads and writes the sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +47,8 @@ pub struct Options {
     pub poll: Option<Duration>,
     /// How many blocking and async operations may be in flight. Further ones wait their turn.
     pub max_in_flight: usize,
+    /// The most lanes, each of which one thread can drive at a time. `None` suits the machine.
+    pub lanes: Option<usize>,
     /// See [`Driver`].
     pub driver: Driver,
 }
@@ -54,6 +63,7 @@ impl Default for Options {
             population: None,
             poll: None,
             max_in_flight: 1024,
+            lanes: None,
             driver: Driver::default(),
         }
     }
@@ -64,13 +74,26 @@ impl Options {
         usize::try_from(self.cache / BLOCK_SIZE as u64).unwrap_or(usize::MAX)
     }
 
+    pub(crate) fn most_lanes(&self) -> usize {
+        let by_frames = if self.frames() == 0 { usize::MAX } else { self.frames() / FRAMES_A_LANE };
+        self.lanes
+            .unwrap_or_else(|| by_frames.min(cores() / CORES_A_LANE).clamp(1, USUAL_MOST_LANES))
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         require(self.label.len() <= MAX_LABEL_BYTES, "label", "at most 256 bytes")?;
         require(!self.timeout.is_zero(), "timeout", "more than zero")?;
         require(!self.connect_timeout.is_zero(), "connect_timeout", "more than zero")?;
         require(self.connect_timeout <= DAY, "connect_timeout", "at most a day")?;
+        let lanes = self.lanes.unwrap_or(1);
+        require((1..=MAX_NODE_LANES).contains(&lanes), "lanes", "from 1 to 32")?;
         validate_depth("max_in_flight", self.max_in_flight)
     }
+}
+
+/// Those that this thread may use.
+pub(crate) fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 pub(crate) fn validate_depth(name: &'static str, depth: usize) -> Result<()> {

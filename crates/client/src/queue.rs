@@ -14,10 +14,10 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slab::Slab;
 
-use crate::hub::{Hub, Waiter, watch_sockets};
+use crate::hub::{Hub, LaneSet, Waiter, watch_sockets};
 use crate::mailbox::{Delivery, Mailbox};
 use crate::options::validate_depth;
-use crate::runtime::Recipient;
+use crate::recipient::Recipient;
 use crate::volume::Prepared;
 use crate::{Client, Completion, Error, Request, Result, Volume};
 
@@ -31,7 +31,7 @@ pub struct Queue {
     depth: usize,
     /// The tags of what is in flight. The mailbox knows only their keys.
     tags: Slab<u64>,
-    unsent: bool,
+    unsent: LaneSet,
     doorbell: Option<Arc<Doorbell>>,
     tied_to: Option<Arc<OwnedFd>>,
 }
@@ -46,7 +46,7 @@ impl Queue {
             mailbox,
             depth,
             tags: Slab::new(),
-            unsent: false,
+            unsent: LaneSet::default(),
             doorbell: None,
             tied_to: None,
         })
@@ -59,14 +59,14 @@ impl Queue {
     /// A timeout of `volume`'s counts from now.
     pub fn submit(&mut self, volume: &Volume, tag: u64, request: Request<'_>) -> Result<()> {
         self.check_client(volume)?;
-        self.start(tag, volume.deadline(), || volume.prepare(request))
+        self.start((volume, tag), volume.deadline(), || volume.prepare(request))
     }
 
     /// As [`Volume::settle`], for the one shard that stores `block`. It is submitted as a request
     /// is, and completes with [`crate::Response::Written`] and that block's version.
     pub fn settle(&mut self, volume: &Volume, tag: u64, block: u64) -> Result<()> {
         self.check_client(volume)?;
-        self.start(tag, volume.deadline(), || volume.prepare_settle(block))
+        self.start((volume, tag), volume.deadline(), || volume.prepare_settle(block))
     }
 
     /// For a gateway: later writes are made on behalf of the client at the other end of `socket`.
@@ -87,7 +87,7 @@ impl Queue {
 
     pub(crate) fn start<'a>(
         &mut self,
-        tag: u64,
+        (volume, tag): (&Volume, u64),
         deadline: Option<Time>,
         prepare: impl FnOnce() -> Prepared<'a>,
     ) -> Result<()> {
@@ -106,8 +106,7 @@ impl Queue {
                 let is_write = matches!(operation, Operation::Write { .. });
                 let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
                 let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to).by(deadline);
-                self.hub().with_runtime(|runtime| runtime.submit(addr, operation, recipient));
-                self.unsent = true;
+                self.unsent |= volume.submit(addr, operation, recipient);
             }
         }
         Ok(())
@@ -115,9 +114,8 @@ impl Queue {
 
     /// Sends what was submitted.
     pub fn flush(&mut self) {
-        if mem::take(&mut self.unsent) {
-            self.hub().send();
-        }
+        let unsent = mem::take(&mut self.unsent);
+        self.hub().send(unsent);
     }
 
     /// The next completion, if there is one or it has arrived on a socket. Never waits.

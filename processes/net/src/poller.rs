@@ -33,6 +33,13 @@ pub struct Ready {
     pub(crate) writable: bool,
 }
 
+impl Ready {
+    /// That of its link's [`crate::Links::in_group`].
+    pub fn group(&self) -> usize {
+        (self.key >> (u64::BITS - crate::links::GROUP_BITS)) as usize
+    }
+}
+
 struct Shared {
     epoll: OwnedFd,
     bell: Bell,

@@ -72,6 +72,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Attend(_)
         | ToServer::Answer { .. }
         | ToServer::Present(_)
+        | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }

@@ -120,6 +120,10 @@ pub enum Guard {
     SetBackPrimaryRefuses,
     /// 31: a node that answers keeps its connection and its sessions, whoever else dials in its name.
     LiveNodeStays,
+    /// 31: another lane of a connected node is let in only if the node owns to the dial.
+    NodeVouchesForLanes,
+    /// 10: a hello ends only the sessions of the node's lane that says it.
+    HelloEndsOwnLaneOnly,
     /// 32: a term's versions start past all that the map knows earlier terms to have reached.
     TermStartsPastEarlier,
     /// 32: they also start past the primary's disk, which may have moved on since its proposal.
@@ -154,6 +158,8 @@ pub enum Guard {
     AttachmentClearsShards,
     /// 22: it then waits out the lease of the attachment before it.
     AttachmentWaitsALease,
+    /// 22: a node's attachment starts only when it has in each of its lanes.
+    AttachmentAwaitsEveryLane,
     /// 23: an attachment's lease runs out.
     AttachmentLeaseExpires,
     /// 23: only a primary under its own lease renews it.

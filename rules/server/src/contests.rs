@@ -1,7 +1,8 @@
 //! Tells a node that dials again from a copy of it, as when its machine was cloned with its memory.
 //!
-//! A node closes its connection before it dials again. So a hello in the name of a connected node
-//! waits for a roll call on that connection, and an answer there proves that there are two.
+//! A node's lane closes its connection before it dials again. So a hello in the name of a connected
+//! lane waits for a roll call on that connection, and an answer there proves that there are two.
+//! One in the name of another lane waits until the node has said whether that dial is its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{NodeId, Time};
+use onecopy_wire::{NodeId, NodeLane, Time};
 
 use crate::host::{Cx, Host};
 use crate::{ConnId, Server, ServerIo};
@@ -32,23 +33,29 @@ pub enum Ruling {
 }
 
 struct Contest {
-    node: NodeId,
     holder: ConnId,
     since: Time,
     /// Its dial is older than the holder's, so it replaces not even a silent one.
     is_late: bool,
-    is_answered: bool,
+    /// It is from another of the node's lanes than the holder.
+    is_sibling: bool,
+    /// Whether the node says that the dial is its own.
+    answer: Option<bool>,
 }
 
 /// The hellos that are held, by their connections.
 #[derive(Default)]
-pub(crate) struct Contests(BTreeMap<ConnId, Contest>);
+pub(crate) struct Contests {
+    open: BTreeMap<ConnId, Contest>,
+    /// The last that its node has owned to.
+    vouched_for: Option<ConnId>,
+}
 
 impl Contests {
     /// The node on `holder` has answered the roll call for the hello on `conn`.
-    pub fn note_answer(&mut self, holder: ConnId, conn: ConnId) {
-        if let Some(contest) = self.0.get_mut(&conn).filter(|it| it.holder == holder) {
-            contest.is_answered = true;
+    pub fn note_answer(&mut self, holder: ConnId, conn: ConnId, is_own: bool) {
+        if let Some(contest) = self.open.get_mut(&conn).filter(|it| it.holder == holder) {
+            contest.answer = Some(is_own && contest.is_sibling);
         }
     }
 }
@@ -62,12 +69,19 @@ impl Server {
         node: NodeId,
         dial: u64,
     ) -> bool {
-        let holder = self.connection_of(node).filter(|_| Guard::LiveNodeStays.holds());
-        let Some(holder) = holder else { return false };
-        io.net.to_node(holder, &ToNode::RollCall(conn.0));
-        let is_late = self.host.nodes.is_superseded(node, dial);
-        let contest = Contest { node, holder, since: io.now, is_late, is_answered: false };
-        self.host.contests.0.insert(conn, contest);
+        let Host { nodes, contests, .. } = &mut self.host;
+        let same = nodes.holder_of(node, NodeLane::of_dial(dial));
+        let asks_sibling = contests.vouched_for != Some(conn) && Guard::NodeVouchesForLanes.holds();
+        let holder = same.or_else(|| nodes.connection_of(node).filter(|_| asks_sibling));
+        let Some(holder) = holder.filter(|_| Guard::LiveNodeStays.holds()) else { return false };
+        let call = match same {
+            Some(_) => ToNode::RollCall(conn.0),
+            None => ToNode::SiblingCall(conn.0, dial),
+        };
+        io.net.to_node(holder, &call);
+        let (is_late, is_sibling) = (nodes.is_superseded(node, dial), same.is_none());
+        let contest = Contest { holder, since: io.now, is_late, is_sibling, answer: None };
+        contests.open.insert(conn, contest);
         true
     }
 
@@ -75,13 +89,16 @@ impl Server {
     pub fn next_ruling(&mut self) -> Option<(ConnId, Ruling)> {
         let Host { contests, nodes, stalls, .. } = &mut self.host;
         let ruling = |it: &Contest| match stalls.waited(it.since) {
-            _ if it.is_answered => Some(Ruling::Copy),
-            _ if !nodes.is_open(it.holder) => Some(Ruling::Reconsider),
+            _ if it.answer == Some(false) => Some(Ruling::Copy),
+            _ if it.answer.is_some() || !nodes.is_open(it.holder) => Some(Ruling::Reconsider),
             waited if it.is_late && waited > PATIENCE => Some(Ruling::Late),
             waited => (waited > LIFE).then_some(Ruling::Reconsider),
         };
-        let found = contests.0.iter().rev().find_map(|(&conn, it)| Some((conn, ruling(it)?)));
-        found.inspect(|(conn, _)| _ = contests.0.remove(conn))
+        let found = contests.open.iter().rev().find_map(|(&conn, it)| Some((conn, ruling(it)?)));
+        found.inspect(|&(conn, _)| {
+            let is_own = contests.open.remove(&conn).is_some_and(|it| it.answer == Some(true));
+            contests.vouched_for = is_own.then_some(conn);
+        })
     }
 }
 
@@ -90,11 +107,11 @@ impl Cx<'_> {
     /// waits until the process that may still be at the other end has no lease left.
     pub(crate) fn close_silent_holders(&mut self) {
         let host = &mut *self.host;
-        for contest in host.contests.0.values().filter(|it| !it.is_late) {
+        for contest in host.contests.open.values().filter(|it| !it.is_late) {
             let is_silent = |heard| host.stalls.waited(heard) > LEASE;
             if host.nodes.is_open(contest.holder)
                 && host.stalls.waited(contest.since) > PATIENCE
-                && host.nodes.last_heard(contest.node).is_some_and(is_silent)
+                && host.nodes.last_heard_on(contest.holder).is_some_and(is_silent)
             {
                 self.net.close_node(contest.holder);
                 host.nodes.disconnect(contest.holder);

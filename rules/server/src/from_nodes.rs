@@ -2,7 +2,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
-use onecopy_wire::{NodeId, Time};
+use onecopy_wire::{NodeId, NodeLane, Time};
 
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
@@ -22,13 +22,13 @@ impl Server {
             if cx.host.nodes.is_superseded(node, dial) {
                 return false;
             }
-            if let Some(old) = cx.host.nodes.connection_of(node) {
+            let lane = NodeLane::of_dial(dial);
+            if let Some(old) = cx.host.nodes.holder_of(node, lane) {
                 cx.net.close_node(old);
                 shards.disconnect(cx, old);
             }
-            // A node hides its frames before it dials again.
             for primary in shards.primaries() {
-                primary.end_session(cx, node);
+                primary.on_hello(cx, node, lane);
             }
             cx.host.nodes.connect(cx.now, conn, node, dial, label);
             // The node cannot be answered until the mirrors have it on the roster.
@@ -99,7 +99,10 @@ impl Shards {
                     shard.on_witness(cx, sender.node, term, seen);
                 }
             }
-            ToServer::Present(call) => cx.host.contests.note_answer(sender.conn, ConnId(call)),
+            ToServer::Present(call) | ToServer::Sibling(call) => {
+                let is_own = matches!(message, ToServer::Sibling(_));
+                cx.host.contests.note_answer(sender.conn, ConnId(call), is_own);
+            }
             ToServer::CannotReach(server, shards) => {
                 cx.host.partners.note_complaint(cx.now, sender.node, server, &shards);
             }

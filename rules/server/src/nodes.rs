@@ -7,7 +7,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
-use onecopy_wire::{BlockAddr, LogicalTime, NodeId, ShardId, Time};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, ShardId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ConnId;
@@ -20,10 +20,11 @@ const PROBE_GAP: Duration = Duration::from_millis(250);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
 
-/// A node on one connection.
+/// One of a node's lanes, on one connection.
 #[derive(Clone, Copy)]
 pub(crate) struct Sender {
     pub node: NodeId,
+    pub lane: NodeLane,
     pub conn: ConnId,
     /// The roster revision that first listed the node.
     pub listed: u64,
@@ -40,11 +41,22 @@ pub(crate) struct Caller {
     pub arrived: Time,
 }
 
+#[derive(Default)]
 struct Listing {
-    dial: u64,
     label: String,
-    conn: Option<ConnId>,
+    /// Each of its lanes that has dialled: its last dial, and that connection while it lasts.
+    lanes: BTreeMap<NodeLane, (u64, Option<ConnId>)>,
     listed: u64,
+}
+
+impl Listing {
+    fn connections(&self) -> impl Iterator<Item = ConnId> {
+        self.lanes.values().filter_map(|&(_, conn)| conn)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.connections().next().is_some()
+    }
 }
 
 struct Connection {
@@ -92,6 +104,7 @@ pub(crate) struct Nodes {
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
     pub heard_lately: u32,
+    recent: FxHashSet<NodeId>,
     probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
     turned_away: FxHashSet<(ShardId, ConnId)>,
@@ -100,7 +113,9 @@ pub(crate) struct Nodes {
 impl Nodes {
     pub fn tick(&mut self, now: Time) {
         let recent = self.connections.values().filter(|it| now - it.heard < LATELY);
-        self.heard_lately = recent.count() as u32;
+        self.recent.clear();
+        self.recent.extend(recent.map(|it| it.sender.node));
+        self.heard_lately = self.recent.len() as u32;
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
     }
 
@@ -110,17 +125,21 @@ impl Nodes {
         self.time
     }
 
-    /// Whether a later dial of this node has already arrived.
+    /// Whether a later dial of this node's lane has already arrived.
     pub fn is_superseded(&self, node: NodeId, dial: u64) -> bool {
-        self.roster.get(&node).is_some_and(|listing| listing.dial >= dial)
+        let last = self.roster.get(&node).and_then(|it| it.lanes.get(&NodeLane::of_dial(dial)));
+        last.is_some_and(|&(last, _)| last >= dial)
     }
 
     pub fn connect(&mut self, now: Time, conn: ConnId, node: NodeId, dial: u64, label: &str) {
-        let listed = self.roster.get(&node).map_or(self.revision + 1, |listing| listing.listed);
+        let new = || Listing { listed: self.revision + 1, ..Listing::default() };
+        let listing = self.roster.entry(node).or_insert_with(new);
+        let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
+        listing.label = label.into();
+        listing.lanes.insert(lane, (dial, Some(conn)));
         self.revision = self.revision.max(listed);
-        self.roster.insert(node, Listing { dial, label: label.into(), conn: Some(conn), listed });
         self.last_connected = self.advance_time();
-        let sender = Sender { node, conn, listed, connected: self.time };
+        let sender = Sender { node, lane, conn, listed, connected: self.time };
         self.connections
             .insert(conn, Connection { sender, heard: now, told: self.time, told_deletion: 0 });
     }
@@ -128,15 +147,16 @@ impl Nodes {
     pub fn disconnect(&mut self, conn: ConnId) {
         if let Some(Connection { sender, .. }) = self.connections.remove(&conn)
             && let Some(listing) = self.roster.get_mut(&sender.node)
+            && let Some((_, conn)) = listing.lanes.get_mut(&sender.lane)
         {
-            listing.conn = None;
+            *conn = None;
         }
     }
 
     /// Drops the disconnected nodes that have no session.
     pub fn forget_departed(&mut self, mut has_session: impl FnMut(NodeId) -> bool) {
         let before = self.roster.len();
-        self.roster.retain(|&node, listing| listing.conn.is_some() || has_session(node));
+        self.roster.retain(|&node, listing| listing.is_connected() || has_session(node));
         self.revision += u64::from(self.roster.len() != before);
     }
 
@@ -151,13 +171,23 @@ impl Nodes {
         self.connections.contains_key(&conn)
     }
 
+    /// The connection of one of a node's lanes.
+    pub fn holder_of(&self, node: NodeId, lane: NodeLane) -> Option<ConnId> {
+        self.roster.get(&node)?.lanes.get(&lane)?.1
+    }
+
+    /// The one on which the node spoke last.
     pub fn connection_of(&self, node: NodeId) -> Option<ConnId> {
-        self.roster.get(&node)?.conn
+        self.roster.get(&node)?.connections().max_by_key(|&conn| self.last_heard_on(conn))
     }
 
     /// When a connected node last spoke.
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
-        Some(self.connections.get(&self.connection_of(node)?)?.heard)
+        self.last_heard_on(self.connection_of(node)?)
+    }
+
+    pub fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
+        Some(self.connections.get(&conn)?.heard)
     }
 
     pub fn ids(&self) -> Vec<NodeId> {
@@ -168,7 +198,7 @@ impl Nodes {
         let status = |(&node, listing): (&NodeId, &Listing)| NodeStatus {
             node,
             label: listing.label.clone(),
-            connected: listing.conn.is_some(),
+            connected: listing.is_connected(),
         };
         self.roster.iter().map(status).collect()
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Epoch;
 use crate::lanes::{LaneTable, Route, ServerLane};
-use crate::{ClusterId, LaneId, Member, NodeId};
+use crate::{ClusterId, LaneId, Member, NodeId, NodeLane};
 
 /// The version of every message format, the coordinators' too.
 pub const WIRE_VERSION: u16 = 3;
@@ -87,7 +87,8 @@ pub enum Caller {
     Node {
         /// The node.
         node: NodeId,
-        /// Rises with each dial, so that a late one cannot replace a newer connection.
+        /// Rises with each dial of one of its lanes, so that a late one cannot replace a newer
+        /// connection. See [`NodeLane::dial`].
         dial: u64,
         /// What operators see it as.
         label: String,
@@ -98,6 +99,21 @@ pub enum Caller {
     Server(PartnerHello),
     /// A tool, speaking [`crate::inspect`].
     Admin,
+}
+
+impl NodeLane {
+    const DIAL_BITS: u32 = 56;
+
+    /// What its hello says: the lane in the top byte, above its own number for the dial.
+    pub fn dial(self, number: u64) -> u64 {
+        assert!(number >> Self::DIAL_BITS == 0, "no lane lives to make so many requests");
+        u64::from(self.0) << Self::DIAL_BITS | number
+    }
+
+    /// The lane that a hello is from.
+    pub fn of_dial(dial: u64) -> Self {
+        Self((dial >> Self::DIAL_BITS) as u8)
+    }
 }
 
 /// What a server says of itself when it dials another.

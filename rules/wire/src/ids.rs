@@ -33,6 +33,10 @@ id!(
     LaneId(u8), "{}"
 );
 id!(
+    /// One of a database node's lanes, counted from zero.
+    NodeLane(u8), "{}"
+);
+id!(
     /// One run of a server's process, drawn at random when it starts.
     Incarnation(u64), "{:016x}"
 );

@@ -134,8 +134,13 @@ pub struct Route {
     pub lane: LaneId,
 }
 
+impl Route {
+    /// No server admits it, so each answers with its table.
+    pub const NOWHERE: Self = Self { table: 0, lane: LaneId(u8::MAX) };
+}
+
 /// The tables of the servers that have told theirs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KnownLanes(BTreeMap<ServerId, LaneTable>);
 
 impl KnownLanes {

@@ -24,7 +24,7 @@ pub mod time;
 pub use block::{BLOCK_SIZE, Block, BlockAddr, Bytes, Content, ZERO_BLOCK};
 pub use checksum::{Checksum, UNREAD, checksum, crc32c};
 pub use ids::{
-    ClusterId, Incarnation, LaneId, Member, NodeId, Serial, ServerId, SessionId, ShardId, Term,
-    Token, Version, VolumeId,
+    ClusterId, Incarnation, LaneId, Member, NodeId, NodeLane, Serial, ServerId, SessionId, ShardId,
+    Term, Token, Version, VolumeId,
 };
 pub use time::{LogicalTime, Time};

@@ -69,6 +69,8 @@ pub enum ToServer<'a> {
     },
     /// Answers [`ToNode::LastHeard`].
     LastHeard(u64, Option<Duration>),
+    /// Answers [`ToNode::SiblingCall`]: the dial is this node's own.
+    Sibling(u64),
 }
 
 impl ToServer<'_> {
@@ -268,6 +270,9 @@ pub enum ToNode<'a> {
     Volumes(Volumes),
     /// A tool asks, through this server, how long ago the node last heard from that other one.
     LastHeard(u64, ServerId),
+    /// A roll call with this number, for this dial by another of the node's lanes. Answered by
+    /// [`ToServer::Sibling`], or by [`ToServer::Present`] if the node has made no such dial.
+    SiblingCall(u64, u64),
 }
 
 /// The time for which a session's frames are readable.

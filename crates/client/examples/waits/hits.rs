@@ -8,12 +8,17 @@ use anyhow::Result;
 use onecopy_client::{Options, Volume};
 use onecopy_wire::block::mix;
 
-use crate::{BLOCKS, Scratch};
+use crate::Scratch;
 
-pub fn measure(scratch: &Scratch) -> Result<()> {
-    scratch.fill()?;
+/// Half of the default cache.
+const BLOCKS: u64 = 4096;
+
+pub fn measure(scratch: &Scratch, _: &[String]) -> Result<()> {
+    scratch.fill(BLOCKS)?;
     let volume = scratch.open(Options::default())?;
-    volume.read_many(0..BLOCKS)?;
+    for (block, page) in (0..).zip(volume.read_many(0..BLOCKS)?) {
+        scratch.check(block, &page)?;
+    }
     println!("| threads | ns a hit, own blocks | ns a hit, shared blocks |");
     for threads in [1, 2, 4, 8] {
         let own = time(&volume, threads, BLOCKS / 8)?;

@@ -1,124 +1,121 @@
-//! Misses, for each interface, driver and polling time. The cache is small, so each miss evicts.
+//! Misses, for each interface and number of threads. Nearly each one evicts a block.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use onecopy_client::{BLOCK_SIZE, Driver, Options, Request, Volume};
+use anyhow::{Context, Result, bail};
+use onecopy_client::{Access, BLOCK_SIZE, Driver, EngineOptions, EngineVolume, Options};
 use onecopy_os::clock::cpu_used;
+use onecopy_os::random;
 
+use crate::loads::Reads;
 use crate::{BLOCKS, Scratch};
 
+const WARM_UP: Duration = Duration::from_millis(600);
 const RUN: Duration = Duration::from_secs(1);
-const DEPTH: usize = 32;
-/// Longer than a stripe, so that no two reads in a row are sure to share a server.
-const STRIDE: u64 = 37;
+const USUAL_ROWS: &str = "blocking:1 blocking:4 blocking:16 blocking:64 queue:1 queue:4 queue:16 \
+    async:1 async:16 engine:1 engine:64 idle:1";
 
-/// Hands out blocks in a circle that is much longer than the cache, until the time is up.
-struct Blocks {
-    next: AtomicU64,
-    end: Instant,
-}
+type Load<'a> = &'a (dyn Fn(&mut Reads<'_>) -> Result<()> + Sync);
 
-impl Iterator for &Blocks {
-    type Item = u64;
-
-    fn next(&mut self) -> Option<u64> {
-        (Instant::now() < self.end).then(|| self.next.fetch_add(STRIDE, Relaxed) % BLOCKS)
-    }
-}
-
-type Load = fn(&Volume, &Blocks) -> Result<Vec<Duration>>;
-
-pub fn measure(scratch: &Scratch) -> Result<()> {
-    let loads: [(&str, Load); 5] = [
-        ("blocking", blocking),
-        ("async", awaited),
-        ("4 threads", threaded::<4>),
-        ("16 threads", threaded::<16>),
-        ("queue", queued),
-    ];
-    println!("| calls | driver | poll µs | p50 µs | p99 µs | reads/s | CPU µs a read | from RAM |");
-    for (name, load) in loads {
-        for poll in [500, 50, 0] {
-            for driver in [Driver::Caller, Driver::Background] {
-                print!("| {name} | {driver:?} | {poll} ");
-                let (cache, poll) = (256 * BLOCK_SIZE as u64, Some(Duration::from_micros(poll)));
-                scratch.fill()?;
-                run(&scratch.open(Options { cache, poll, driver, ..Options::default() })?, load)?;
-            }
+pub fn measure(scratch: &Scratch, rows: &[String]) -> Result<()> {
+    let rows = if rows.is_empty() { USUAL_ROWS.into() } else { rows.join(" ") };
+    scratch.fill(BLOCKS)?;
+    println!("| calls | misses/s | p50 µs | p99 µs | CPU µs a miss | cores | from flash |");
+    for row in rows.split_whitespace() {
+        let (kind, threads, options) = parse(row).with_context(|| format!("bad row {row:?}"))?;
+        print!("| {row} ");
+        let buffers = (options.cache as usize / BLOCK_SIZE / threads).max(1);
+        if kind == "engine" {
+            let options = EngineOptions { access: Access::Shared, node: options, on_recall: None };
+            let engine = EngineVolume::open(&scratch.file, &scratch.name, options)?;
+            time(scratch, threads, &|reads| reads.taken(&engine, buffers))?;
+            engine.close();
+        } else {
+            through_pool(scratch, kind, threads, options)?;
         }
+        // What a closed node had is in no cache.
+        let reader =
+            scratch.open(Options { cache: BLOCK_SIZE as u64 * 256, ..Options::default() })?;
+        for first in (0..BLOCKS).step_by(256) {
+            reader.read_many(first..first + 256)?;
+        }
+        (BLOCKS - 1024..BLOCKS).for_each(|block| reader.evict(block));
     }
-    let idle = scratch.open(Options::default())?;
-    idle.read_many(0..BLOCKS)?;
-    let before = cpu_used();
-    thread::sleep(5 * RUN);
-    println!("idle: {:.2}% of a core", (cpu_used() - before).div_duration_f64(5 * RUN) * 100.0);
-    print!("| lent by that idle node | Caller | default ");
-    run(&scratch.open(Options { cache: 0, ..Options::default() })?, blocking)?;
     Ok(())
 }
 
-fn run(volume: &Volume, load: Load) -> Result<()> {
+fn through_pool(scratch: &Scratch, kind: &str, threads: usize, options: Options) -> Result<()> {
+    let volume = scratch.open(options)?;
+    volume.read_many(0..8192)?;
+    match kind {
+        "blocking" => time(scratch, threads, &|reads| reads.blocking(&volume)),
+        "queue" => time(scratch, threads, &|reads| reads.queued(&volume)),
+        "async" => time(scratch, threads, &|reads| reads.awaited(&volume)),
+        "idle" => {
+            thread::sleep(RUN);
+            let before = cpu_used();
+            thread::sleep(3 * RUN);
+            println!("| | | | | {:.4} | |", (cpu_used() - before).div_duration_f64(3 * RUN));
+            Ok(())
+        }
+        _ => bail!("the kinds are blocking, queue, async, engine and idle"),
+    }
+}
+
+fn parse(row: &str) -> Result<(&str, usize, Options)> {
+    let (mut words, mut options) = (row.split([':', ',']), Options::default());
+    let (kind, threads) = words.next().zip(words.next()).context("it has no number of threads")?;
+    for word in words {
+        match word.split_once('=') {
+            Some(("lanes", count)) => options.lanes = Some(count.parse()?),
+            Some(("poll", micros)) => options.poll = Some(Duration::from_micros(micros.parse()?)),
+            None if word == "background" => options.driver = Driver::Background,
+            _ => bail!("the settings are lanes=N, poll=MICROSECONDS and background"),
+        }
+    }
+    Ok((kind, threads.parse::<usize>()?.max(1), options))
+}
+
+fn time(scratch: &Scratch, threads: usize, load: Load<'_>) -> Result<()> {
+    run(scratch, (threads, WARM_UP), load)?;
     let before = cpu_used();
-    let mut waits = load(volume, &Blocks { next: 0.into(), end: Instant::now() + RUN })?;
+    let (mut waits, from_flash) = run(scratch, (threads, RUN), load)?;
     let (cpu, count) = (cpu_used() - before, waits.len());
     waits.sort_unstable();
     let micros = |time: Duration| time.as_secs_f64() * 1e6;
-    let counters = volume.client().counters();
     println!(
-        "| {:.0} | {:.0} | {count} | {:.1} | {}% |",
+        "| {:.0} | {:.0} | {:.0} | {:.1} | {:.1} | {:.1}% |",
+        count as f64 / RUN.as_secs_f64(),
         micros(waits[count / 2]),
         micros(waits[count * 99 / 100]),
         micros(cpu) / count as f64,
-        (counters.ram_hits + counters.peer_hits) * 100 / count as u64,
+        cpu.div_duration_f64(RUN),
+        100.0 * from_flash as f64 / count as f64,
     );
     Ok(())
 }
 
-fn blocking(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
-    let time = |block| {
-        let start = Instant::now();
-        volume.read(block)?;
-        Ok(start.elapsed())
+/// The waits of all threads' misses, and how many were for flash.
+fn run(
+    scratch: &Scratch,
+    (threads, time): (usize, Duration),
+    load: Load<'_>,
+) -> Result<(Vec<Duration>, usize)> {
+    let end = Instant::now() + time;
+    let work = || {
+        let dice = random::number() >> 1;
+        let mut reads = Reads { scratch, dice, end, waits: Vec::new(), from_flash: 0 };
+        load(&mut reads).map(|()| (reads.waits, reads.from_flash))
     };
-    blocks.map(time).collect()
-}
-
-fn threaded<const THREADS: usize>(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
     thread::scope(|scope| {
-        let workers = [(); THREADS].map(|()| scope.spawn(|| blocking(volume, blocks)));
-        let waits = workers.map(|worker| worker.join().expect("no panic"));
-        Ok(waits.into_iter().collect::<Result<Vec<_>>>()?.concat())
-    })
-}
-
-fn awaited(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
-    tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
-        let mut waits = Vec::new();
-        for block in blocks {
-            let start = Instant::now();
-            volume.read_async(block).await?;
-            waits.push(start.elapsed());
+        let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+        let (mut waits, mut from_flash) = (Vec::new(), 0);
+        for worker in workers {
+            let of_worker = worker.join().expect("no panic")?;
+            waits.extend(of_worker.0);
+            from_flash += of_worker.1;
         }
-        Ok(waits)
+        Ok((waits, from_flash))
     })
-}
-
-fn queued(volume: &Volume, blocks: &Blocks) -> Result<Vec<Duration>> {
-    let (mut queue, mut waits, start) = (volume.client().queue(DEPTH)?, Vec::new(), Instant::now());
-    for block in blocks {
-        if queue.is_full() {
-            let mut completion = Some(queue.wait(10 * RUN).context("no answer")?);
-            while let Some(done) = completion {
-                done.result?;
-                waits.push(start.elapsed() - Duration::from_nanos(done.tag));
-                completion = queue.poll();
-            }
-        }
-        queue.submit(volume, start.elapsed().as_nanos() as u64, Request::Read(block))?;
-    }
-    Ok(waits)
 }

@@ -9,12 +9,13 @@ use onecopy_os::random;
 use onecopy_pool::Register;
 use onecopy_protocol::map_rules::{Refusal, VolumeRef};
 use onecopy_protocol::node::AttachmentState;
-use onecopy_wire::VolumeId;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::Failure;
+use onecopy_wire::{BlockAddr, VolumeId};
 
 use super::callback::Callback;
 use super::{Access, EngineOptions, EngineVolume};
+use crate::client::boxed;
 use crate::{Client, ClusterFile, Error, Options, Result, Volume};
 
 /// How often a caller who attaches looks at how far the node has got.
@@ -45,13 +46,15 @@ impl EngineVolume {
         let (recall, callback) = on_recall.map(Callback::spawn).transpose()?.unzip();
         let mut checker = None;
         // The pool stays empty: the engine's buffers are the cache.
-        let client = Client::start(file, &Options { cache: 0, ..node }, |_, shards| {
-            let register =
-                Register::new(capacity, shards, random::number(), move |addr, grant| {
-                    let _ = recall.as_ref().map(|it| it.try_send((addr.block(), grant)));
-                })?;
-            checker = Some(register.checker());
-            Ok(Box::new(register))
+        let node = Options { lanes: Some(node.most_lanes()), cache: 0, ..node };
+        let client = Client::start(file, &node, |pools, shards| {
+            let on_revoke = move |addr: BlockAddr, grant| {
+                let _ = recall.as_ref().map(|it| it.try_send((addr.block(), grant)));
+            };
+            let registers =
+                Register::in_lanes(pools.len(), capacity, shards, random::number(), on_revoke)?;
+            checker = Some(registers[0].checker());
+            Ok((registers[0].budget(), boxed(registers)))
         })?;
         let volume = find(&client)?;
         let attachment = match access {
@@ -108,8 +111,8 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
     let (hub, control) = (volume.hub(), &client.0.control);
     let refused = || Error::Attached(name.to_owned());
 
-    let replacing = hub.with_runtime(|runtime| runtime.volumes().attachment(id));
-    hub.with_runtime(|runtime| runtime.drive(|node, io| node.look_at(io, id)));
+    let replacing = hub.common.catalog.lock().volumes().attachment(id);
+    hub.each_lane(|it| it.drive(|node, io| node.look_at(io, id))).for_each(drop);
     let found = wait_for(volume, patience, |it| it != AttachmentState::Looking)?;
     if found == AttachmentState::Occupied && access != Access::TakeOver {
         return Err(refused());
@@ -119,9 +122,9 @@ fn attach(volume: &Volume, access: Access, patience: Duration) -> Result<Attachm
         result => result?.attachment.ok_or_else(refused)?,
     };
     let map = control.map()?;
-    hub.with_runtime(|runtime| {
-        runtime.drive(|node, io| node.attach(io, id, attachment.generation, map))
-    });
+    let generation = attachment.generation;
+    hub.each_lane(|it| it.drive(|node, io| node.attach(io, id, generation, map.clone())))
+        .for_each(drop);
     wait_for(volume, patience, |it| it != AttachmentState::Clearing)?;
     match wait_for(volume, Duration::MAX, |it| !matches!(it, AttachmentState::Waiting(_)))? {
         AttachmentState::Superseded => Err(Error::Superseded),
@@ -135,11 +138,11 @@ fn wait_for(
     reached: impl Fn(AttachmentState) -> bool,
 ) -> Result<AttachmentState> {
     let began = Instant::now();
-    volume.hub().send();
+    volume.hub().send_all();
     loop {
         match attachment_state(volume).filter(|&it| reached(it)) {
             Some(attachment_state) => return Ok(attachment_state),
-            None if volume.hub().with_runtime(|runtime| runtime.is_closed()) => {
+            None if volume.hub().common.is_closed() => {
                 return Err(Error::Closed);
             }
             None if began.elapsed() > patience => return Err(Error::ShardUnavailable),
@@ -149,5 +152,5 @@ fn wait_for(
 }
 
 fn attachment_state(volume: &Volume) -> Option<AttachmentState> {
-    volume.hub().with_own_runtime(|runtime| runtime.attachment_state()).flatten()
+    volume.hub().attachment_state()
 }

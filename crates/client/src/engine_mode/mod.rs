@@ -107,14 +107,14 @@ impl EngineVolume {
     pub fn holds(&self, grant: Grant) -> bool {
         let hub = self.volume.hub();
         !hub.is_inherited()
-            && self.checker.holds(grant, hub.lease_clock.now())
+            && self.checker.holds(grant, hub.common.lease_clock.now())
             && !self.volume.is_deleted()
     }
 
     /// When attached: whether any buffer may be trusted. No lock and no system call. After
     /// `Lease::Ended`, requests fail with `Error::Superseded` or `Error::Closed`.
     pub fn lease(&self) -> Lease {
-        let now = self.volume.hub().lease_clock.now();
+        let now = self.volume.hub().common.lease_clock.now();
         match self.volume.hub().trusted_until() {
             Some(until) if now < until => Lease::Live(until - Time::ZERO),
             Some(_) => Lease::Lapsed,
@@ -181,10 +181,12 @@ impl EngineVolume {
 
     fn give_up(&self, grant: Grant, reason: Reason, bytes: Option<&Block>) -> bool {
         let hub = self.volume.hub();
+        let block = self.checker.block_of(grant).filter(|_| !hub.is_inherited());
+        let Some(lane) = block.map(|addr| hub.shares.index_of(addr)) else { return false };
         let was_current =
-            hub.with_own_runtime(|it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
+            hub.with_lane(lane, |it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
         hub.send_soon();
-        was_current.flatten() == Some(true)
+        was_current == Some(true)
     }
 }
 

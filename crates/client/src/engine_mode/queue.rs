@@ -3,6 +3,8 @@
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+use onecopy_wire::Time;
+
 use super::{EngineCompletion, EngineRequest, EngineVolume};
 use crate::limit::Limit;
 use crate::{Queue, Result};
@@ -18,7 +20,7 @@ pub struct EngineQueue {
 impl EngineQueue {
     /// Starts a request. It fails only with [`crate::Error::QueueFull`], or in a forked child.
     pub fn submit(&mut self, tag: u64, request: EngineRequest<'_>) -> Result<()> {
-        self.queue.start(tag, self.engine.volume.deadline(), || self.engine.prepare(request))
+        self.start(tag, request, self.engine.volume.deadline())
     }
 
     /// The same, with a timeout of its own.
@@ -28,7 +30,11 @@ impl EngineQueue {
         request: EngineRequest<'_>,
         timeout: Duration,
     ) -> Result<()> {
-        self.queue.start(tag, Limit::Timeout(timeout).deadline(), || self.engine.prepare(request))
+        self.start(tag, request, Limit::Timeout(timeout).deadline())
+    }
+
+    fn start(&mut self, tag: u64, request: EngineRequest<'_>, by: Option<Time>) -> Result<()> {
+        self.queue.start((&self.engine.volume, tag), by, || self.engine.prepare(request))
     }
 
     /// Sends what was submitted.

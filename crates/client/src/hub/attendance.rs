@@ -1,5 +1,4 @@
-//! Keeps track of who listens to the sockets, so that someone always does and a reply wakes
-//! nobody else.
+//! Passes the sockets between callers and the background thread, so that a reply wakes nobody else.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -7,13 +6,17 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use onecopy_net::Waker;
+use onecopy_net::{Poller, Waker};
 use onecopy_os::clock;
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::Mutex;
+use onecopy_pool::Padded;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::Time;
 use rustix::event::epoll::{self, EventData, EventFlags};
+
+use super::roll::{Listener, Roll};
+use crate::options::cores;
 
 /// How often the background thread looks in while the node is in use, and how long a queue's
 /// owner or a task may stay away before it takes over.
@@ -22,6 +25,10 @@ const NAP: Duration = Duration::from_millis(1);
 /// which callers have kept the sockets, up to this.
 const LONGEST_NAP: Duration = Duration::from_millis(10);
 const NAP_SHARE: u32 = 16;
+/// Activity is noted no more often, as all callers would fight over its cache line.
+const ACTIVITY_STEP: Duration = Duration::from_micros(100);
+/// So many of a crowd poll, and read the others' replies.
+const POLLERS_IN_A_CROWD: u32 = 1;
 const SOCKETS_KEY: EventData = EventData::new_u64(0);
 
 /// Makes the epoll set `watcher` ready for as long as `sockets` is.
@@ -29,23 +36,29 @@ pub(crate) fn watch_sockets(watcher: impl AsFd, sockets: &Waker) -> io::Result<(
     Ok(epoll::add(watcher, sockets, SOCKETS_KEY, EventFlags::IN)?)
 }
 
-struct Roll {
-    /// Callers that are taking turns, or asleep on the sockets.
-    attendants: usize,
-    /// Parked threads and pending futures, whose replies someone else must read.
-    dependants: usize,
-    background_listens: bool,
-    /// When the background thread last looked in and had the sockets, or dozed.
-    last_needed: Time,
+struct Background {
+    thread: Waker,
+    sockets: Waker,
+}
+
+impl Listener for Background {
+    fn listen(&self, listens: bool) -> bool {
+        let flags = if listens { EventFlags::IN } else { EventFlags::empty() };
+        // Changing an entry allocates nothing, and so does not fail.
+        epoll::modify(&self.thread, &self.sockets, SOCKETS_KEY, flags).is_ok()
+    }
 }
 
 pub(super) struct Attendance {
     origin: Origin,
-    roll: Mutex<Roll>,
+    roll: Roll<Background>,
     background: Waker,
-    sockets: Waker,
+    /// More waiters than this would take each other's cores by polling.
+    crowd: u32,
     /// When a caller last sent something or attended.
-    last_activity: AtomicU64,
+    last_activity: Padded<AtomicU64>,
+    /// When the background thread last looked in and had the sockets, or dozed.
+    last_needed: AtomicU64,
     /// The background thread sleeps for longer than a nap.
     dozing: AtomicBool,
     summoned: AtomicBool,
@@ -56,39 +69,39 @@ impl Attendance {
         watch_sockets(&background, &sockets)?;
         Ok(Self {
             origin: Origin::here(),
-            roll: Mutex::new(Roll {
-                attendants: 0,
-                dependants: 0,
-                background_listens: true,
-                last_needed: Time::ZERO,
-            }),
+            roll: Roll::new(Background { thread: background.clone(), sockets }),
             background,
-            sockets,
-            last_activity: 0.into(),
+            crowd: (cores() as u32 / 2).max(1),
+            last_activity: Padded::default(),
+            last_needed: 0.into(),
             dozing: false.into(),
             summoned: false.into(),
         })
     }
 
+    /// Whether a caller that must wait should poll, or rather leave that to others and sleep.
+    pub fn wants_poller(&self) -> bool {
+        let count = self.roll.count();
+        count.attendants < POLLERS_IN_A_CROWD || count.attendants + count.dependants < self.crowd
+    }
+
     /// Takes the sockets from the background thread. A caller that will be `back_soon` keeps them
     /// for a nap after it leaves, unless others depend on them.
     pub fn attend(&self, back_soon: bool) -> Attendant<'_> {
-        let mut roll = self.roll.lock();
-        roll.attendants += 1;
-        self.set_listening(&mut roll, false);
+        self.roll.attend();
         Attendant { attendance: self, back_soon }
     }
 
     /// Makes sure that another thread reads the caller's replies.
     pub fn depend(&self) -> Dependant<'_> {
-        let mut roll = self.roll.lock();
-        roll.dependants += 1;
-        self.hand_back(&mut roll);
+        self.roll.depend();
         Dependant(self)
     }
 
-    pub fn note_activity(&self) {
-        self.last_activity.store(clock::now().0, SeqCst);
+    pub fn note_activity(&self, now: Time) {
+        if now - Time(self.last_activity.0.load(SeqCst)) >= ACTIVITY_STEP {
+            self.last_activity.0.store(now.0, SeqCst);
+        }
         if self.dozing.load(SeqCst) && self.dozing.swap(false, SeqCst) {
             self.background.wake();
         }
@@ -96,50 +109,39 @@ impl Attendance {
 
     /// Has the background thread take a turn now, and poll for what follows.
     pub fn summon(&self) {
-        self.summoned.store(true, Relaxed);
+        self.summoned.store(true, SeqCst);
         self.background.wake();
     }
 
     pub fn take_summons(&self) -> bool {
-        self.summoned.swap(false, Relaxed)
+        self.summoned.swap(false, SeqCst)
+    }
+
+    pub fn background_listens(&self) -> bool {
+        self.roll.background_listens()
     }
 
     /// For the background thread, before it waits: takes the sockets if their last attendant has
     /// not come back, and tells when to look in again. A caller that has the sockets meets the
-    /// runtime's `deadline` too, so waking for that would only contend for the lock.
-    pub fn look_in(&self, now: Time, deadline: Time) -> Time {
+    /// lanes' `deadline` too, so waking for that would only contend for their locks.
+    pub fn look_in(&self, now: Time, deadline: impl FnOnce() -> Time) -> Time {
         // Set first, so that a caller either sees this or has its activity seen.
         self.dozing.store(true, SeqCst);
-        let quiet = now - Time(self.last_activity.load(SeqCst));
-        let mut roll = self.roll.lock();
+        let quiet = now - Time(self.last_activity.0.load(SeqCst));
         if quiet >= NAP {
-            self.hand_back(&mut roll);
+            self.roll.hand_back();
         }
-        if roll.background_listens || quiet >= TICK {
-            roll.last_needed = now;
+        let listens = self.background_listens();
+        if listens || quiet >= TICK {
+            self.last_needed.store(now.0, Relaxed);
         }
         if quiet >= TICK {
-            return deadline;
+            return deadline().min(now + TICK);
         }
         self.dozing.store(false, SeqCst);
-        let nap = ((now - roll.last_needed) / NAP_SHARE).clamp(NAP, LONGEST_NAP);
-        if roll.background_listens { deadline.min(now + nap) } else { now + nap }
-    }
-
-    fn hand_back(&self, roll: &mut Roll) {
-        if roll.attendants == 0 {
-            self.set_listening(roll, true);
-        }
-    }
-
-    fn set_listening(&self, roll: &mut Roll, listens: bool) {
-        let flags = if listens { EventFlags::IN } else { EventFlags::empty() };
-        // Changing an entry allocates nothing, and so does not fail.
-        if roll.background_listens != listens
-            && epoll::modify(&self.background, &self.sockets, SOCKETS_KEY, flags).is_ok()
-        {
-            roll.background_listens = listens;
-        }
+        let kept = now - Time(self.last_needed.load(Relaxed));
+        let nap = (kept / NAP_SHARE).clamp(NAP, LONGEST_NAP);
+        if listens { deadline().min(now + nap) } else { now + nap }
     }
 }
 
@@ -151,20 +153,15 @@ pub(super) struct Attendant<'a> {
 
 impl Attendant<'_> {
     pub fn is_alone(&self) -> bool {
-        self.attendance.roll.lock().attendants == 1
+        self.attendance.roll.count().attendants == 1
     }
 }
 
 impl Drop for Attendant<'_> {
     fn drop(&mut self) {
-        if self.attendance.origin.is_inherited() {
-            return;
-        }
-        self.attendance.note_activity();
-        let mut roll = self.attendance.roll.lock();
-        roll.attendants -= 1;
-        if !self.back_soon || roll.dependants > 0 {
-            self.attendance.hand_back(&mut roll);
+        if !self.attendance.origin.is_inherited() {
+            self.attendance.note_activity(clock::now());
+            self.attendance.roll.leave(self.back_soon);
         }
     }
 }
@@ -175,7 +172,38 @@ pub(super) struct Dependant<'a>(&'a Attendance);
 impl Drop for Dependant<'_> {
     fn drop(&mut self) {
         if !self.0.origin.is_inherited() {
-            self.0.roll.lock().dependants -= 1;
+            self.0.roll.stop_depending();
+        }
+    }
+}
+
+/// Where one caller at a time sleeps on the sockets.
+pub(super) struct Sentry {
+    poller: Mutex<Poller>,
+    waker: Waker,
+    is_posted: AtomicBool,
+}
+
+impl Sentry {
+    pub fn new(sockets: &Waker) -> io::Result<Self> {
+        let poller = Poller::new(Duration::ZERO)?;
+        watch_sockets(poller.waker(), sockets)?;
+        Ok(Self { waker: poller.waker(), poller: Mutex::new(poller), is_posted: false.into() })
+    }
+
+    /// Sleeps unless it `is_done`. Tells whether the place was free.
+    pub fn sleep(&self, until: Time, is_done: impl FnOnce() -> bool) -> bool {
+        let Some(mut poller) = self.poller.try_lock() else { return false };
+        self.is_posted.store(true, SeqCst);
+        let has_slept = is_done() || poller.wait(until).is_ok();
+        self.is_posted.store(false, SeqCst);
+        has_slept
+    }
+
+    /// Call it after making some caller done.
+    pub fn wake(&self) {
+        if self.is_posted.load(SeqCst) {
+            self.waker.wake();
         }
     }
 }

@@ -1,63 +1,100 @@
 //! The background thread, which keeps a node alive: it follows the map, renews leases and answers
-//! recalls whenever no caller happens to, and says goodbye to the servers at the end.
+//! recalls whenever no caller happens to, and says goodbye to the servers at the end. It also does
+//! what takes every lane.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use onecopy_cluster::Control;
 use onecopy_net::Poller;
 use onecopy_os::clock;
-use onecopy_wire::Time;
+use onecopy_protocol::node::Node;
 use onecopy_wire::map::MapUpdate;
+use onecopy_wire::session::ToServer;
 
 use super::Hub;
-use crate::runtime::Runtime;
+use crate::admission::Admission;
+use crate::runtime::{Chore, Question, Runtime};
 
 /// How long servers get to read a closing node's last messages. A server that misses them frees
 /// the node's grants when the lease runs out.
 const GOODBYE: Duration = Duration::from_millis(500);
 
-/// Runs until the runtime is closed.
+/// Runs until the node is closed.
 pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
-    if let Err(error) = serve(hub, &mut poller, updates).and_then(|()| linger(hub, &mut poller)) {
-        hub.with_runtime(|runtime| runtime.fail(&error));
+    let served = serve(hub, &mut poller, updates);
+    served.iter().for_each(|()| hub.close());
+    if let Err(error) = served.and_then(|()| linger(hub, &mut poller)) {
+        hub.common.fail(&error);
+        hub.close();
     }
 }
 
 fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
-    loop {
-        let next_look = hub.attendance.look_in(clock::now(), hub.deadline());
-        let alarm = Time(hub.alarm.load(Relaxed));
-        let arrived = !poller.wait(next_look.min(alarm))?.is_empty();
-        for update in updates.try_iter() {
-            hub.with_runtime(|runtime| runtime.on_map(update));
-        }
-        let summoned = hub.attendance.take_summons();
-        if arrived || summoned || clock::now() >= hub.deadline().min(alarm) {
-            let mut runtime = hub.lock();
-            if runtime.is_closed() {
-                hub.unlock(runtime);
-                return Ok(());
-            }
-            runtime.turn();
-            hub.alarm.store(runtime.next_expiry().0, Relaxed);
-            if hub.unlock(runtime) || summoned {
+    while !hub.common.is_closed() {
+        let next_look = hub.attendance.look_in(clock::now(), || hub.next_due.get());
+        let arrived = !poller.wait(next_look.min(hub.alarm.get()))?.is_empty();
+        updates.try_iter().for_each(|update| hub.on_map(&update));
+        hub.common.take_chores().into_iter().for_each(|chore| do_chore(hub, chore));
+        let (now, summoned) = (clock::now(), hub.attendance.take_summons());
+        hub.heed_alarm(now);
+        if arrived || summoned || now >= hub.next_due.get() {
+            let has_woken = hub.take_turn(now);
+            if (has_woken || summoned) && hub.attendance.background_listens() {
                 poller.stay_awake(clock::now());
             }
         }
     }
+    Ok(())
 }
 
-/// Fetches the volumes whenever an operation lies past one's known end, until the runtime is closed.
+fn do_chore(hub: &Hub, chore: Chore) {
+    match chore {
+        Chore::FailWaiting => hub.admit(Admission::fail_all),
+        Chore::EndLeases => {
+            if let Some(jump) = hub.common.lease_clock.jump(clock::now()) {
+                hub.each_lane(|runtime| runtime.drive(Node::on_clock_jump)).for_each(drop);
+                hub.common.lease_clock.accept(jump);
+            }
+        }
+        Chore::CheckOriginal(refused) => {
+            let lower = hub.each_lane(|it| it.drive(|node, _| node.has_link_below(refused)));
+            if lower.filter(|&has_one| has_one == Some(true)).count() == 0 {
+                hub.common.note_copy();
+            }
+        }
+        Chore::Answer(asker, question) => {
+            let answer = answer(hub, question);
+            hub.with_lane(asker.lane, |runtime| runtime.answer(asker, &answer));
+        }
+    }
+}
+
+fn answer(hub: &Hub, question: Question) -> ToServer<'static> {
+    match question {
+        Question::Inspect(id, scope) => {
+            let page = hub.shares.inspect(&scope, |lane, scope| {
+                let inspect = |it: &mut Runtime| it.drive(|node, io| node.inspect(io.now, scope));
+                hub.with_lane(lane, inspect).unwrap_or_default()
+            });
+            ToServer::Inspected(id, page)
+        }
+        Question::LastHeard(id, server) => {
+            let lanes = hub.each_lane(|it| it.drive(|node, io| node.last_heard(io.now, server)));
+            ToServer::LastHeard(id, lanes.flatten().flatten().min())
+        }
+    }
+}
+
+/// Fetches the volumes whenever an operation lies past one's known end, until the node is closed.
 /// That blocks, so it has a thread of its own.
 pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
     for () in bell {
-        if let Some(unconfirmed) = hub.with_runtime(|runtime| runtime.unconfirmed()) {
-            let volumes = control.volumes().ok();
-            hub.with_runtime(|runtime| runtime.confirm_sizes(unconfirmed, volumes));
-            hub.send();
+        let unconfirmed = hub.admission.lock().unconfirmed();
+        if let Some(unconfirmed) = unconfirmed {
+            hub.on_map(&MapUpdate { volumes: control.volumes().ok(), ..MapUpdate::default() });
+            hub.admit(|admission| admission.confirm_sizes(unconfirmed));
         }
     }
 }
@@ -66,9 +103,9 @@ pub(crate) fn confirm_sizes(hub: &Hub, control: &Control, bell: Receiver<()>) {
 fn linger(hub: &Hub, poller: &mut Poller) -> io::Result<()> {
     let _dependant = hub.attendance.depend();
     let give_up = clock::now() + GOODBYE;
-    while hub.with_runtime(|runtime| runtime.has_links()) && clock::now() < give_up {
-        poller.wait(give_up.min(hub.deadline()))?;
-        hub.with_runtime(Runtime::turn);
+    while hub.each_lane(|runtime| runtime.has_links()).any(|it| it) && clock::now() < give_up {
+        poller.wait(give_up.min(hub.next_due.get()))?;
+        hub.take_turn(clock::now());
     }
     Ok(())
 }

@@ -1,11 +1,11 @@
-//! The three ways to wait for the runtime: a blocked thread, a future, and a queue's owner.
+//! The three ways to wait for the lanes: a blocked thread, a future, and a queue's owner.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 
@@ -15,7 +15,6 @@ use onecopy_wire::Time;
 use super::Hub;
 use super::attendance::Attendant;
 use crate::Driver;
-use crate::runtime::Runtime;
 
 /// Wakes one thread, whether it polls or is parked.
 struct Signal {
@@ -40,12 +39,12 @@ impl Signal {
 
 impl Wake for Signal {
     fn wake(self: Arc<Self>) {
-        self.raised.store(true, Release);
+        self.raised.store(true, SeqCst);
         self.thread.unpark();
     }
 }
 
-/// A thread that waits, and does the runtime's I/O meanwhile.
+/// A thread that waits, and does the node's I/O meanwhile.
 pub(crate) struct Waiter<'a> {
     hub: &'a Hub,
     signal: Arc<Signal>,
@@ -76,11 +75,10 @@ impl<'a> Waiter<'a> {
         }
     }
 
-    /// Does the I/O that is due. It waits for the runtime's lock, since a caller who skipped its turn
-    /// and went to sleep on ready sockets would spin, and keep the lock's holder off its core.
+    /// Does the I/O that is due.
     pub fn take_turn(&mut self) {
         if self.attend() {
-            self.hub.with_runtime(Runtime::turn);
+            self.hub.take_turn(clock::now());
         }
     }
 
@@ -93,20 +91,28 @@ impl<'a> Waiter<'a> {
     }
 
     fn await_signal(&mut self, deadline: Time) -> bool {
-        let poll_until = clock::now() + self.hub.poll;
+        let mut now = clock::now();
+        let may_attend = self.attendant.is_none() && self.hub.driver == Driver::Caller;
+        if may_attend && !self.hub.attendance.wants_poller() {
+            // The busier the node, the more of its callers come by, so this scales with the work.
+            self.hub.take_turn(now);
+            return self.signal.take() || self.park(deadline);
+        }
+        let poll_until = now + self.hub.poll;
         loop {
             if self.attend() {
-                self.hub.try_turn();
+                self.hub.take_turn(now);
             }
             if self.signal.take() {
                 return true;
             }
-            let now = clock::now();
+            now = clock::now();
             if now >= deadline {
                 return false;
-            } else if !spin::goes_on(now, poll_until) {
+            } else if now >= poll_until || !spin::pays(now) {
                 return self.sleep(deadline);
             }
+            now = spin::give_way(now);
         }
     }
 
@@ -124,13 +130,9 @@ impl<'a> Waiter<'a> {
 
     /// The only attendant sleeps where its reply wakes it directly. Others would wake in vain.
     fn sleep_on_sockets(&self, deadline: Time) -> bool {
-        let wake_by = deadline.min(self.hub.deadline());
-        let alone = self.attendant.as_ref().is_some_and(Attendant::is_alone);
-        let sentry = alone.then(|| self.hub.sentry.try_lock()).flatten();
-        sentry.is_some_and(|mut sentry| {
-            // An earlier sentry may have used up the wake that followed the signal.
-            self.signal.raised.load(Acquire) || sentry.wait(wake_by).is_ok()
-        })
+        let wake_by = deadline.min(self.hub.next_due.get());
+        self.attendant.as_ref().is_some_and(Attendant::is_alone)
+            && self.hub.sentry.sleep(wake_by, || self.signal.raised.load(SeqCst))
     }
 
     fn park(&mut self, deadline: Time) -> bool {
@@ -167,8 +169,7 @@ impl Hub {
                 let in_time = now < *poll_until.get_or_insert(now + self.poll);
                 if in_time && self.driver == Driver::Caller && spin::pays(now) {
                     let _attendant = self.attendance.attend(true);
-                    spin::give_way(now);
-                    self.try_turn();
+                    self.take_turn(spin::give_way(now));
                     context.waker().wake_by_ref();
                 } else {
                     dependant = Some(self.attendance.depend());

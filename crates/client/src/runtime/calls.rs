@@ -4,22 +4,24 @@ use std::mem;
 use std::task::Waker;
 
 use onecopy_protocol::node::{Grant, OpId, Outcome};
-use onecopy_wire::ServerId;
 use onecopy_wire::session::{Failure, Source};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::Recipient;
+use super::Common;
+use crate::admission::Places;
 use crate::queue::has_hung_up;
+use crate::recipient::Recipient;
 use crate::{Counters, Error, Page, Response, Result};
 
-/// The callers of ended operations, to be woken once the runtime is unlocked.
+/// The callers of ended operations, to be woken once the lane is unlocked.
 pub(crate) type Wakers = SmallVec<[Waker; 16]>;
 
 struct Call {
     /// For errors.
     block: u64,
     is_write: bool,
+    has_place: bool,
     recipient: Recipient,
     grant: Option<Grant>,
 }
@@ -27,25 +29,21 @@ struct Call {
 #[derive(Default)]
 pub(super) struct Calls {
     open: Slab<Call>,
-    /// How many of them count against `max_in_flight`.
-    pub taking_room: usize,
     pub failed_writes: u64,
     wakers: Wakers,
-    /// The server that last turned the node away, and why, until it lets it in.
-    pub refusal: Option<(ServerId, String)>,
-    /// The node has been found to be a copy of another.
-    pub is_copy: bool,
+    /// Those that have been given up since the last round.
+    freed: Places,
 }
 
 impl Calls {
-    pub fn begin(&mut self, block: u64, is_write: bool, recipient: Recipient) -> OpId {
-        self.taking_room += usize::from(recipient.takes_room);
-        OpId(self.open.insert(Call { block, is_write, recipient, grant: None }) as u64)
-    }
-
-    /// How many of them are queues'.
-    pub fn of_queues(&self) -> usize {
-        self.open.len() - self.taking_room
+    /// One that is only to be turned down may have no place among the operations in flight.
+    pub fn begin(
+        &mut self,
+        (block, is_write): (u64, bool),
+        recipient: Recipient,
+        has_place: bool,
+    ) -> OpId {
+        OpId(self.open.insert(Call { block, is_write, has_place, recipient, grant: None }) as u64)
     }
 
     pub fn note_grant(&mut self, op: OpId, grant: Grant) {
@@ -56,17 +54,18 @@ impl Calls {
         self.open[op.0 as usize].recipient.tied_to.as_deref().is_some_and(has_hung_up)
     }
 
-    pub fn end(&mut self, op: OpId, outcome: Outcome<onecopy_pool::Page>, closed: bool) {
-        let Call { block, is_write, recipient, grant } = self.open.remove(op.0 as usize);
+    pub fn end(
+        &mut self,
+        op: OpId,
+        outcome: Outcome<onecopy_pool::Page>,
+        (common, closed): (&Common, bool),
+    ) {
+        let Call { block, is_write, has_place, recipient, grant } = self.open.remove(op.0 as usize);
         self.failed_writes += u64::from(is_write && matches!(outcome, Outcome::Failed(_)));
-        self.taking_room -= usize::from(recipient.takes_room);
-        let result = match (result_of(outcome, block, closed), &self.refusal) {
-            (Err(Error::Failed { cause: Failure::Unavailable, .. }), Some((server, why))) => {
-                Err(Error::Refused(format!("cannot use server {server}: {why}")))
-            }
-            (Err(Error::Closed), _) if self.is_copy => Err(Error::Cloned),
-            (result, _) => result,
-        };
+        if has_place {
+            self.freed.add(&recipient);
+        }
+        let result = result_of(outcome, block, closed).map_err(|error| explain(error, common));
         self.wakers.extend(recipient.deliver(result, grant));
     }
 
@@ -74,8 +73,19 @@ impl Calls {
         self.open.iter().any(|(_, call)| call.is_write)
     }
 
-    pub fn take_wakers(&mut self) -> Wakers {
-        mem::take(&mut self.wakers)
+    pub fn end_round(&mut self) -> (Wakers, Places) {
+        (mem::take(&mut self.wakers), mem::take(&mut self.freed))
+    }
+}
+
+fn explain(error: Error, common: &Common) -> Error {
+    match error {
+        Error::Failed { cause: Failure::Unavailable, .. } => match &common.refusals.lock().last {
+            Some((server, why)) => Error::Refused(format!("cannot use server {server}: {why}")),
+            None => error,
+        },
+        Error::Closed if common.is_copy() => Error::Cloned,
+        error => error,
     }
 }
 

@@ -1,100 +1,121 @@
-//! The node machine with its sockets. It never waits, and belongs to whichever thread locked it.
+//! One lane: the node machine with its sockets. It never waits, and belongs to whichever thread
+//! locked it. From that lock to the unlock is a **round**.
 
-mod admission;
 mod calls;
-mod deletions;
-mod recipient;
+mod common;
+mod events;
 mod refusals;
-mod remainder;
-mod waiting;
 mod world;
 
-use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::mpsc::SyncSender;
-use std::time::Duration;
 
 use calls::Wakers;
-use deletions::Deletions;
+pub(crate) use common::{Asker, Chore, Common, Question};
 use onecopy_cluster::ClusterFile;
-use onecopy_net::{Inbox, LinkEvent, NetError, Poller, Waker};
-use onecopy_os::{Jump, LeaseClock, clock};
+use onecopy_copy_log::CopyLog;
+use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, NodeNet};
-use onecopy_protocol::timing::TICK;
-use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::map::{MapUpdate, Volumes};
-use onecopy_wire::session::ToNode;
-use onecopy_wire::{Time, VolumeId, frame};
-pub(crate) use recipient::Recipient;
-pub(crate) use remainder::Remainder;
-use waiting::Waiting;
-pub(crate) use world::Identity;
+use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, NodeNet, Operation, Outcome};
+use onecopy_wire::map::MapUpdate;
+use onecopy_wire::session::{Failure, ToServer};
+use onecopy_wire::{Block, BlockAddr, Time};
 use world::World;
 
-use crate::limit::LONGEST_TIMEOUT;
-use crate::{Counters, Error, Options};
+use crate::Counters;
+use crate::admission::{Pending, Places, Verdict, convert, is_write};
+use crate::recipient::Recipient;
 
 /// The library's pool, or the register of a database engine's own buffers.
 pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
 
+/// What other threads leave for a lane.
+pub(crate) enum Job {
+    Call(Verdict),
+    Ready(Ready),
+}
+
 pub(crate) struct Runtime {
     node: Node<AnyFrames>,
     world: World,
-    waiting: Waiting,
-    deletions: Deletions,
-    max_in_flight: usize,
-    timeout: Duration,
-    /// Has the volumes fetched. Dropping it ends the thread that does that.
-    size_bell: Option<SyncSender<()>>,
-    poller: Poller,
     inbox: Inbox,
+    /// The sockets that wait for the next turn.
+    ready: Vec<Ready>,
     next_tick: Time,
-    lease_clock: Arc<LeaseClock>,
-    /// One that the node has heard of, while other threads may still see its old leases.
-    jump: Option<Jump>,
+    /// What the other lanes have been told: the revision of its volumes, and its attachment.
+    shown_volumes: u64,
+    shown_attachment: Option<AttachmentState>,
 }
 
 impl Runtime {
-    /// `size_bell` is rung when the volumes should be fetched for [`Self::confirm_sizes`].
+    /// `poller` reports its sockets in the group of its index.
     pub fn new(
+        common: Arc<Common>,
         file: &ClusterFile,
-        identity: Identity,
         node: Node<AnyFrames>,
-        options: &Options,
-        size_bell: SyncSender<()>,
-    ) -> io::Result<Self> {
-        let poller = Poller::new(Duration::ZERO)?;
-        Ok(Self {
+        poller: &Poller,
+        copy_log: Option<CopyLog>,
+    ) -> Self {
+        let links = Links::new(poller, common.credential.clone()).in_group(node.lane().0.into());
+        Self {
+            shown_volumes: node.volumes().revision,
             node,
-            world: World::new(file, identity, &poller),
-            waiting: Waiting::default(),
-            deletions: Deletions::default(),
-            max_in_flight: options.max_in_flight,
-            timeout: options.timeout.min(LONGEST_TIMEOUT),
-            size_bell: Some(size_bell),
-            poller,
+            world: World::new(common, file, links, copy_log),
             inbox: Inbox::default(),
+            ready: Vec::new(),
             next_tick: Time::ZERO,
-            lease_clock: Arc::default(),
-            jump: None,
-        })
+            shown_attachment: None,
+        }
     }
 
-    /// A descriptor that is readable while a socket needs a turn.
-    pub fn sockets(&self) -> Waker {
-        self.poller.waker()
+    /// `now` was read after the round's operations were called.
+    pub fn begin_round(&mut self, now: Time) {
+        self.world.now = now;
+        // The jump is reported until the background thread has ended every lane's leases.
+        if self.world.common.lease_clock.jump(now).is_some() {
+            self.drive(Node::on_clock_jump);
+            self.world.common.add_chore(Chore::EndLeases);
+        }
     }
 
-    /// When a turn is due even if no socket needs one.
-    pub fn deadline(&self) -> Time {
-        self.next_tick.min(self.world.links.deadline())
+    /// Gives the callers to wake, and the places that ended operations have left.
+    pub fn end_round(&mut self) -> (Wakers, Places) {
+        self.show_volumes();
+        let state = self.attachment_state();
+        if std::mem::replace(&mut self.shown_attachment, state) != state {
+            self.world.common.note_attachment(self.index(), state);
+        }
+        self.world.calls.end_round()
     }
 
-    /// When a turn is due to end an operation.
-    pub fn next_expiry(&mut self) -> Time {
-        self.node.next_deadline().min(self.waiting.next_deadline())
+    pub fn take_in(&mut self, job: Job) {
+        match job {
+            Job::Ready(ready) => self.ready.push(ready),
+            Job::Call(Verdict::Start(Pending { addr, operation, recipient })) => {
+                self.start(addr, operation, recipient);
+            }
+            Job::Call(Verdict::TurnDown(Pending { addr, operation, recipient })) => {
+                let op =
+                    self.world.calls.begin((addr.block(), is_write(&operation)), recipient, false);
+                self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+            }
+        }
+    }
+
+    /// Starts an operation that has a place. Its request leaves with a later flush or turn.
+    pub fn start(
+        &mut self,
+        addr: BlockAddr,
+        operation: Operation<impl Deref<Target = Block>>,
+        recipient: Recipient,
+    ) {
+        let deadline = recipient.deadline.unwrap_or(self.world.now + self.world.common.timeout);
+        let op = self.world.calls.begin((addr.block(), is_write(&operation)), recipient, true);
+        if self.world.closed || deadline <= self.world.now {
+            return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+        }
+        let operation = convert(operation, |bytes| self.node.page(&bytes));
+        self.node.submit_by(&mut self.world.io(), op, addr, operation, deadline);
     }
 
     /// Gives the node an event, unless it is closed.
@@ -110,132 +131,66 @@ impl Runtime {
             self.world.file.learn_servers(servers);
         }
         self.drive(|node, io| node.on_map(io, update));
-        self.deletions.publish(self.node.volumes());
     }
 
-    /// A flag that is raised when the node hears that the volume was deleted.
-    pub fn watch_deletion(&mut self, volume: VolumeId) -> Arc<AtomicBool> {
-        self.deletions.watch(self.node.volumes(), volume)
+    /// An engine's grant is left alone.
+    pub fn evict_if_pooled(&mut self, addr: BlockAddr) {
+        if self.node.frames().get(addr).is_some_and(|(_, page)| page.is_some()) {
+            self.drive(|node, io| node.evict(io, addr));
+        }
+    }
+
+    /// Evicts the frames whose room other lanes have taken.
+    pub fn shed(&mut self) {
+        self.drive(Node::shed);
+    }
+
+    /// Dropped if the link has ended since the question.
+    pub fn answer(&mut self, asker: Asker, answer: &ToServer<'_>) {
+        if !self.world.closed {
+            self.world.links.send(asker.link, answer);
+            self.flush();
+        }
     }
 
     pub fn flush(&mut self) {
-        self.admit();
-        self.world.links.flush(clock::now());
+        self.world.links.flush(self.world.now);
     }
 
-    /// Handles what has arrived, lets time pass, and sends what that led to.
-    pub fn turn(&mut self) {
-        self.heed_clock();
-        match self.poller.wait(Time::ZERO) {
-            Ok(ready) => self.world.links.begin_round(ready),
-            Err(error) => self.fail(&error),
-        }
-        while let Some((_, server, event)) = self.world.links.next_event(&mut self.inbox) {
-            if !self.world.closed {
-                on_event(&mut self.node, &mut self.world, server, event);
-                if self.world.calls.is_copy {
-                    tracing::error!("{}", Error::Cloned);
-                    self.close();
-                }
-                // Before the next message, which may extend a lease.
-                self.deletions.publish(self.node.volumes());
-            } else if matches!(event, LinkEvent::Closed(_)) {
-                self.world.disconnect(server);
-            }
-        }
-        let now = clock::now();
-        if now >= self.next_expiry() {
-            self.drive(Node::expire);
-            self.fail_waiting(now);
-        }
-        if now >= self.next_tick {
-            self.next_tick = now + TICK;
-            self.tick();
-            self.world.links.check_credentials(now);
-        }
-        self.admit();
-        self.world.links.flush(now);
+    /// When a turn is due even if no socket needs one.
+    pub fn deadline(&self) -> Time {
+        self.next_tick.min(self.world.links.deadline())
     }
 
-    /// The clock by which other threads must judge this node's leases.
-    pub fn lease_clock(&self) -> Arc<LeaseClock> {
-        Arc::clone(&self.lease_clock)
-    }
-
-    fn heed_clock(&mut self) {
-        if let Some(jump) = self.lease_clock.jump(clock::now()) {
-            self.drive(Node::on_clock_jump);
-            self.jump = Some(jump);
-        }
-    }
-
-    /// Other threads have been told of [`Self::trusted_until`].
-    pub fn note_published(&mut self) {
-        if let Some(jump) = self.jump.take() {
-            self.lease_clock.accept(jump);
-        }
-    }
-
-    fn tick(&mut self) {
-        if !self.world.closed {
-            for server in std::mem::take(&mut self.world.undialled) {
-                self.node.on_disconnected(&mut self.world.io(), server);
-            }
-            self.node.tick(&mut self.world.io());
-            if self.world.is_shut_out(clock::now()) {
-                self.node.fail_all(&mut self.world.io());
-                self.fail_waiting(Time::NEVER);
-            }
-        }
-        if self.attachment_state() == Some(AttachmentState::Superseded) {
-            self.close();
-        }
+    /// When a turn is due to end an operation.
+    pub fn next_expiry(&mut self) -> Time {
+        self.node.next_deadline()
     }
 
     /// Hides every frame, fails what is in flight, and tells the servers.
     pub fn close(&mut self) {
         if !std::mem::replace(&mut self.world.closed, true) {
             self.node.close(&mut self.world.io());
-            self.fail_waiting(Time::NEVER);
-            self.size_bell = None;
             self.world.hang_up();
         }
-    }
-
-    /// Without a poller no recall would be heard, so the frames must go.
-    pub fn fail(&mut self, error: &io::Error) {
-        tracing::error!("the client closes, as it cannot wait for its sockets: {error}");
-        self.close();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.world.closed
     }
 
     pub fn attachment_state(&self) -> Option<AttachmentState> {
         self.node.attachment_state()
     }
 
-    /// Until when an attached engine may trust its buffers, or `None` if it never may again.
-    pub fn trusted_until(&self) -> Option<Time> {
-        match self.attachment_state() {
-            _ if self.world.closed => None,
-            Some(AttachmentState::Superseded) => None,
-            Some(AttachmentState::Started(until)) => Some(until),
-            _ => Some(Time::ZERO),
-        }
-    }
-
     pub fn has_links(&self) -> bool {
         self.world.has_links()
     }
 
-    pub fn take_wakers(&mut self) -> Wakers {
-        self.world.calls.take_wakers()
+    /// Whether some write has yet to end.
+    pub fn has_writes(&self) -> bool {
+        self.world.calls.has_writes()
     }
 
-    pub fn volumes(&self) -> &Volumes {
-        self.node.volumes()
+    /// How many writes have failed so far.
+    pub fn failed_writes(&self) -> u64 {
+        self.world.calls.failed_writes
     }
 
     pub fn cached_blocks(&self) -> usize {
@@ -245,38 +200,15 @@ impl Runtime {
     pub fn counters(&self) -> Counters {
         self.world.counters
     }
-}
 
-fn on_event(
-    node: &mut Node<AnyFrames>,
-    world: &mut World,
-    server: ServerLane,
-    event: LinkEvent<'_>,
-) {
-    let error = match event {
-        LinkEvent::Frame(body) => match frame::decode(body) {
-            Ok(message) => {
-                world.counters.recalls += u64::from(matches!(message, ToNode::Recall { .. }));
-                return node.on_message(&mut world.io(), server, message);
-            }
-            Err(error) => NetError::from(error),
-        },
-        LinkEvent::Connected(_) => {
-            world.note_connected(server.server);
-            return node.on_connected(&mut world.io(), server);
+    fn index(&self) -> usize {
+        self.node.lane().0.into()
+    }
+
+    fn show_volumes(&mut self) {
+        let volumes = self.node.volumes();
+        if std::mem::replace(&mut self.shown_volumes, volumes.revision) != volumes.revision {
+            self.world.common.catalog.lock().merge(volumes);
         }
-        LinkEvent::Closed(error @ NetError::Copy) => {
-            world.note_lost(server, &error);
-            world.calls.is_copy |= node.on_refused_as_copy(&mut world.io(), server);
-            return;
-        }
-        LinkEvent::Closed(NetError::OtherLanes(table)) => {
-            world.disconnect(server);
-            return node.on_lanes(&mut world.io(), server, table);
-        }
-        LinkEvent::Closed(error) => error,
-        LinkEvent::Hello(_) => unreachable!("a node accepts no connection"),
-    };
-    world.note_lost(server, &error);
-    node.on_disconnected(&mut world.io(), server);
+    }
 }

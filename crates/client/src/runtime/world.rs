@@ -1,99 +1,76 @@
 //! The node machine's outputs: connections to servers, callers' results and the copy log.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_auth::{AuthError, Credential};
 use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
-use onecopy_net::{LinkId, Links, NetError, Poller};
-use onecopy_os::clock;
+use onecopy_net::{LinkId, Links, NetError};
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
+use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{NodeId, ServerId, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
+use super::Common;
 use super::calls::{self, Calls};
-use super::refusals::Refusals;
 use crate::Counters;
 
-/// Who this node is, to servers and to the checker of copies.
-pub(crate) struct Identity {
-    pub credential: Credential,
-    /// See [`onecopy_auth::Holder::node_id`].
-    pub seed: NodeId,
-    pub label: String,
-    pub copy_log: Option<CopyLog>,
-}
-
 pub(super) struct World {
+    pub common: Arc<Common>,
     pub links: Links<ServerLane>,
     pub calls: Calls,
     pub counters: Counters,
     pub closed: bool,
+    /// Read since the operations at hand were called, or the bytes at hand arrived.
+    pub now: Time,
     /// Servers that were dialled before their address was heard. The node has yet to hear that it failed.
     pub undialled: Vec<ServerLane>,
     /// With the addresses of the servers that have joined since it was written.
     pub file: ClusterFile,
-    identity: Identity,
+    copy_log: Option<CopyLog>,
     link_to: FxHashMap<ServerLane, LinkId>,
-    /// Servers whose outage is in the log already.
-    reported: FxHashSet<ServerId>,
-    refusals: Refusals,
+    dials: FxHashMap<ServerLane, u64>,
 }
 
 impl World {
-    pub fn new(file: &ClusterFile, identity: Identity, poller: &Poller) -> Self {
+    pub fn new(
+        common: Arc<Common>,
+        file: &ClusterFile,
+        links: Links<ServerLane>,
+        copy_log: Option<CopyLog>,
+    ) -> Self {
         Self {
-            links: Links::new(poller, identity.credential.clone()),
+            common,
+            links,
             calls: Calls::default(),
             counters: Counters::default(),
             closed: false,
+            now: Time::ZERO,
             undialled: Vec::new(),
-            identity,
             file: file.clone(),
+            copy_log,
             link_to: FxHashMap::default(),
-            reported: FxHashSet::default(),
-            refusals: Refusals::default(),
+            dials: FxHashMap::default(),
         }
     }
 
-    /// The world as of now, for one event.
+    /// The world, for one event.
     pub fn io(&mut self) -> NodeIo<'_, Page> {
-        NodeIo { now: clock::now(), net: self }
-    }
-
-    pub fn note_connected(&mut self, server: ServerId) {
-        self.calls.refusal.take_if(|(refuser, _)| *refuser == server);
-        if self.reported.remove(&server) {
-            tracing::info!("server {server} answers again");
-        }
+        NodeIo { now: self.now, net: self }
     }
 
     pub fn note_lost(&mut self, lane: ServerLane, error: &NetError) {
-        let server = lane.server;
         self.disconnect(lane);
         self.counters.disconnections += 1;
-        let is_news = self.reported.insert(server);
-        if matches!(error, NetError::Refused(_) | NetError::Auth(AuthError::Expired)) {
-            self.refusals.note(clock::now());
-        }
-        if error.is_mismatch() {
-            if self.calls.refusal.replace((server, error.to_string())).is_none() {
-                tracing::warn!("cannot use server {server}: {error}");
-            }
-        } else if is_news {
-            tracing::info!("no connection to server {server}: {error}");
-        }
+        self.common.refusals.lock().note_lost(self.now, lane.server, error);
     }
 
-    /// Whether servers keep turning the node away, and none lets it in.
-    pub fn is_shut_out(&mut self, now: Time) -> bool {
-        let is_connected = || self.link_to.values().any(|&link| self.links.peer(link).is_some());
-        self.refusals.is_final(now, is_connected)
+    pub fn is_connected(&self) -> bool {
+        self.link_to.values().any(|&link| self.links.peer(link).is_some())
     }
 
     /// Sends everything, and then the end of each stream.
@@ -124,8 +101,10 @@ impl NodeNet<Page> for World {
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
         self.disconnect(server);
         if let Ok(entry) = self.file.server(server.server) {
-            let Identity { seed, label, .. } = &self.identity;
+            let Common { seed, label, .. } = &*self.common;
             let caller = Caller::Node { node: *seed, dial, label: label.clone(), route };
+            self.common.dials.lock().insert((server, dial));
+            self.dials.insert(server, dial);
             let link = self.links.dial(entry.address.as_str(), server.server, caller, server);
             self.link_to.insert(server, link);
         } else {
@@ -133,7 +112,14 @@ impl NodeNet<Page> for World {
         }
     }
 
+    fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {
+        self.common.dials.lock().contains(&(server, dial))
+    }
+
     fn disconnect(&mut self, server: ServerLane) {
+        if let Some(dial) = self.dials.remove(&server) {
+            self.common.dials.lock().remove(&(server, dial));
+        }
         self.undialled.retain(|other| *other != server);
         if let Some(link) = self.link_to.remove(&server) {
             self.links.close(link);
@@ -156,7 +142,7 @@ impl NodeNet<Page> for World {
 
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
         calls::count(&mut self.counters, &outcome);
-        self.calls.end(op, outcome, self.closed);
+        self.calls.end(op, outcome, (&self.common, self.closed));
     }
 
     fn granted(&mut self, op: OpId, grant: Grant) {
@@ -164,7 +150,7 @@ impl NodeNet<Page> for World {
     }
 
     fn observe(&mut self, event: CopyEvent) {
-        if let Some(log) = &mut self.identity.copy_log {
+        if let Some(log) = &mut self.copy_log {
             log.record(event);
         }
     }

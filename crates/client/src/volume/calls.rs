@@ -3,6 +3,7 @@
 
 use std::convert::identity;
 use std::future::poll_fn;
+use std::mem;
 use std::ops::Range;
 use std::task::Poll;
 
@@ -10,9 +11,10 @@ use onecopy_wire::session::Placement;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::{Prepared, Volume};
-use crate::hub::Hub;
+use crate::admission::Remainder;
+use crate::hub::{Hub, LaneSet};
 use crate::mailbox::{Delivery, Mailbox};
-use crate::runtime::{Recipient, Remainder};
+use crate::recipient::Recipient;
 use crate::{Completion, Page, Request, Response, Result};
 
 /// What becomes of a batch's operations beyond `max_in_flight`.
@@ -71,8 +73,9 @@ impl Volume {
     ) {
         let (hub, deadline) = (self.hub(), self.deadline());
         let (mut outstanding, mut rest) = (Outstanding::new(hub), Vec::new());
+        let mut unsent = LaneSet::default();
         for (tag, request) in (0..).zip(requests) {
-            let is_full = outstanding.count == hub.max_in_flight;
+            let is_full = outstanding.count == hub.room.max_in_flight;
             match prepare(request) {
                 Prepared::Done(result) => finish(Completion { tag, result }.into()),
                 Prepared::ForRuntime(addr, operation) if is_full && excess == Excess::Copied => {
@@ -80,24 +83,22 @@ impl Volume {
                 }
                 Prepared::ForRuntime(addr, operation) => {
                     if is_full {
-                        hub.send();
+                        hub.send(mem::take(&mut unsent));
                         finish(outstanding.next().await);
                         outstanding.count -= outstanding.mailbox().drain(&mut finish);
                     }
                     outstanding.count += 1;
                     let recipient = Recipient::of(outstanding.mailbox(), tag).by(deadline);
-                    hub.submit(addr, operation, recipient);
+                    unsent |= self.submit(addr, operation, recipient);
                 }
             }
         }
         if !rest.is_empty() {
             outstanding.count += rest.len();
             let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0).by(deadline), rest);
-            hub.with_own_runtime(|runtime| runtime.submit_remainder(rest));
+            hub.submit_remainder(rest);
         }
-        if outstanding.count > 0 {
-            hub.send();
-        }
+        hub.send(unsent);
         while outstanding.count > 0 {
             finish(outstanding.next().await);
         }
@@ -166,8 +167,7 @@ impl Volume {
         outstanding.count = 1;
         let recipient = Recipient::of_range(outstanding.mailbox()).by(self.deadline());
         let range = Remainder::discards(recipient, self.id, blocks);
-        self.hub().with_own_runtime(|runtime| runtime.submit_remainder(range));
-        self.hub().send();
+        self.hub().submit_remainder(range);
         outstanding.next().await.completion.result.map(drop)
     }
 }

@@ -6,17 +6,17 @@ mod calls;
 mod settle;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
-use crate::hub::Hub;
+use crate::catalog::Watch;
+use crate::hub::{Hub, LaneSet};
 use crate::limit::Limit;
-use crate::runtime::{Recipient, Runtime};
+use crate::recipient::Recipient;
 use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOptions};
 
 /// An array of blocks, read and written through its client's cache. Clones are cheap.
@@ -27,7 +27,7 @@ pub struct Volume {
     client: Client,
     id: VolumeId,
     name: Arc<str>,
-    is_deleted: Arc<AtomicBool>,
+    watch: Arc<Watch>,
     recording: Option<Recording>,
     limit: Limit,
 }
@@ -41,8 +41,8 @@ pub(crate) enum Prepared<'a> {
 
 impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
-        let is_deleted = client.0.hub.with_runtime(|runtime| runtime.watch_deletion(id));
-        Self { client, id, name: name.into(), is_deleted, recording: None, limit: Limit::default() }
+        let watch = client.0.hub.common.catalog.lock().watch(id);
+        Self { client, id, name: name.into(), watch, recording: None, limit: Limit::default() }
     }
 
     /// The same volume, with every read, scan and write through it added to a trace, hits too.
@@ -78,8 +78,7 @@ impl Volume {
 
     /// Its size in blocks, as the node last heard. Zero once it is deleted.
     pub fn blocks(&self) -> u64 {
-        let blocks = |runtime: &mut Runtime| Some(runtime.volumes().by_id.get(&self.id)?.blocks);
-        self.hub().with_own_runtime(blocks).flatten().unwrap_or(0)
+        if self.hub().is_inherited() { 0 } else { self.watch.blocks() }
     }
 
     /// The node that it was opened through.
@@ -98,8 +97,9 @@ impl Volume {
         if self.hub().is_inherited() {
             return None;
         }
-        let (version, bytes) =
-            self.client.0.pool.hit(self.addr(block)?, self.hub().lease_clock.now())?;
+        let (addr, shared) = (self.addr(block)?, &*self.client.0);
+        let pool = &shared.pools[addr.shard(shared.pools.len()).0 as usize];
+        let (version, bytes) = pool.hit(addr, shared.common.lease_clock.now())?;
         if self.is_deleted() {
             return None;
         }
@@ -110,7 +110,7 @@ impl Volume {
     /// Ask it after the lease, which may have been extended since the node heard.
     #[inline]
     pub(crate) fn is_deleted(&self) -> bool {
-        self.is_deleted.load(SeqCst)
+        self.watch.is_deleted()
     }
 
     /// Starts reading blocks into the cache, and tells how many it took. It stops early rather than
@@ -118,25 +118,36 @@ impl Volume {
     pub fn prefetch(&self, blocks: impl IntoIterator<Item = u64>) -> usize {
         let hub = self.hub();
         let (mut taken, recipient) = (0, Recipient::of_prefetch().by(self.deadline()));
+        let mut unsent = LaneSet::default();
         for addr in blocks.into_iter().map_while(|block| self.addr(block)) {
-            let read = |runtime: &mut Runtime| {
-                runtime.has_room().then(|| runtime.submit(addr, Operation::Read, recipient.clone()))
-            };
-            if hub.with_own_runtime(read).flatten().is_none() {
-                break;
-            }
+            let start = || hub.prefetch((&self.watch, addr), recipient.clone());
+            let Some(lane) = (!hub.is_inherited()).then(start).flatten() else { break };
+            unsent |= lane;
             taken += 1;
         }
-        hub.send();
+        hub.send(unsent);
         taken
     }
 
     /// Evicts a block now, if it is cached, and so offers it to storage RAM.
     pub fn evict(&self, block: u64) {
-        if let Some(addr) = self.addr(block) {
-            self.hub().with_own_runtime(|runtime| runtime.drive(|node, io| node.evict(io, addr)));
-            self.hub().send_soon();
+        let hub = self.hub();
+        if let Some(addr) = self.addr(block).filter(|_| !hub.is_inherited()) {
+            hub.with_lane(hub.shares.index_of(addr), |it| {
+                it.drive(|node, io| node.evict(io, addr))
+            });
+            hub.send_soon();
         }
+    }
+
+    /// See [`Hub::submit`].
+    pub(crate) fn submit(
+        &self,
+        addr: BlockAddr,
+        operation: Operation<&Block>,
+        recipient: Recipient,
+    ) -> LaneSet {
+        self.hub().submit((&self.watch, addr), operation, recipient)
     }
 
     pub(crate) fn prepare<'a>(&self, request: Request<'a>) -> Prepared<'a> {

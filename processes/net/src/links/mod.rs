@@ -36,6 +36,9 @@ use crate::{NetError, Poller, Waker};
 /// How long a link may take from its dial or accept to the end of its handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The top bits of a link's id, which are zero unless its [`Links`] is in a group.
+pub(crate) const GROUP_BITS: u32 = 5;
+
 /// Names a link. Never reused in a process, and a later link has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -43,9 +46,9 @@ pub struct LinkId(pub u64);
 impl LinkId {
     const SLOT_BITS: u32 = 20;
 
-    fn next_serial() -> u64 {
+    fn next_serial(group: u64) -> u64 {
         static OPENED: AtomicU64 = AtomicU64::new(1);
-        OPENED.fetch_add(1, Ordering::Relaxed)
+        OPENED.fetch_add(1, Ordering::Relaxed) | group << (u64::BITS - GROUP_BITS - Self::SLOT_BITS)
     }
 
     fn new(serial: u64, slot: usize) -> Self {
@@ -85,6 +88,7 @@ pub struct Links<T> {
     /// The links that wait for a turn in their handshake, in the order in which they came.
     handshake_turns: VecDeque<LinkId>,
     waker: Waker,
+    group: u64,
     resolver: Resolver,
     spares: Spares,
     accounts: Accounts,
@@ -129,6 +133,7 @@ impl<T: Copy> Links<T> {
             next_check: Time::ZERO,
             handshake_turns: VecDeque::new(),
             waker: poller.waker(),
+            group: 0,
             resolver: Resolver::new(),
             spares: Spares::default(),
             accounts: Accounts::default(),
@@ -139,6 +144,13 @@ impl<T: Copy> Links<T> {
             held: BinaryHeap::new(),
             handshakes: VecDeque::new(),
         }
+    }
+
+    /// For one of several that share a poller, which then tells whose each ready socket is.
+    #[must_use]
+    pub fn in_group(self, group: usize) -> Self {
+        assert!(group < 1 << GROUP_BITS && self.table.0.is_empty());
+        Self { group: group as u64, ..self }
     }
 
     /// The links that have `tag`, in any phase.

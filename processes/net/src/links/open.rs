@@ -69,7 +69,7 @@ impl<T: Copy> Links<T> {
 
     fn add(&mut self, tag: T, phase: Phase) -> LinkId {
         let entry = self.table.0.vacant_entry();
-        let id = LinkId::new(LinkId::next_serial(), entry.key());
+        let id = LinkId::new(LinkId::next_serial(self.group), entry.key());
         entry.insert(Link::new(id, tag, phase));
         self.handshakes.push_back((clock::now() + HANDSHAKE_TIMEOUT, id));
         id

@@ -141,7 +141,8 @@ impl NodeHost {
                 let mut is_copy = false;
                 self.drive(world, |node, io| {
                     io.net.disconnect(server);
-                    is_copy = node.on_refused_as_copy(io, server);
+                    let rank = node.on_refused_as_copy(io, server);
+                    is_copy = !node.has_link_below(rank);
                 });
                 self.is_copy = is_copy;
             }

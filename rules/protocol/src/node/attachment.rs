@@ -126,7 +126,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let mut servers: Vec<_> = self.shards.iter().filter_map(|shard| shard.primary()).collect();
         servers.sort_unstable();
         servers.dedup();
-        if it.awaited.is_empty() && it.leased_until - io.now > ASK_ALL_BELOW {
+        if it.awaited.is_empty() && it.leased_until - io.now > ASK_ALL_BELOW && servers.len() > 1 {
             servers = vec![servers[it.turn % servers.len()]];
         }
         for server in servers {
@@ -180,7 +180,8 @@ impl<F: Frames + ?Sized> Node<F> {
         state: AttachmentState,
         revision: u64,
     ) {
-        let awaited = self.shards.iter().map(|shard| shard.entry.shard).collect();
+        let shards = self.shards.iter().map(|shard| shard.entry.shard);
+        let awaited = shards.filter(|&shard| self.has_shard(shard)).collect();
         let (leased_until, asked) = (Time::ZERO, Time::ZERO);
         self.attaching =
             Some(Attaching { volume, state, revision, awaited, leased_until, asked, turn: 0 });

@@ -33,6 +33,13 @@ impl<F: Frames + ?Sized> Node<F> {
         self.send_notice(io, frame, (reason, hits), page.as_deref());
     }
 
+    /// Evicts the frames whose room other lanes have taken.
+    pub fn shed(&mut self, io: &mut Io<'_, F>) {
+        while let Some(victim) = self.frames.surplus() {
+            self.evict(io, victim);
+        }
+    }
+
     /// Gives a block's frame back without its bytes, unless it is an engine's or is hidden.
     pub(super) fn drop_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
         if self.frames.get(addr).is_some_and(|(it, page)| page.is_some() && !self.is_hidden(it))
@@ -98,7 +105,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let (rows, next) = match scope {
             Scope::Blocks(addrs) => (addrs.into_iter().filter_map(row).collect(), None),
             Scope::Page(from) => {
-                scan_slots(from, self.frames.capacity(), |at| row(self.frames.frame_at(at)?.addr))
+                scan_slots(from, self.frames.slots(), |at| row(self.frames.frame_at(at)?.addr))
             }
         };
         FramePage { rows, next, counted: self.frames.occupied() as u64 }
@@ -112,8 +119,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn install(&mut self, io: &mut Io<'_, F>, frame: Frame, page: F::Page) {
         let Frame { addr, token, version, lease, .. } = frame;
         self.remove_frame(io, addr);
-        if self.frames.occupied() == self.frames.capacity() {
-            let victim = self.frames.victim();
+        if let Some(victim) = self.frames.make_room() {
             self.evict(io, victim);
         }
         io.net.observe(CopyEvent::Installed { addr, token, version, lease });

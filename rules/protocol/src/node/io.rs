@@ -66,6 +66,10 @@ pub trait NodeNet<P> {
     /// `on_connected`, its table of lanes as `on_lanes`, and any failure, then or later, as
     /// `on_disconnected`.
     fn connect(&mut self, server: ServerLane, dial: u64, route: Route);
+    /// Whether any of the node's lanes has made this dial, and has not given it up.
+    fn is_dialling(&self, _server: ServerLane, _dial: u64) -> bool {
+        false
+    }
     /// Closes a connection or gives up a dial. No event of it may follow, not even its end.
     fn disconnect(&mut self, server: ServerLane);
     /// Sends to a connected server, in order.

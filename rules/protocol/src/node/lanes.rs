@@ -31,9 +31,24 @@ impl<F: Frames + ?Sized> Node<F> {
         self.send_waiting(io, |entry| entry.home.contains(&server));
     }
 
+    /// Adds a shard as the node starts. Only those of its own lane are on links, or have a primary.
+    pub(super) fn link_shard(&mut self, &ShardEntry { shard, home, .. }: &ShardEntry) {
+        *self.firsts.entry(home[0]).or_default() += 1;
+        for server in home.into_iter().filter(|_| self.shares.of_shard(shard) == self.lane) {
+            let server = self.lanes.locate(server, shard);
+            self.links.entry(server).or_default().shards.push(shard);
+        }
+        self.locate_primary(shard);
+    }
+
     /// Moves a shard to the links of its present servers. `old` is its entry before.
     pub(super) fn relink(&mut self, old: &ShardEntry) {
         let ShardEntry { shard, home, .. } = self.shard(old.shard).entry;
+        *self.firsts.entry(old.home[0]).or_default() -= 1;
+        *self.firsts.entry(home[0]).or_default() += 1;
+        if !self.has_shard(shard) {
+            return;
+        }
         for server in old.home.into_iter().filter(|it| !home.contains(it)) {
             self.link(self.lanes.locate(server, shard)).shards.retain(|&it| it != shard);
         }
@@ -68,7 +83,9 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn locate_primary(&mut self, id: ShardId) {
+        let is_own = self.has_shard(id);
         let shard = &mut self.shards[id.0 as usize];
-        shard.primary = shard.entry.primary.map(|it| self.lanes.locate(it.server, id));
+        shard.primary =
+            shard.entry.primary.filter(|_| is_own).map(|it| self.lanes.locate(it.server, id));
     }
 }

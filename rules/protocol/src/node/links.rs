@@ -9,7 +9,7 @@ use onecopy_wire::{LogicalTime, ServerId, ShardId, Time};
 
 use super::congestion::Congestion;
 use super::window::Window;
-use super::{Frames, Io, Node, NodeIo};
+use super::{Frames, Io, Node, NodeIo, Rank};
 use crate::copies::CopyEvent;
 use crate::timing::REDIAL;
 
@@ -177,19 +177,26 @@ impl<F: Frames + ?Sized> Node<F> {
         has_heard
     }
 
-    /// A dial failed as another process has this node's id there. If this returns true, this one
-    /// is the copy and must be closed. Where each got to some servers first, the one that has the
-    /// lowest stays.
-    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> bool {
+    /// A dial failed as another process has this node's id there. Unless some lane
+    /// [`Self::has_link_below`] the result, this one is the copy and must be closed. So where each
+    /// got to some servers first, the one that has the lowest stays.
+    pub fn on_refused_as_copy(&mut self, io: &mut Io<'_, F>, server: ServerLane) -> Rank {
         self.on_disconnected(io, server);
-        let lower = self.links.iter_mut().filter(|(id, it)| **id < server && it.state == State::Up);
+        self.rank_of(server)
+    }
+
+    /// Whether it has a connection of a lower rank. Ask every lane.
+    pub fn has_link_below(&mut self, refused: Rank) -> bool {
+        let open = self.links.iter().filter(|(_, link)| link.state == State::Up);
+        let lower = Vec::from_iter(open.map(|it| *it.0).filter(|&it| self.rank_of(it) < refused));
         // A copy also believes in the original's connections, until it tries them.
-        lower.map(|(_, link)| link.is_in_doubt = true).count() == 0
+        lower.iter().for_each(|&server| self.link(server).is_in_doubt = true);
+        !lower.is_empty()
     }
 
     /// How long ago it sent the last renewal that `server` answered. An idle connection carries
     /// none, so this also has it tried, for the next question.
-    pub(super) fn last_heard(&mut self, now: Time, server: ServerId) -> Option<Duration> {
+    pub fn last_heard(&mut self, now: Time, server: ServerId) -> Option<Duration> {
         let mut answered = Time::ZERO;
         for lane in self.links_with(server) {
             let link = self.link(lane);
@@ -216,9 +223,13 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node
         // that stays comes to know every server, one in each tick.
-        if let Some((first, _)) = self.links.iter().find(|(_, link)| !link.is_wanted()) {
+        let is_new = |node: &Self, it| !node.links[&it].is_wanted() && node.keeps_in_touch(it);
+        if self.ticks % self.shares.count() == self.lane.0.into()
+            && let Some((first, _)) =
+                self.links.iter().find(|(server, link)| !link.is_wanted() && is_new(self, **server))
+        {
             for lane in self.links_with(first.server) {
-                if !self.links[&lane].is_wanted() {
+                if is_new(self, lane) {
                     self.dial(io, lane);
                 }
             }
@@ -242,13 +253,21 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// Those that share its requests.
+    pub(super) fn links_in_use(&self) -> usize {
+        match self.shares.count() {
+            1 => self.links.len(),
+            _ => self.links.values().filter(|link| link.is_wanted()).count(),
+        }
+    }
+
     pub(super) fn led_by(&self, server: ServerLane) -> Vec<ShardId> {
         let stored = self.links[&server].shards.iter().copied();
         stored.filter(|shard| self.shards[shard.0 as usize].primary() == Some(server)).collect()
     }
 
     fn dial(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
-        let dial = self.next_number();
+        let dial = self.lane.dial(self.next_number());
         let link = self.link(server);
         link.state = State::Dialling(io.now);
         link.asked(io.now);

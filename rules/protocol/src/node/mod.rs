@@ -20,6 +20,7 @@ mod reclaim;
 mod replies;
 mod requests;
 mod shard;
+mod shares;
 mod traffic;
 mod window;
 
@@ -31,8 +32,9 @@ pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
-use onecopy_wire::{Block, BlockAddr, ShardId, Time};
+use onecopy_wire::{Block, BlockAddr, NodeLane, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
+pub use shares::{MAX_NODE_LANES, Rank, Shares};
 
 use self::attachment::Attaching;
 use self::deadlines::Deadlines;
@@ -63,7 +65,7 @@ impl Default for NodeSettings {
 
 type Io<'a, F> = NodeIo<'a, <F as Frames>::Page>;
 
-/// One database node. It dials a server when it first needs it, and the rest little by little.
+/// One database node, or one [lane](Shares) of it. It dials a server when it first needs it, and the rest little by little.
 pub struct Node<F: Frames + ?Sized> {
     settings: NodeSettings,
     frames: Box<F>,
@@ -71,6 +73,11 @@ pub struct Node<F: Frames + ?Sized> {
     shards: Vec<Shard>,
     links: FxHashMap<ServerLane, Link>,
     lanes: KnownLanes,
+    shares: Shares,
+    lane: NodeLane,
+    /// By server, how many shards of any lane it should lead.
+    firsts: FxHashMap<ServerId, usize>,
+    ticks: usize,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Those that have turned a write away since their waiters were last sent.
@@ -89,19 +96,29 @@ pub struct Node<F: Frames + ?Sized> {
 impl<F: Frames + ?Sized> Node<F> {
     /// Starts with empty `frames`.
     pub fn new(map: ClusterMap, settings: NodeSettings, frames: Box<F>) -> Self {
-        let mut links = FxHashMap::<ServerLane, Link>::default();
-        for entry in &map.shards {
-            for server in entry.home.map(ServerLane::first_of) {
-                links.entry(server).or_default().shards.push(entry.shard);
-            }
-        }
-        Self {
+        let whole = Shares::new(map.shards.iter().map(|_| 0));
+        Self::in_lane(map, settings, frames, (whole, 0, KnownLanes::default()))
+    }
+
+    /// The same, as the lane with an index. `lanes` is what some servers have told of theirs.
+    pub fn in_lane(
+        map: ClusterMap,
+        settings: NodeSettings,
+        frames: Box<F>,
+        (shares, lane, lanes): (Shares, usize, KnownLanes),
+    ) -> Self {
+        let (lane, entries) = (NodeLane(lane as u8), map.shards.clone());
+        let mut node = Self {
             settings,
             frames,
             volumes: map.volumes,
             shards: map.shards.into_iter().map(Shard::new).collect(),
-            links,
-            lanes: KnownLanes::default(),
+            links: FxHashMap::default(),
+            lanes,
+            shares,
+            lane,
+            firsts: FxHashMap::default(),
+            ticks: 0,
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),
             deadlines: Deadlines::default(),
@@ -111,7 +128,9 @@ impl<F: Frames + ?Sized> Node<F> {
             traffic: Traffic::default(),
             clock_jumped: Time::ZERO,
             last_number: 0,
-        }
+        };
+        entries.iter().for_each(|entry| node.link_shard(entry));
+        node
     }
 
     /// The cache.
@@ -162,6 +181,10 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Resume(shard, _) => self.send_waiting(io, |entry| entry.shard == shard),
             ToNode::Attended(answer) => self.on_attended(io, server, answer),
             ToNode::RollCall(call) => io.net.send(server, &ToServer::Present(call)),
+            ToNode::SiblingCall(call, dial) if io.net.is_dialling(server, dial) => {
+                io.net.send(server, &ToServer::Sibling(call));
+            }
+            ToNode::SiblingCall(call, _) => io.net.send(server, &ToServer::Present(call)),
             ToNode::Probe => {
                 let (asked, volumes_revision) = (io.now, self.volumes.revision);
                 io.net.send(server, &ToServer::Renew { asked, volumes_revision });
@@ -169,19 +192,15 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Volumes(volumes) => {
                 self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
             }
-            ToNode::LastHeard(id, other) => {
-                io.net.send(server, &ToServer::LastHeard(id, self.last_heard(io.now, other)));
-            }
-            ToNode::Inspect(id, scope) => {
-                io.net.send(server, &ToServer::Inspected(id, self.inspect(io.now, scope)));
-            }
+            // The process around the lanes answers these, for all of them.
+            ToNode::LastHeard(..) | ToNode::Inspect(..) => {}
         }
     }
 
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
         if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
-            self.reclaimer.visit_all(self.frames.capacity());
+            self.reclaimer.visit_all(self.frames.slots());
         }
         let mut moved = false;
         for entry in update.shards {
@@ -195,12 +214,13 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Lets time pass. Call it every [`crate::timing::TICK`].
     pub fn tick(&mut self, io: &mut Io<'_, F>) {
         self.stalls.tick(io.now);
-        self.traffic.tick(self.links.len());
+        self.ticks += 1;
+        self.traffic.tick(self.links_in_use());
         self.tend_links(io);
         self.tend_attachment(io);
         self.fail_waiters(io, io.now);
         self.send_waiting(io, |_| true);
-        self.reclaimer.refill(self.frames.capacity());
+        self.reclaimer.refill(self.frames.slots());
         self.sweep_frames(io);
     }
 
@@ -224,6 +244,9 @@ impl<F: Frames + ?Sized> Node<F> {
         let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
         shard.has_changed_term |= old.term != entry.term;
         self.relink(&old);
+        if !self.has_shard(entry.shard) {
+            return false;
+        }
         if let Some(newcomer) = entry.mirror.filter(|_| entry.mirror != old.mirror) {
             self.link(self.lanes.locate(newcomer.server, entry.shard)).is_in_doubt = true;
         }
@@ -232,7 +255,9 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         self.forget_primary(io, &[entry.shard]);
         io.net.observe(CopyEvent::Accepts(entry.shard, entry.term, entry.primary));
-        let in_touch = entry.home.iter().chain(&old.home).any(|&server| self.is_in_touch(server));
+        // Another lane may have put the node on the roster.
+        let in_touch = self.shares.count() > 1
+            || entry.home.iter().chain(&old.home).any(|&server| self.is_in_touch(server));
         if let Some(primary) = self.shard(entry.shard).primary()
             && in_touch
             && self.reach(io, primary)

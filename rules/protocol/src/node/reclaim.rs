@@ -92,7 +92,7 @@ impl Reclaimer {
 impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn sweep_frames(&mut self, io: &mut Io<'_, F>) {
         while self.reclaimer.reclaims < WINDOW
-            && let Some(index) = self.reclaimer.next(self.frames.capacity())
+            && let Some(index) = self.reclaimer.next(self.frames.slots())
         {
             match self.frames.frame_at(index) {
                 Some(frame) if is_deleted(&self.volumes, frame.addr) => self.evict(io, frame.addr),

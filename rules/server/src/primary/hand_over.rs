@@ -76,7 +76,8 @@ impl Primary {
     pub(super) fn review_hand_over(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         let partner = cx.host.partners.of(self.shard, self.partner);
         // A partner that none of this server's nodes has found may be a copy, at another address.
-        let is_found = !partner.roster.is_empty() || cx.host.nodes_heard() == 0;
+        let is_found =
+            !partner.roster.is_empty() || partner.nodes_heard > 0 || cx.host.nodes_heard() == 0;
         // The server that can read should lead, except in a move, which only the first can make.
         let fails_reads = cx.host.device.failed_reads.is_failing;
         let should_lead = match fails_reads != partner.fails_reads && entry.newcomer.is_none() {

@@ -6,7 +6,7 @@ use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{LEASE, RECALL_PATIENCE, after_drift, before_drift};
 use onecopy_wire::session::{Demand, Lease, LeasedGrant, ToNode};
-use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, SessionId, Time, Version};
+use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, NodeLane, SessionId, Time, Version};
 
 use super::holdings::Holding;
 use super::sharing::Contention;
@@ -22,6 +22,8 @@ const GRACE: Duration = Duration::from_secs(2);
 pub(super) struct Session {
     id: SessionId,
     conn: ConnId,
+    /// The node's lane that has the shard.
+    lane: NodeLane,
     /// No lease given to it reaches past this.
     expires: Time,
     /// Its node has let a recall wait too long.
@@ -103,7 +105,7 @@ impl Primary {
             return None;
         }
         let session = self.sessions.get_mut(&sender.node)?;
-        if session.is_stalled || session.is_ending {
+        if session.is_stalled || session.is_ending || session.lane != sender.lane {
             return None;
         }
         // What is left has been cut for the slowest clock already, so the node uses all of it.
@@ -134,6 +136,7 @@ impl Primary {
         self.sessions.entry(sender.node).or_insert_with(|| Session {
             id: cx.host.next_session(),
             conn: sender.conn,
+            lane: sender.lane,
             expires: Time::ZERO,
             is_stalled: false,
             is_ending: false,
@@ -165,6 +168,14 @@ impl Primary {
 
     pub fn on_left(&mut self, cx: &mut Cx<'_>, node: NodeId, id: SessionId) {
         if self.sessions.get(&node).is_some_and(|session| session.id == id) {
+            self.end_session(cx, node);
+        }
+    }
+
+    /// One of a node's lanes has dialled, and it hides its frames before it does.
+    pub fn on_hello(&mut self, cx: &mut Cx<'_>, node: NodeId, lane: NodeLane) {
+        let is_its = |it: &Session| it.lane == lane || !Guard::HelloEndsOwnLaneOnly.holds();
+        if self.sessions.get(&node).is_some_and(is_its) {
             self.end_session(cx, node);
         }
     }

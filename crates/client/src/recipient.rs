@@ -12,18 +12,18 @@ use crate::{Completion, Error, Grant, Response, Result};
 
 #[derive(Clone)]
 pub(crate) struct Recipient {
-    pub(super) to: Destination,
-    pub(super) tag: u64,
+    pub to: Destination,
+    pub tag: u64,
     /// Whether it counts against `max_in_flight`. A queue has its own bound.
-    pub(super) takes_room: bool,
+    pub takes_room: bool,
     /// The socket of the client on whose behalf it writes.
-    pub(super) tied_to: Option<Arc<OwnedFd>>,
+    pub tied_to: Option<Arc<OwnedFd>>,
     /// The caller's own, in place of the node's timeout.
-    pub(super) deadline: Option<Time>,
+    pub deadline: Option<Time>,
 }
 
 #[derive(Clone)]
-pub(super) enum Destination {
+pub enum Destination {
     Nobody,
     Mailbox(Mailbox),
     /// Shared by all of a range's operations. The last to end delivers the first error, if any.
@@ -58,7 +58,7 @@ impl Recipient {
     }
 
     /// Whether its future was dropped.
-    pub(super) fn is_unwanted(&self) -> bool {
+    pub fn is_unwanted(&self) -> bool {
         match &self.to {
             Destination::Nobody => false,
             Destination::Mailbox(mailbox) => mailbox.is_abandoned(),
@@ -67,12 +67,12 @@ impl Recipient {
     }
 
     /// Whether it is a range that has met an error.
-    pub(super) fn has_failed(&self) -> bool {
+    pub fn has_failed(&self) -> bool {
         matches!(&self.to, Destination::Range(range) if range.1.lock().is_some())
     }
 
     /// Gives the waker that must be told.
-    pub(super) fn deliver(self, result: Result<Response>, grant: Option<Grant>) -> Option<Waker> {
+    pub fn deliver(self, result: Result<Response>, grant: Option<Grant>) -> Option<Waker> {
         let (mailbox, result) = match self.to {
             Destination::Nobody => return None,
             Destination::Mailbox(mailbox) => (mailbox, result),

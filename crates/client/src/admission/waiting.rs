@@ -13,8 +13,8 @@ use onecopy_protocol::node::Operation;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{Block, BlockAddr, Time};
 
-use super::Recipient;
 use super::remainder::Remainder;
+use crate::recipient::Recipient;
 
 /// Fewer dropped operations than this are not worth a search.
 const MIN_PURGE: usize = 64;
@@ -50,7 +50,7 @@ pub(super) struct Waiting {
     pub failed: Vec<Pending>,
 }
 
-pub(super) fn is_write<P>(operation: &Operation<P>) -> bool {
+pub(crate) fn is_write<P>(operation: &Operation<P>) -> bool {
     matches!(operation, Operation::Write { .. })
 }
 
@@ -58,7 +58,12 @@ pub(super) fn is_write<P>(operation: &Operation<P>) -> bool {
 /// operator was answered, so both may be behind.
 pub(super) fn is_past_end<P>(volumes: &Volumes, addr: BlockAddr, operation: &Operation<P>) -> bool {
     volumes.by_id.get(&addr.volume()).is_some_and(|volume| addr.block() >= volume.blocks)
-        && !matches!(operation, Operation::Write { page: None, .. } | Operation::Settle)
+        && needs_size(operation)
+}
+
+/// Whether it is refused past its volume's end.
+pub(crate) fn needs_size<P>(operation: &Operation<P>) -> bool {
+    !matches!(operation, Operation::Write { page: None, .. } | Operation::Settle)
 }
 
 impl Waiting {

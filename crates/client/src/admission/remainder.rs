@@ -11,8 +11,8 @@ use onecopy_protocol::node::Operation;
 use onecopy_wire::session::Placement;
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
 
-use super::Recipient;
 use super::waiting::Pending;
+use crate::recipient::Recipient;
 
 pub(crate) struct Remainder {
     recipient: Recipient,

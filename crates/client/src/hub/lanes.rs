@@ -1,0 +1,213 @@
+//! Drives the lanes, on whichever thread has work for them or waits.
+//!
+//! All lanes' sockets are in one poller. The thread that finds some ready leaves them with their
+//! lanes, and serves those one by one. Other waiting threads take some of them off its hands.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use onecopy_os::{clock, spin};
+use onecopy_wire::Time;
+
+use super::Hub;
+use super::handover::{Duties, Handover, Held};
+use super::lane_set::LaneSet;
+use crate::runtime::{Job, Runtime};
+use crate::sync::AtomicU64;
+
+/// After so many rounds for others, a caller leaves the lane to whoever comes next.
+const MOST_ROUNDS: usize = 4;
+
+pub(super) struct Lane {
+    pub runtime: Handover<Runtime, Job>,
+    /// [`Runtime::deadline`] and [`Runtime::next_expiry`], as of its last unlock.
+    deadline: AtomicU64,
+    expiry: AtomicU64,
+}
+
+impl Lane {
+    pub fn new(runtime: Runtime) -> Self {
+        Self { runtime: Handover::new(runtime), deadline: 0.into(), expiry: Time::NEVER.0.into() }
+    }
+}
+
+/// What one thread's rounds have led to.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The lanes that it has asked for something, and must still try.
+    pub asked: LaneSet,
+    pub has_woken: bool,
+}
+
+impl Hub {
+    /// Does something with a lane, and then wakes the callers whose operations that ended.
+    pub fn with_lane<R>(&self, lane: usize, work: impl FnOnce(&mut Runtime) -> R) -> R {
+        assert!(!self.is_inherited(), "a child must leave its parent's lanes alone");
+        let (mut held, mut progress) = (self.lock(lane), Progress::default());
+        // They were called first.
+        let duties = self.take_in(lane, &mut held);
+        let result = work(&mut held.0);
+        self.end_round(lane, held, duties, &mut progress);
+        if self.lanes[lane].runtime.is_due() {
+            progress.asked.insert(lane);
+        }
+        self.serve(&mut progress);
+        result
+    }
+
+    /// Does the same with each lane in turn.
+    pub fn each_lane<R>(&self, mut work: impl FnMut(&mut Runtime) -> R) -> impl Iterator<Item = R> {
+        (0..self.lanes.len()).map(move |lane| self.with_lane(lane, &mut work))
+    }
+
+    pub(super) fn ask(&self, lanes: LaneSet, duties: Duties, progress: &mut Progress) {
+        lanes.iter().for_each(|lane| self.lanes[lane].runtime.ask(duties));
+        progress.asked |= lanes;
+    }
+
+    /// Does the I/O that is due and that no other thread is at. Tells whether it woke anyone.
+    pub(super) fn take_turn(&self, now: Time) -> bool {
+        let mut progress = Progress::default();
+        while let Some(lane) = self.offered.take_any() {
+            self.serve_lane(lane, &mut progress);
+        }
+        if !progress.has_woken {
+            self.poll_sockets(&mut progress);
+        }
+        if self.next_due.take_if_due(now) {
+            self.ask_the_due(now, &mut progress);
+        }
+        self.serve(&mut progress);
+        progress.has_woken
+    }
+
+    /// For the background thread: ends the operations whose time is up.
+    pub(super) fn heed_alarm(&self, now: Time) {
+        if self.alarm.take_if_due(now) {
+            let mut progress = Progress::default();
+            for (index, lane) in self.lanes.iter().enumerate() {
+                match Time(lane.expiry.load(SeqCst)) {
+                    due if due <= now => self.ask(LaneSet::of(index), Duties::TURN, &mut progress),
+                    later => _ = self.alarm.lower(later),
+                }
+            }
+            self.with_admission(&mut progress, |_| {});
+            self.serve(&mut progress);
+        }
+    }
+
+    /// Tries each lane that it has asked for something, unless another thread takes that over.
+    pub(super) fn serve(&self, progress: &mut Progress) {
+        while let Some(first) = progress.asked.pop() {
+            let rest = std::mem::take(&mut progress.asked);
+            self.offered.add(rest);
+            self.serve_lane(first, progress);
+            for lane in rest.iter() {
+                if self.offered.take(lane) {
+                    self.serve_lane(lane, progress);
+                }
+            }
+        }
+    }
+
+    fn serve_lane(&self, lane: usize, progress: &mut Progress) {
+        let runtime = &self.lanes[lane].runtime;
+        for _ in 0..MOST_ROUNDS {
+            let Some(mut held) = runtime.try_lock() else { return };
+            let duties = self.take_in(lane, &mut held);
+            self.end_round(lane, held, duties, progress);
+            if !runtime.is_due() {
+                return;
+            }
+        }
+        self.offered.add(LaneSet::of(lane));
+        self.attendance.summon();
+    }
+
+    fn poll_sockets(&self, progress: &mut Progress) {
+        let Some(mut poller) = self.poller.0.try_lock() else { return };
+        let mut found = LaneSet::default();
+        match poller.wait(Time::ZERO) {
+            Ok(ready) => ready.iter().for_each(|&ready| {
+                self.lanes[ready.group()].runtime.leave(Job::Ready(ready));
+                found.insert(ready.group());
+            }),
+            Err(error) => self.common.fail(&error),
+        }
+        drop(poller);
+        self.ask(found, Duties::TURN, progress);
+    }
+
+    fn ask_the_due(&self, now: Time, progress: &mut Progress) {
+        for (index, lane) in self.lanes.iter().enumerate() {
+            match Time(lane.deadline.load(SeqCst)) {
+                due if due <= now => self.ask(LaneSet::of(index), Duties::TURN, progress),
+                later => _ = self.next_due.lower(later),
+            }
+        }
+    }
+
+    /// A round takes microseconds, and a thread that sleeps on the lock loses far more.
+    fn lock(&self, lane: usize) -> Held<'_, Runtime, Job> {
+        let runtime = &self.lanes[lane].runtime;
+        runtime
+            .try_lock()
+            .or_else(|| spin::until(self.poll, || runtime.try_lock()))
+            .unwrap_or_else(|| runtime.lock())
+    }
+
+    fn take_in(&self, lane: usize, held: &mut Held<'_, Runtime, Job>) -> Duties {
+        let duties = self.lanes[lane].runtime.collect(held);
+        let (runtime, jobs) = &mut **held;
+        runtime.begin_round(clock::now());
+        jobs.drain(..).for_each(|job| runtime.take_in(job));
+        duties
+    }
+
+    /// Does the duties, unlocks, and sees to what that led to. No lock ends any other way.
+    fn end_round(
+        &self,
+        index: usize,
+        mut held: Held<'_, Runtime, Job>,
+        duties: Duties,
+        progress: &mut Progress,
+    ) {
+        let (lane, runtime) = (&self.lanes[index], &mut held.0);
+        if duties.has(Duties::SHED) {
+            runtime.shed();
+        }
+        if duties.has(Duties::TURN) {
+            runtime.turn();
+        } else if duties.has(Duties::SEND) {
+            runtime.flush();
+        }
+        let (wakers, places) = runtime.end_round();
+        let expiry = runtime.next_expiry();
+        let deadline = runtime.deadline().min(expiry);
+        for (shown, time) in [(&lane.deadline, deadline), (&lane.expiry, expiry)] {
+            if shown.load(Relaxed) != time.0 {
+                shown.store(time.0, SeqCst);
+            }
+        }
+        drop(held);
+
+        self.next_due.lower(deadline);
+        self.set_alarm(expiry);
+        if self.room.give_back(places) {
+            self.with_admission(progress, |_| {});
+        }
+        if let Some(debtor) = self.budget.debtor().filter(|_| !self.common.is_closed()) {
+            self.ask(LaneSet::of(debtor), Duties::SHED, progress);
+        }
+        if !wakers.is_empty() {
+            progress.has_woken = true;
+            wakers.into_iter().for_each(std::task::Waker::wake);
+            self.sentry.wake();
+        }
+    }
+
+    pub(super) fn set_alarm(&self, expiry: Time) {
+        if self.alarm.lower(expiry) {
+            self.common.background.wake();
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What a node's lanes have in common. A lane may take any lock here, and no other while it does.
+
+use std::io;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use onecopy_auth::Credential;
+use onecopy_net::{LinkId, Waker};
+use onecopy_os::sync::Mutex;
+use onecopy_os::{LeaseClock, clock};
+use onecopy_protocol::node::{AttachmentState, Rank};
+use onecopy_wire::inspect::Scope;
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::Volumes;
+use onecopy_wire::{NodeId, ServerId, Time};
+use rustc_hash::FxHashSet;
+
+use super::refusals::Refusals;
+use crate::catalog::Catalog;
+use crate::limit::LONGEST_TIMEOUT;
+use crate::{Error, Options};
+
+/// Past this many, questions go unanswered, and their tools ask again.
+const MAX_CHORES: usize = 1024;
+
+/// Work that takes every lane, and so is left to the background thread.
+#[derive(PartialEq)]
+pub(crate) enum Chore {
+    /// The wall clock has jumped.
+    EndLeases,
+    /// No server lets the node in.
+    FailWaiting,
+    /// Another process with this node's id has the connection of this rank.
+    CheckOriginal(Rank),
+    Answer(Asker, Question),
+}
+
+/// What a tool asks of the whole node, through a server.
+#[derive(PartialEq)]
+pub(crate) enum Question {
+    Inspect(u64, Scope),
+    LastHeard(u64, ServerId),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Asker {
+    pub lane: usize,
+    pub link: LinkId,
+}
+
+pub(crate) struct Common {
+    pub credential: Credential,
+    /// See [`onecopy_auth::Holder::node_id`].
+    pub seed: NodeId,
+    pub label: String,
+    pub timeout: Duration,
+    /// All lanes tick together, in step with this, so that one wake-up serves them.
+    pub started: Time,
+    /// The clock by which other threads must judge this node's leases.
+    pub lease_clock: LeaseClock,
+    pub background: Waker,
+    pub catalog: Mutex<Catalog>,
+    pub(super) refusals: Mutex<Refusals>,
+    /// The dials of all lanes' links.
+    pub(super) dials: Mutex<FxHashSet<(ServerLane, u64)>>,
+    /// By lane.
+    attachment: Mutex<Vec<Option<AttachmentState>>>,
+    /// [`Time::NEVER`] stands for `None`.
+    trusted_until: AtomicU64,
+    chores: Mutex<Vec<Chore>>,
+    is_closed: AtomicBool,
+    is_copy: AtomicBool,
+}
+
+impl Common {
+    /// `background` wakes the poller that the background thread will wait on.
+    pub fn new(
+        (credential, seed): (Credential, NodeId),
+        options: &Options,
+        (lanes, volumes): (usize, Volumes),
+        background: Waker,
+    ) -> Self {
+        Self {
+            credential,
+            seed,
+            label: options.label.clone(),
+            timeout: options.timeout.min(LONGEST_TIMEOUT),
+            started: clock::now(),
+            lease_clock: LeaseClock::default(),
+            background,
+            catalog: Mutex::new(Catalog::new(volumes)),
+            refusals: Mutex::default(),
+            dials: Mutex::default(),
+            attachment: Mutex::new(vec![None; lanes]),
+            trusted_until: 0.into(),
+            chores: Mutex::default(),
+            is_closed: false.into(),
+            is_copy: false.into(),
+        }
+    }
+
+    pub(super) fn add_chore(&self, chore: Chore) {
+        let mut chores = self.chores.lock();
+        let is_question = matches!(chore, Chore::Answer(..));
+        if if is_question { chores.len() < MAX_CHORES } else { !chores.contains(&chore) } {
+            chores.push(chore);
+        }
+        self.background.wake();
+    }
+
+    pub fn take_chores(&self) -> Vec<Chore> {
+        std::mem::take(&mut self.chores.lock())
+    }
+
+    pub(super) fn note_attachment(&self, lane: usize, state: Option<AttachmentState>) {
+        let mut lanes = self.attachment.lock();
+        lanes[lane] = state;
+        let until =
+            AttachmentState::trusted_until(AttachmentState::of_lanes(lanes.iter().copied()));
+        self.trusted_until.store(until.unwrap_or(Time::NEVER).0, Release);
+        if until.is_none() {
+            self.note_closed();
+        }
+    }
+
+    pub fn trusted_until(&self) -> Option<Time> {
+        let until = Time(self.trusted_until.load(Acquire));
+        (until != Time::NEVER && !self.is_closed()).then_some(until)
+    }
+
+    /// The background thread then closes every lane.
+    pub fn note_closed(&self) {
+        self.is_closed.store(true, SeqCst);
+        self.background.wake();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(SeqCst)
+    }
+
+    /// The node has been found to be a copy of another.
+    pub fn note_copy(&self) {
+        tracing::error!("{}", Error::Cloned);
+        self.is_copy.store(true, SeqCst);
+        self.note_closed();
+    }
+
+    pub(super) fn is_copy(&self) -> bool {
+        self.is_copy.load(SeqCst)
+    }
+
+    /// Without a poller no recall would be heard, so the frames must go.
+    pub fn fail(&self, error: &io::Error) {
+        tracing::error!("the client closes, as it cannot wait for its sockets: {error}");
+        self.note_closed();
+    }
+}
