@@ -24,6 +24,9 @@ use crate::sync::atomic::AtomicBool;
 use crate::sync::atomic::Ordering::Relaxed;
 use crate::sync::{Condvar, Mutex, MutexGuard};
 
+/// About 20 µs in all. The lock is held for far less, and a sleep on it would take longer.
+const TRIES_BEFORE_SLEEP: usize = if cfg!(feature = "shuttle") { 0 } else { 256 };
+const PAUSES_PER_TRY: usize = 4;
 const POISONED: &str = "another of the store's threads has panicked";
 
 /// A copy of some fact of the state, which can be read without the lock.
@@ -131,6 +134,12 @@ impl Shared {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
+        for _ in 0..TRIES_BEFORE_SLEEP {
+            match self.state.try_lock() {
+                Ok(state) => return state,
+                Err(_) => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
+            }
+        }
         self.state.lock().expect(POISONED)
     }
 }
