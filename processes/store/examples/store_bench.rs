@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use onecopy_server_rules::disk::{Disk, Loaded};
-use onecopy_store::{Store, StoreOptions};
+use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Content, NodeId, Time, Version, VolumeId};
@@ -25,15 +25,15 @@ const POLL: Duration = Duration::from_micros(500);
 struct Aligned(Block);
 
 struct Bench {
-    store: Store,
+    store: Tiers,
     started: Instant,
     version: Version,
 }
 
 impl Bench {
     fn open(dir: &Path, read_latency: Duration) -> Result<Self> {
-        let options = StoreOptions { read_latency, poll: POLL, ..StoreOptions::default() };
-        let store = Store::open(dir, options)?;
+        let flash = StoreOptions { read_latency, poll: POLL, ..StoreOptions::default() };
+        let store = Tiers::open(dir, TierOptions { flash, ..TierOptions::default() })?;
         Ok(Self { store, started: Instant::now(), version: Version::ZERO })
     }
 

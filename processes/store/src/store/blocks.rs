@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Disk, Flaw, Ticket};
+use onecopy_server_rules::disk::{Flaw, Ticket};
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{Block, BlockAddr, Checksum, Content, ShardId, Version};
 

@@ -1,18 +1,21 @@
-//! The store as the protocol sees it. These calls only touch memory.
+//! One tier's part in the methods of [`onecopy_server_rules::disk::Disk`]. They only touch memory.
 
-use std::ops::RangeInclusive;
-
-use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, ShardState, Stored, Ticket};
 use onecopy_wire::block::REGIONS;
-use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
-use super::{Amendment, Filling, Store};
+use super::{Filling, Store};
 use crate::fault::Fault;
 use crate::format::{Body, Entry, Location, Place, Sum, head_slots};
 use crate::index::Cursor;
 use crate::reads::{Owner, Request};
+
+/// How a block shows in a listing, if it does.
+pub fn listed((addr, place): (BlockAddr, Place)) -> Option<Stored> {
+    let discarded = place.body == Body::Empty && place.flaw.is_none();
+    (place.version != Version::ZERO).then_some(Stored { addr, version: place.version, discarded })
+}
 
 impl Store {
     /// The published blocks of a region at or above `from`, erased ones included.
@@ -24,16 +27,8 @@ impl Store {
     ) -> impl Iterator<Item = (BlockAddr, Place)> {
         self.catalog.index.region(Cursor { shard, region: region.min(REGIONS), addr: from })
     }
-}
 
-/// How a block shows in a listing, if it does.
-pub fn listed((addr, place): (BlockAddr, Place)) -> Option<Stored> {
-    let discarded = place.body == Body::Empty && place.flaw.is_none();
-    (place.version != Version::ZERO).then_some(Stored { addr, version: place.version, discarded })
-}
-
-impl Disk for Store {
-    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+    pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let state = self.catalog.states.entry(shard).or_default();
         state.note(record);
         match *record {
@@ -54,7 +49,7 @@ impl Disk for Store {
         }
     }
 
-    fn publish(&mut self, ticket: Ticket) {
+    pub(crate) fn publish(&mut self, ticket: Ticket) {
         if let Some(block) = self.catalog.unstage(ticket)
             && let Some(old) =
                 self.catalog.index.replace(block.shard, block.addr, block.place).slot()
@@ -64,24 +59,31 @@ impl Disk for Store {
         }
     }
 
-    fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+    pub(crate) fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
         self.read_for(Owner::Caller, shard, addr, tag);
     }
 
-    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
-        self.plan_release(shard, versions);
-    }
-
-    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+    pub(crate) fn replaced(
+        &self,
+        shard: ShardId,
+        addr: BlockAddr,
+        version: Version,
+    ) -> Option<Condition> {
         self.catalog.replaced.find(shard, addr, version).map(Place::condition)
     }
 
-    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+    pub(crate) fn read_replaced(
+        &mut self,
+        shard: ShardId,
+        addr: BlockAddr,
+        version: Version,
+        tag: u64,
+    ) {
         let place = self.catalog.replaced.find(shard, addr, version).expect("it is kept");
         self.start_read(Request { owner: Owner::Caller, shard, addr, place }, tag);
     }
 
-    fn probe(&mut self, tag: u64) {
+    pub(crate) fn probe(&mut self, tag: u64) {
         let slot = head_slots(tag)[0];
         let place = Place::sound(Version::ZERO, Body::At(Location { slot, sum: Sum::Checksum(0) }));
         let request = Request { owner: Owner::Probe, shard: ShardId(0), addr: BlockAddr(0), place };
@@ -89,60 +91,39 @@ impl Disk for Store {
         self.reads.add_stored(tag, request, slot);
     }
 
-    fn state(&self, shard: ShardId) -> &ShardState {
+    pub(crate) fn state(&self, shard: ShardId) -> &ShardState {
         self.catalog.states.get(&shard).unwrap_or(&self.blank)
     }
 
-    fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
-        self.place(shard, addr).version
-    }
-
-    fn digests(&self, shard: ShardId) -> Vec<u64> {
-        self.catalog.index.digests(shard)
-    }
-
-    fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
+    pub(crate) fn list(
+        &self,
+        shard: ShardId,
+        region: usize,
+        from: BlockAddr,
+        limit: usize,
+    ) -> Vec<Stored> {
         self.region(shard, region, from).filter_map(listed).take(limit).collect()
     }
 
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+    pub(crate) fn stage_hole(
+        &mut self,
+        shard: ShardId,
+        addr: BlockAddr,
+        version: Version,
+    ) -> Ticket {
         self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None, false)
     }
 
-    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
-        self.place(shard, addr).condition()
-    }
-
-    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
-        self.amend(shard, addr, Amendment::Flaw(flaw));
-    }
-
-    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
-        self.amend(shard, addr, Amendment::Confirm(checksum));
-    }
-
-    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
-        self.catalog.index.owed(shard, after).take(limit).collect()
-    }
-
-    fn damage(&self, shard: ShardId) -> Damage {
-        self.catalog.index.tally(shard).into()
-    }
-
-    fn torn(&self, shard: ShardId) -> Vec<Torn> {
-        self.catalog.torn.iter().filter(|(of, _)| *of == shard).map(|&(_, torn)| torn).collect()
-    }
-
-    fn needs_rereading(&self) -> bool {
+    pub(crate) fn needs_rereading(&self) -> bool {
         self.needs_rereading
     }
 
-    fn set_needs_rereading(&mut self, is_needed: bool) {
+    pub(crate) fn set_needs_rereading(&mut self, is_needed: bool) {
         self.needs_rereading = is_needed;
         self.change(|state, lane| state.set_needs_rereading(lane, is_needed));
     }
 
-    fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
+    pub(crate) fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         for volume in self.catalog.volumes().into_iter().filter(|&volume| is_deleted(volume)) {
             // Without this entry, a restart would find two blocks in a slot that was reused.
             self.dropped_in = self.add_entry(&Entry::Dropped { volume: volume.0 });
@@ -152,11 +133,11 @@ impl Disk for Store {
         }
     }
 
-    fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.shared.is_full.get() || self.fault == Some(Fault::Full)
     }
 
-    fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         self.shared.has_room.get()
     }
 }

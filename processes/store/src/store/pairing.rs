@@ -20,7 +20,7 @@ impl Store {
         self.next_ticket(commit)
     }
 
-    pub(crate) fn all_torn(&self) -> &[(ShardId, Torn)] {
+    pub(crate) fn torn(&self) -> &[(ShardId, Torn)] {
         &self.catalog.torn
     }
 

@@ -37,7 +37,7 @@ impl Releases {
 }
 
 impl Store {
-    pub(super) fn plan_release(&mut self, shard: ShardId, committed: RangeInclusive<Version>) {
+    pub(crate) fn note_committed(&mut self, shard: ShardId, committed: RangeInclusive<Version>) {
         self.releases.committed.insert(shard, *committed.end());
         if self.catalog.replaced.has_shard(shard) {
             self.releases.due.insert(shard, committed);

@@ -115,7 +115,7 @@ fn a_hole_keeps_the_bytes_under_it_until_a_block_replaces_it() {
     let slots = medium.image().slots_of(Target::Block(block(0)));
     let is_kept = || medium.image().durable[&slots[0]].0 == bytes(1);
     let mut store = driver.store;
-    let churn = |store: &mut crate::Store, number| {
+    let churn = |store: &mut Tiers, number| {
         for version in 100..120 {
             let write = Change::Write(block(number), (Version(version), Some(version)));
             let ticket = write.with_record(|shard, record| store.stage(shard, record));

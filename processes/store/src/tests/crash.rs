@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use super::driver::Driver;
 use super::medium::{Image, Medium};
 use super::model::{Change, Model};
-use crate::Store;
+use crate::Tiers;
 
 /// What a crash may leave: `durable`, and a prefix of `in_doubt`.
 pub struct Allowed {
@@ -20,7 +20,7 @@ impl Allowed {
         Self { durable: driver.durable.clone(), in_doubt }
     }
 
-    pub fn held_by(&self, store: &Store) -> Model {
+    pub fn held_by(&self, store: &Tiers) -> Model {
         let (mut model, mut changes) = (self.durable.clone(), self.in_doubt.iter());
         while !model.resembles(store) {
             model.apply(

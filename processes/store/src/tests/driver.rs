@@ -11,14 +11,19 @@ use rand::Rng;
 
 use super::medium::Medium;
 use super::model::{Change, Model, SHARDS, bytes, commit_all};
-use crate::{Store, StoreOptions};
+use crate::{Store, StoreOptions, Tiers};
 
 pub fn block(number: u64) -> BlockAddr {
     BlockAddr::new(VolumeId(1), number)
 }
 
+/// The store in `dir` by itself, even if it is one of two tiers.
+pub fn open_flash(dir: &Path, options: StoreOptions) -> Tiers {
+    Tiers::of(Store::open(dir, options).unwrap())
+}
+
 pub struct Driver {
-    pub store: Store,
+    pub store: Tiers,
     pub now: Time,
     /// What readers see.
     pub model: Model,
@@ -34,7 +39,7 @@ pub struct Driver {
 
 impl Driver {
     /// Every write counts as committed from the start.
-    pub fn new(mut store: Store, model: Model) -> Self {
+    pub fn new(mut store: Tiers, model: Model) -> Self {
         commit_all(&mut store);
         let (in_doubt, unpublished, reads, staged, now) = Default::default();
         let (durable, counter) = (model.clone(), 0);
@@ -48,11 +53,11 @@ impl Driver {
 
     /// Of an empty directory.
     pub fn in_dir(dir: &Path, options: StoreOptions) -> Self {
-        Self::new(Store::open(dir, options).unwrap(), Model::default())
+        Self::new(open_flash(dir, options), Model::default())
     }
 
     /// Goes on with a store that was opened again, and holds `model`.
-    pub fn restarted(counter: u64, store: Store, model: Model) -> Self {
+    pub fn restarted(counter: u64, store: Tiers, model: Model) -> Self {
         Self { counter, ..Self::new(store, model) }
     }
 
@@ -160,7 +165,7 @@ impl Driver {
         }
     }
 
-    pub fn poll_until(&mut self, later: Duration, is_done: impl Fn(&Store) -> bool) {
+    pub fn poll_until(&mut self, later: Duration, is_done: impl Fn(&Tiers) -> bool) {
         let started = Instant::now();
         while !is_done(&self.store) {
             assert!(started.elapsed() < Duration::from_secs(120), "the store is stuck");
@@ -171,7 +176,7 @@ impl Driver {
 
     /// Waits for all reads and writes.
     pub fn wait(&mut self) {
-        self.poll_until(Duration::from_micros(500), |store| !store.is_busy());
+        self.poll_until(Duration::from_micros(500), |store| !store.flash.is_busy());
         assert!(self.reads.is_empty() && self.store.durable() == self.staged);
     }
 

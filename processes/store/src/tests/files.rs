@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::directories;
-use super::driver::{Driver, block};
+use super::driver::{Driver, block, open_flash};
 use crate::{Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage};
 
 #[test]
@@ -53,7 +53,7 @@ fn a_block_can_be_damaged_while_its_store_runs_or_after_it_was_killed() {
 
         drop(driver.store);
         assert!(damage_block(dir.path(), block(1)).unwrap());
-        let store = Store::open(dir.path(), StoreOptions::default()).unwrap();
+        let store = open_flash(dir.path(), StoreOptions::default());
         assert!(driver.model.resembles(&store));
         assert!(Driver::new(store, driver.model).is_damaged(block(1)));
     }
@@ -83,12 +83,13 @@ fn the_descriptor_and_the_deadline_are_enough_to_wait_on() {
         // Several groups, and more than the reserve.
         (0..3000).for_each(|number| driver.set(block(number), true));
         (0..3000).for_each(|number| driver.read(block(number)));
-        while driver.store.is_busy() {
+        while driver.store.flash.is_busy() {
             if driver.store.deadline().is_none_or(|deadline| deadline > driver.now) {
                 let minute = rustix::event::Timespec { tv_sec: 60, tv_nsec: 0 };
-                let ready = poll(&mut [PollFd::new(&driver.store, PollFlags::IN)], Some(&minute));
+                let ready =
+                    poll(&mut [PollFd::new(&driver.store.flash, PollFlags::IN)], Some(&minute));
                 assert_eq!(ready, Ok(1));
-                rustix::io::read(&driver.store, &mut [0; 8]).unwrap();
+                rustix::io::read(&driver.store.flash, &mut [0; 8]).unwrap();
             }
             driver.poll(Default::default());
         }

@@ -27,11 +27,11 @@ fn a_known_history_gives_known_bytes() {
     store.set_flaw(shard, block(0), Some(Flaw { cause: Cause::Disputed, is_lost: true }));
     store.set_flaw(shard, block(2), Some(Flaw { cause: Cause::Unreadable, is_lost: false }));
     store.stage_hole(shard, block(2), Version(u64::MAX));
-    store.put(shard, (block(3), Version::ZERO), Filling::Erased);
-    store.put(shard, (block(3), Version::ZERO), Filling::Nothing);
+    store.flash.put(shard, (block(3), Version::ZERO), Filling::Erased);
+    store.flash.put(shard, (block(3), Version::ZERO), Filling::Nothing);
     let old = bytes(1);
-    store.put(shard, (block(4), Version(7)), Filling::Bytes(&old, Sum::Crc(0x4867_4bc7)));
-    store.set_stamp(StampKind::Round, Stamp { rounds: 3, salt: 4, has_ended: true });
+    store.flash.put(shard, (block(4), Version(7)), Filling::Bytes(&old, Sum::Crc(0x4867_4bc7)));
+    store.flash.set_stamp(StampKind::Round, Stamp { rounds: 3, salt: 4, has_ended: true });
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();
     let hint = "if older files no longer open, raise FORMAT_VERSION and update docs/disk-format.md";

@@ -16,7 +16,7 @@ use super::driver::block;
 use super::medium::{Image, Medium};
 use super::model::{Change, Model, SHARDS, bytes, commit_all};
 use super::tier_rig::{self, FLASH_BLOCKS};
-use crate::{Store, StoreOptions, TierOptions, Tiers};
+use crate::{StoreOptions, TierOptions, Tiers};
 
 /// One lane, and what its shard should hold.
 pub struct Lane {
@@ -118,7 +118,7 @@ impl Lane {
 }
 
 fn on(medium: &std::sync::Arc<Medium>, options: StoreOptions) -> Vec<Lane> {
-    Lane::all(Tiers::of(medium.open_with(options).unwrap()), Default::default(), 0)
+    Lane::all(medium.open_with(options).unwrap(), Default::default(), 0)
 }
 
 /// Polls only the lanes whose deadlines have come, which must be enough to finish everything.
@@ -169,7 +169,7 @@ fn a_power_cut_leaves_a_prefix_of_each_lane_while_they_take_turns_at_compactions
         let before = std::mem::replace(&mut start, medium.image().newest_head().start.offset);
         compactions += usize::from(start != before);
     }
-    restart(&lanes, Tiers::of(Medium::of(medium.image()).open().unwrap()), 1);
+    restart(&lanes, Medium::of(medium.image()).open().unwrap(), 1);
 }
 
 #[test]
@@ -246,7 +246,7 @@ fn reads_and_idle_turns_need_no_lock() {
     settle(&mut lanes, &mut now);
     let [holder, reader, _] = &mut lanes[..] else { unreachable!() };
     // To take it again would hang or panic.
-    holder.tiers.flash().while_locked(|| {
+    holder.tiers.flash.while_locked(|| {
         (0..30).for_each(|number| reader.read(number));
         (0..3).for_each(|_| reader.poll(now + Duration::from_secs(1)));
         assert!(!reader.is_busy() && reader.tiers.has_room() && !reader.tiers.is_full());
@@ -307,7 +307,7 @@ fn each_lane_drops_its_own_part_of_a_volume() {
         lanes[lane + 1..].iter_mut().for_each(|it| (50..200).for_each(|at| it.set(at, true)));
         lanes.iter_mut().for_each(|lane| (0..200).for_each(|number| lane.read(number)));
         settle(&mut lanes, &mut now);
-        assert!(!Medium::of(medium.image()).open().unwrap().is_salvaged());
+        assert!(!Medium::of(medium.image()).open().unwrap().flash.is_salvaged());
     }
     assert_eq!(Medium::of(medium.image()).open().unwrap().last_volume(), None);
 }
@@ -341,13 +341,12 @@ fn lanes_share_the_flash_cache_and_lose_nothing_in_a_crash_at_any_step_of_their_
         }
         if life % 2 == 0 {
             settle(&mut lanes, &mut now);
-            let on_flash: usize =
-                lanes.iter().map(|it| it.tiers.flash().index().block_count()).sum();
+            let on_flash: usize = lanes.iter().map(|it| it.tiers.flash.index().block_count()).sum();
             assert!((FLASH_BLOCKS / 2..=FLASH_BLOCKS).contains(&on_flash), "{on_flash} on flash");
         }
         // Something must take the store's place, so that the file is closed.
         for lane in &mut lanes {
-            lane.tiers = Tiers::of(Medium::of(Image::default()).open().unwrap());
+            lane.tiers = Medium::of(Image::default()).open().unwrap();
         }
         lanes = restart(&lanes, open(), life);
     }
@@ -356,8 +355,8 @@ fn lanes_share_the_flash_cache_and_lose_nothing_in_a_crash_at_any_step_of_their_
 #[test]
 #[should_panic(expected = "a shard has one lane")]
 fn two_lanes_cannot_write_one_shard() {
-    let store: Store = Medium::of(Image::default()).open().unwrap();
-    for mut lane in Tiers::of(store).into_lanes(2, |_| 0).unwrap() {
+    let store = Medium::of(Image::default()).open().unwrap();
+    for mut lane in store.into_lanes(2, |_| 0).unwrap() {
         lane.stage_hole(ShardId(7), block(0), Version(1));
     }
 }

@@ -14,7 +14,7 @@ use crate::device::{Buffer, Device, Slot, Write};
 use crate::format::{Head, SMALLEST_FILE};
 use crate::recovery::{Found, read_heads};
 use crate::store::empty_file;
-use crate::{Store, StoreError, StoreOptions, Target};
+use crate::{Store, StoreError, StoreOptions, Target, Tiers};
 
 const SECTOR: usize = 512;
 
@@ -136,13 +136,13 @@ impl Medium {
         self.state.lock().steps.replace(Vec::new()).unwrap_or_default()
     }
 
-    pub fn open(self: &Arc<Self>) -> Result<Store, StoreError> {
+    pub fn open(self: &Arc<Self>) -> Result<Tiers, StoreError> {
         self.open_with(StoreOptions::default())
     }
 
-    pub fn open_with(self: &Arc<Self>, options: StoreOptions) -> Result<Store, StoreError> {
+    pub fn open_with(self: &Arc<Self>, options: StoreOptions) -> Result<Tiers, StoreError> {
         let path = std::path::Path::new("/nonexistent/blocks");
-        Store::on(self.clone(), path.into(), options).map_err(|why| why.at(path))
+        Store::on(self.clone(), path.into(), options).map(Tiers::of).map_err(|why| why.at(path))
     }
 }
 

@@ -7,9 +7,9 @@ use rand::rngs::SmallRng;
 use tempfile::TempDir;
 
 use super::directories;
-use super::driver::Driver;
+use super::driver::{Driver, open_flash};
 use super::model::Model;
-use crate::{Store, StoreOptions};
+use crate::StoreOptions;
 
 fn behaves_as_a_map(dir: &TempDir) {
     // Reads wait long in this queue, while their blocks are overwritten.
@@ -26,8 +26,7 @@ fn behaves_as_a_map(dir: &TempDir) {
     let mut rng = SmallRng::seed_from_u64(1);
     let (mut model, mut counter) = (Model::default(), 0);
     for blocks in [4, 600, 40, 600] {
-        let mut driver =
-            Driver::restarted(counter, Store::open(dir.path(), options).unwrap(), model);
+        let mut driver = Driver::restarted(counter, open_flash(dir.path(), options), model);
         driver.assert_contents();
         (0..25_000).for_each(|_| driver.random_step(&mut rng, blocks));
         driver.assert_contents();

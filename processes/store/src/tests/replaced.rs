@@ -16,7 +16,7 @@ use super::medium::{Image, Medium};
 use super::model::{Change, bytes};
 use super::tier_rig::{DISK, FLASH_BLOCKS, options};
 use crate::device::{Buffer, FILE_NAME};
-use crate::{FinishedRead, Store, TierOptions, Tiers};
+use crate::{FinishedRead, TierOptions, Tiers};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -197,7 +197,7 @@ fn a_repair_keeps_what_its_version_replaced_and_a_copy_that_undoes_it_does_not()
     assert!(store.replaced(SHARD, block(0), Version(1)).is_some());
     assert_eq!(store.replaced(SHARD, block(0), Version(2)), None);
     apply(&mut store, Change::Copy, block(0), 1);
-    assert!(!store.is_undecided(SHARD, block(0)));
+    assert!(!store.flash.is_undecided(SHARD, block(0)));
 }
 
 #[test]
@@ -214,12 +214,12 @@ fn a_deleted_volume_frees_each_slot_once() {
     let other = |number| BlockAddr::new(VolumeId(2), number);
     (10..200).for_each(|version| apply(&mut store, Change::Write, other(version), version));
     store.close().unwrap();
-    assert!(!medium.open().unwrap().is_undecided(SHARD, block(0)));
+    assert!(!medium.open().unwrap().flash.is_undecided(SHARD, block(0)));
     let image = medium.image();
     assert!(!image.durable.values().any(|slot| (1..=4).any(|seed| slot.0 == bytes(seed))));
 }
 
-fn idle(store: &mut Store, mut now: Time) -> Time {
+fn idle(store: &mut Tiers, mut now: Time) -> Time {
     while let Some(deadline) = store.deadline() {
         now = deadline.max(now);
         store.poll(now).unwrap();
@@ -238,7 +238,7 @@ fn a_power_cut_at_any_step_leaves_the_version_before_an_uncommitted_write() {
         now = idle(&mut store, now);
         for image in medium.take_steps().iter().flat_map(|step| cuts(step, &mut rng)) {
             let mut store = Medium::of(image).open().unwrap();
-            assert!(!store.is_salvaged());
+            assert!(!store.flash.is_salvaged());
             if version > 1 {
                 start_read(&mut store, block(0), version - 1);
                 store.poll(now).unwrap();

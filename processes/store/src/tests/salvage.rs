@@ -14,7 +14,7 @@ use super::medium::{Image, Medium};
 use super::model::{Change, Model, SHARDS, bytes, shards};
 use crate::damage::findings;
 use crate::format::{RING, head_slots};
-use crate::{Store, StoreError, Target};
+use crate::{StoreError, Target, Tiers};
 
 const BLOCKS: u64 = 1500;
 /// The most blocks that one page of this journal names.
@@ -39,7 +39,7 @@ fn history() -> (Image, Model, BTreeSet<(BlockAddr, Version)>) {
 }
 
 /// The versions of the blocks that can be read. Each must have the bytes of its version.
-fn readable(store: &mut Store) -> BTreeMap<BlockAddr, Version> {
+fn readable(store: &mut Tiers) -> BTreeMap<BlockAddr, Version> {
     let mut found = BTreeMap::new();
     for addr in (0..BLOCKS).map(block) {
         let version = store.version(addr.shard(SHARDS), addr);
@@ -53,7 +53,7 @@ fn readable(store: &mut Store) -> BTreeMap<BlockAddr, Version> {
     found
 }
 
-fn is_any_complete(store: &Store) -> bool {
+fn is_any_complete(store: &Tiers) -> bool {
     shards().any(|shard| store.state(shard).complete)
 }
 

@@ -30,7 +30,7 @@ fn reads_finish_exactly_at_the_floor_and_a_queue_depth_at_a_time() {
         driver.poll(INSTANT);
         assert_eq!(driver.unfinished_reads(), after);
     }
-    assert!(driver.store.deadline().is_none() && !driver.store.is_busy());
+    assert!(driver.store.deadline().is_none() && !driver.store.flash.is_busy());
 }
 
 #[test]

@@ -142,7 +142,7 @@ fn writes_beyond_the_reserve_wait_for_space() {
     (count..count + 2 * RESERVE).for_each(|number| driver.set(block(number), true));
     (0..count + 2 * RESERVE).for_each(|number| driver.read(block(number)));
     (0..200).for_each(|_| driver.poll(Duration::from_millis(5)));
-    assert!(driver.unfinished_reads() == 0 && driver.store.is_busy());
+    assert!(driver.unfinished_reads() == 0 && driver.store.flash.is_busy());
     medium.state.lock().max_slots = None;
     driver.assert_contents();
 }

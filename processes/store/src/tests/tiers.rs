@@ -156,7 +156,7 @@ fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
     rig.assert_contents();
     rig.tiers.close().unwrap();
     let disk = crate::Store::open(&dir.path().join(DISK_DIR), StoreOptions::default()).unwrap();
-    let version = |number| disk.version(block(number).shard(SHARDS), block(number));
+    let version = |number| disk.place(block(number).shard(SHARDS), block(number)).version;
     assert!((0..100).all(|number| version(number) == Version(1000 + number)));
 }
 

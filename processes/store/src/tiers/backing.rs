@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Ticket, Torn};
+use onecopy_server_rules::disk::{Ticket, Torn};
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
@@ -99,9 +99,9 @@ impl Backing {
             let shadow = Shadow::of(backing.view(flash), shard, addr);
             backing.shadows.change(shard, addr, Shadow::default(), shadow);
         }
-        for &(shard, mut torn) in flash.all_torn() {
+        for &(shard, mut torn) in flash.torn() {
             if torn.replaced == Version::ZERO {
-                torn.replaced = backing.disk.version(shard, torn.addr);
+                torn.replaced = backing.disk.place(shard, torn.addr).version;
             }
             backing.torn.entry(shard).or_default().push(torn);
         }

@@ -1,6 +1,6 @@
 //! Makes room on flash: copies the coldest blocks to the disk in a round, then drops them.
 
-use onecopy_server_rules::disk::{Cause, Disk, Flaw, Ticket};
+use onecopy_server_rules::disk::{Cause, Flaw, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version};
 
 use super::backing::Backing;

@@ -45,9 +45,9 @@ pub struct TierOptions {
     pub flash_blocks: Option<usize>,
 }
 
-/// A lane's part of the flash store, and of the disk behind it if there is one. Its methods are those of [`Store`].
+/// A lane's part of the flash store, and of the disk behind it if there is one.
 pub struct Tiers {
-    flash: Store,
+    pub(crate) flash: Store,
     backing: Option<Box<Backing>>,
 }
 
@@ -82,11 +82,6 @@ impl Tiers {
     /// With no disk behind it.
     pub(crate) fn of(flash: Store) -> Self {
         Self { flash, backing: None }
-    }
-
-    #[cfg(test)]
-    pub(crate) fn flash(&self) -> &Store {
-        &self.flash
     }
 
     /// Deals the shards to `count` lanes, before the first poll. Blocks.
@@ -268,7 +263,7 @@ impl Disk for Tiers {
     fn digests(&self, shard: ShardId) -> Vec<u64> {
         match &self.backing {
             Some(backing) => backing.shadows.digests(&backing.disk, shard),
-            None => self.flash.digests(shard),
+            None => self.flash.index().digests(shard),
         }
     }
 
@@ -302,21 +297,21 @@ impl Disk for Tiers {
     fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
         match &self.backing {
             Some(backing) => backing.view(&self.flash).owed(shard, after, limit),
-            None => self.flash.owed(shard, after, limit),
+            None => self.flash.index().owed(shard, after).take(limit).collect(),
         }
     }
 
     fn damage(&self, shard: ShardId) -> Damage {
         match &self.backing {
             Some(backing) => backing.shadows.tally(&backing.disk, shard).into(),
-            None => self.flash.damage(shard),
+            None => self.flash.index().tally(shard).into(),
         }
     }
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         match &self.backing {
             Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
-            None => self.flash.torn(shard),
+            None => self.flash.torn().iter().filter(|it| it.0 == shard).map(|it| it.1).collect(),
         }
     }
 

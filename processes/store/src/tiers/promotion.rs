@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use onecopy_server_rules::disk::Disk;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 use slab::Slab;
 
@@ -122,7 +121,7 @@ impl Backing {
 
     /// Says whether the disk has the block.
     fn read_disk(&mut self, shard: ShardId, addr: BlockAddr, read: DiskRead) -> bool {
-        let has_block = self.disk.version(shard, addr) != Version::ZERO;
+        let has_block = self.disk.place(shard, addr).version != Version::ZERO;
         if has_block {
             self.disk.read(shard, addr, self.promotions.reads.insert(read) as u64);
         }

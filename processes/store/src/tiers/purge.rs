@@ -3,7 +3,6 @@
 //!
 //! A deleted block that comes up for demotion first reads as unwritten, and leaves that way.
 
-use onecopy_server_rules::disk::Disk;
 use onecopy_wire::VolumeId;
 
 use super::backing::Backing;

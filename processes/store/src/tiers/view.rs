@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter;
 
-use onecopy_server_rules::disk::{Disk, Stored};
+use onecopy_server_rules::disk::Stored;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::{BlockAddr, ShardId, VolumeId};
 
@@ -37,13 +37,13 @@ impl View<'_> {
         if above.is_unwritten() { self.disk.place(shard, addr) } else { above }
     }
 
-    /// As [`Disk::list`].
+    /// As [`onecopy_server_rules::disk::Disk::list`].
     pub fn list(self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
         let [above, below] = [self.flash, self.disk].map(|tier| tier.region(shard, region, from));
         merge(above, below, |&(addr, _)| addr).filter_map(listed).take(limit).collect()
     }
 
-    /// As [`Disk::owed`].
+    /// As [`onecopy_server_rules::disk::Disk::owed`].
     pub fn owed(self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
         let [above, below] = [self.flash, self.disk].map(|tier| tier.index().owed(shard, after));
         let shows = |&addr: &BlockAddr| self.place(shard, addr).flaw.is_some();
@@ -100,7 +100,7 @@ impl Shadows {
     }
 
     pub fn digests(&self, disk: &Store, shard: ShardId) -> Vec<u64> {
-        let mut digests = disk.digests(shard);
+        let mut digests = disk.index().digests(shard);
         for (regions, _) in self.of(shard) {
             digests.iter_mut().zip(regions.iter()).for_each(|(digest, part)| *digest ^= part);
         }
