@@ -194,6 +194,24 @@ impl Cx<'_> {
         ticket
     }
 
+    /// As [`Self::apply`], unless the record has bytes that fail their checksum.
+    pub fn apply_if_intact(&mut self, shard: ShardId, record: &Record<'_>) -> Option<Ticket> {
+        Some(match *record {
+            Record::Write { addr, version, id, content: Some(content) } => {
+                let copy = self.disk.take_in(content)?;
+                self.apply(
+                    shard,
+                    &Record::Write { addr, version, id, content: Some(copy.content()) },
+                )
+            }
+            Record::Copy { addr, version, content: Some(content) } => {
+                let copy = self.disk.take_in(content)?;
+                self.apply(shard, &Record::Copy { addr, version, content: Some(copy.content()) })
+            }
+            _ => self.apply(shard, record),
+        })
+    }
+
     /// Records that the disk holds all of a shard, up to its present position.
     pub fn mark_complete(&mut self, shard: ShardId) -> Ticket {
         let &ShardState { position, term, .. } = self.disk.state(shard);

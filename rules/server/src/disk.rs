@@ -1,7 +1,11 @@
 //! What a storage server needs from its durable store.
 
-use std::ops::RangeInclusive;
+mod intact;
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+pub use intact::{Buffer, Intact};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
@@ -154,6 +158,12 @@ impl<'a> Loaded<'a> {
 /// Records become durable in the order staged. After a crash the store holds a prefix of them that
 /// includes every one reported durable, all published, and for each block the last staged wins.
 pub trait Disk {
+    /// Copies a block that is about to be staged, unless it fails its checksum. If the next record
+    /// has the copy's own content, its bytes are neither copied nor checked again.
+    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
+        Intact::copy_of(content, Arc::new(Buffer::ZERO))
+    }
+
     /// Starts to make `record` durable. [`Self::state`] changes at once. The block stays at its old
     /// version for readers until the ticket is published.
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket;

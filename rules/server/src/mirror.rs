@@ -137,14 +137,13 @@ impl Mirror {
                 let page = page.iter().map(|block| (block.addr, block.version)).collect();
                 self.tell_of_sync(cx, SyncReply::Listed(page));
             }
-            ToMirror::SyncCopy(Record::Copy { content: Some(content), .. })
-                if !content.is_intact() || !cx.disk.has_room() =>
-            {
+            ToMirror::SyncCopy(Record::Copy { content: Some(_), .. }) if !cx.disk.has_room() => {
                 self.tell(cx, ToPrimary::Diverged);
             }
-            ToMirror::SyncCopy(record) => {
-                self.acknowledge(cx.apply(self.shard, &record), Ack::Copy);
-            }
+            ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
+                Some(ticket) => self.acknowledge(ticket, Ack::Copy),
+                None => self.tell(cx, ToPrimary::Diverged),
+            },
             ToMirror::SyncHole(addr, version) => {
                 self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
             }
@@ -214,11 +213,8 @@ impl Mirror {
     }
 
     fn append(&mut self, cx: &mut Cx<'_>, after: Version, record: &Record<'_>) {
-        let (version, is_intact) = match record {
-            Record::Write { version, content, .. } => {
-                (*version, content.is_none_or(|content| content.is_intact()))
-            }
-            Record::Mark { position, .. } => (*position, true),
+        let version = match *record {
+            Record::Write { version, .. } | Record::Mark { position: version, .. } => version,
             Record::Copy { .. } => return self.tell(cx, ToPrimary::Diverged),
         };
         let position = cx.disk.state(self.shard).position;
@@ -229,15 +225,18 @@ impl Mirror {
         if after != position && self.gap.is_some() {
             return;
         }
-        if after != position || !is_intact {
+        if after != position {
             return self.tell(cx, ToPrimary::Diverged);
         }
         if matches!(record, Record::Write { content: Some(_), .. }) && !cx.disk.has_room() {
             self.gap = Some(Gap::AwaitsRoom);
             return;
         }
+        let Some(ticket) = cx.apply_if_intact(self.shard, record) else {
+            return self.tell(cx, ToPrimary::Diverged);
+        };
         self.gap = None;
-        self.acknowledge(cx.apply(self.shard, record), Ack::Position(version));
+        self.acknowledge(ticket, Ack::Position(version));
         assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");
     }
 

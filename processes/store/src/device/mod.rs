@@ -11,7 +11,8 @@ use std::sync::Arc;
 pub use aio::Reader;
 pub use file::{FILE_NAME, FileDevice, open_uncached};
 use onecopy_os::Bell;
-use onecopy_wire::{BLOCK_SIZE, Block};
+pub use onecopy_server_rules::disk::Buffer;
+use onecopy_wire::BLOCK_SIZE;
 
 use crate::reads::FinishedRead;
 
@@ -20,15 +21,6 @@ pub const READ_ATTEMPTS: usize = 16;
 
 /// The number of an 8 KiB piece of the device.
 pub type Slot = u32;
-
-/// A slot's bytes, aligned for direct I/O.
-#[derive(Clone)]
-#[repr(C, align(4096))]
-pub struct Buffer(pub Block);
-
-impl Buffer {
-    pub const ZERO: Self = Self([0; BLOCK_SIZE]);
-}
 
 /// A slot, and its new bytes.
 pub type Write = (Slot, Arc<Buffer>);

@@ -65,15 +65,22 @@ impl FinishedRead {
 
     /// What was read.
     pub fn loaded(&self) -> Loaded<'_> {
-        match (self.filling(), self.failure) {
-            (Some(Filling::Bytes(bytes, Sum::Checksum(sum))), _) => {
-                Loaded::Data(Content { checksum: Checksum(sum), bytes: Bytes(bytes) })
+        let place = self.request.place;
+        match (self.bytes(), self.failure) {
+            (Some((buffer, Sum::Checksum(sum))), _) => {
+                Loaded::Data(Content { checksum: Checksum(sum), bytes: Bytes(&buffer.0) })
             }
-            (Some(Filling::Bytes(bytes, Sum::Crc(_))), _) => Loaded::Data(Content::of(bytes)),
-            (Some(Filling::Nothing | Filling::Erased), _) => Loaded::Zeros,
+            (Some((buffer, Sum::Crc(_))), _) => Loaded::Data(Content::of(&buffer.0)),
             (None, Some(Failure::Error)) => Loaded::Unreadable,
-            (Some(Filling::Hole { .. }) | None, _) => Loaded::Damaged,
+            (None, _) if place.location().is_none() && place.flaw.is_none() => Loaded::Zeros,
+            (None, _) => Loaded::Damaged,
         }
+    }
+
+    /// If they passed their check.
+    fn bytes(&self) -> Option<(&Arc<Buffer>, Sum)> {
+        let buffer = self.buffer.as_ref().filter(|_| self.failure.is_none())?;
+        Some((buffer, self.request.place.location()?.sum))
     }
 
     /// Whether [`crate::Tiers::read_kept`] began it.
@@ -93,15 +100,12 @@ impl FinishedRead {
     }
 
     /// What would make the same block in another tier. `None` if it has bytes that were not to be had.
-    pub(crate) fn filling(&self) -> Option<Filling<'_>> {
+    pub(crate) fn filling(&self) -> Option<Filling> {
         let place = self.request.place;
         match (place.location(), place.flaw) {
             (None, None) => Some(Filling::Nothing),
             (None, Some(flaw)) => Some(Filling::Hole { is_lost: flaw.is_lost }),
-            (Some(Location { sum, .. }), _) => {
-                let bytes = self.buffer.as_ref().filter(|_| self.failure.is_none())?;
-                Some(Filling::Bytes(&bytes.0, sum))
-            }
+            (Some(_), _) => self.bytes().map(|(it, sum)| Filling::Bytes(Arc::clone(it), sum)),
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use onecopy_server_rules::disk::{Flaw, Ticket};
+use onecopy_server_rules::disk::{Flaw, Intact, Ticket};
 use onecopy_wire::receipts::WriteId;
-use onecopy_wire::{Block, BlockAddr, Checksum, Content, ShardId, Version};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version};
 
 use super::Store;
 use crate::catalog::Staged;
@@ -14,26 +14,14 @@ use crate::index::Index;
 use crate::reads::{Owner, Request};
 
 /// What a block is set to.
-#[derive(Clone, Copy)]
-pub enum Filling<'a> {
+pub enum Filling {
     Nothing,
     /// See [`Body::Erased`].
     Erased,
     Hole {
         is_lost: bool,
     },
-    Bytes(&'a Block, Sum),
-}
-
-impl<'a> Filling<'a> {
-    pub fn of(version: Version, content: Option<Content<'a>>) -> Self {
-        match content.filter(|_| version != Version::ZERO) {
-            None => Self::Nothing,
-            // If it were stored, recovery would take its whole commit for torn.
-            Some(content) if !content.is_intact() => Self::Hole { is_lost: false },
-            Some(content) => Self::Bytes(content.bytes.0, Sum::Checksum(content.checksum.0)),
-        }
-    }
+    Bytes(Arc<Buffer>, Sum),
 }
 
 /// A change to what is noted of a block's version.
@@ -71,6 +59,24 @@ impl Store {
         self.catalog.index.get(shard, addr)
     }
 
+    pub(crate) fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
+        self.taken_in = Intact::copy_of(content, self.buffers.take());
+        self.taken_in.clone()
+    }
+
+    /// What a record of the server's sets its block to.
+    pub(super) fn filling(&mut self, version: Version, content: Option<Content<'_>>) -> Filling {
+        let Some(content) = content.filter(|_| version != Version::ZERO) else {
+            return Filling::Nothing;
+        };
+        let checked = self.taken_in.take().filter(|it| it.is_source_of(content));
+        match checked.or_else(|| Intact::copy_of(content, self.buffers.take())) {
+            Some(intact) => Filling::Bytes(intact.into_buffer(), Sum::Checksum(content.checksum.0)),
+            // If it were stored, recovery would take its whole commit for torn.
+            None => Filling::Hole { is_lost: false },
+        }
+    }
+
     /// Whether what a record of the server's replaces may be needed again.
     pub(super) fn may_be_undone(&self, shard: ShardId, addr: BlockAddr, version: Version) -> bool {
         // A repair says nothing of whether its version will stay.
@@ -89,7 +95,7 @@ impl Store {
         &mut self,
         shard: ShardId,
         (addr, version): (BlockAddr, Version),
-        filling: Filling<'_>,
+        filling: Filling,
         id: Option<WriteId>,
         may_be_undone: bool,
     ) -> Ticket {
@@ -126,10 +132,10 @@ impl Store {
 
     /// A block's new place, which still lacks a slot if it comes with bytes.
     fn prepare(
-        &mut self,
+        &self,
         shard: ShardId,
         (addr, version): (BlockAddr, Version),
-        filling: Filling<'_>,
+        filling: Filling,
     ) -> (Place, Option<(Arc<Buffer>, Sum)>) {
         let empty = Place::sound(version, Body::Empty);
         match filling {
@@ -139,21 +145,12 @@ impl Store {
                 let hole = Place::hole(version, self.last_place(shard, addr).location());
                 (Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }, None)
             }
-            Filling::Bytes(bytes, sum) => {
-                let mut buffer = self.buffers.take();
-                Arc::make_mut(&mut buffer).0 = *bytes;
-                (empty, Some((buffer, sum)))
-            }
+            Filling::Bytes(buffer, sum) => (empty, Some((buffer, sum))),
         }
     }
 
     /// Sets a block at once.
-    pub(crate) fn put(
-        &mut self,
-        shard: ShardId,
-        block: (BlockAddr, Version),
-        filling: Filling<'_>,
-    ) {
+    pub(crate) fn put(&mut self, shard: ShardId, block: (BlockAddr, Version), filling: Filling) {
         let ticket = self.stage_block(shard, block, filling, None, false);
         self.publish(ticket);
     }

@@ -31,22 +31,17 @@ impl Store {
     pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         let state = self.catalog.states.entry(shard).or_default();
         state.note(record);
-        match *record {
-            Record::Write { addr, version, id, content } => {
-                let (filling, keeps) =
-                    (Filling::of(version, content), self.may_be_undone(shard, addr, version));
-                self.stage_block(shard, (addr, version), filling, Some(id), keeps)
-            }
-            Record::Copy { addr, version, content } => {
-                let (filling, keeps) =
-                    (Filling::of(version, content), self.may_be_undone(shard, addr, version));
-                self.stage_block(shard, (addr, version), filling, None, keeps)
-            }
+        let (addr, version, id, content) = match *record {
+            Record::Write { addr, version, id, content } => (addr, version, Some(id), content),
+            Record::Copy { addr, version, content } => (addr, version, None, content),
             Record::Mark { .. } => {
                 let state = Box::new((&*state).into());
-                self.stage_entry(&Entry::State { shard: shard.into(), state })
+                return self.stage_entry(&Entry::State { shard: shard.into(), state });
             }
-        }
+        };
+        let (filling, keeps) =
+            (self.filling(version, content), self.may_be_undone(shard, addr, version));
+        self.stage_block(shard, (addr, version), filling, id, keeps)
     }
 
     pub(crate) fn publish(&mut self, ticket: Ticket) {

@@ -37,6 +37,7 @@ impl Store {
             catalog,
             slots: Slots::default(),
             buffers: Buffers::default(),
+            taken_in: None,
             releases: Releases::default(),
             reads: Reads::new(slow_tier, loader),
             blank: ShardState::default(),

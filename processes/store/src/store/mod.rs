@@ -18,7 +18,7 @@ use std::time::Duration;
 pub use blocks::{Amendment, Filling};
 pub use disk::listed;
 use onecopy_os::random;
-use onecopy_server_rules::disk::{ShardState, Ticket};
+use onecopy_server_rules::disk::{Intact, ShardState, Ticket};
 use onecopy_wire::{ShardId, Time, VolumeId};
 use releases::Releases;
 use slots::Slots;
@@ -70,6 +70,8 @@ pub struct Store {
     catalog: Catalog,
     slots: Slots,
     buffers: Buffers,
+    /// The block that is about to be staged.
+    taken_in: Option<Intact>,
     releases: Releases,
     reads: Reads,
     /// The state of a shard that has no record.

@@ -82,10 +82,10 @@ impl Store {
                 state.news(lane, now)
             });
         }
-        self.take_in(news, now);
+        self.note_news(news, now);
     }
 
-    fn take_in(&mut self, news: News, now: Time) {
+    fn note_news(&mut self, news: News, now: Time) {
         self.note_durable(news.durable_commit);
         (self.upkeep_at, self.failure) = (news.deadline, news.failure);
         let is_backed_up = news.retired_count >= REAP_BELOW_RETIRED;

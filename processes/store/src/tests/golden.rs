@@ -29,8 +29,8 @@ fn a_known_history_gives_known_bytes() {
     store.stage_hole(shard, block(2), Version(u64::MAX));
     store.flash.put(shard, (block(3), Version::ZERO), Filling::Erased);
     store.flash.put(shard, (block(3), Version::ZERO), Filling::Nothing);
-    let old = bytes(1);
-    store.flash.put(shard, (block(4), Version(7)), Filling::Bytes(&old, Sum::Crc(0x4867_4bc7)));
+    let old = Buffer(bytes(1)).into();
+    store.flash.put(shard, (block(4), Version(7)), Filling::Bytes(old, Sum::Crc(0x4867_4bc7)));
     store.flash.set_stamp(StampKind::Round, Stamp { rounds: 3, salt: 4, has_ended: true });
     store.close().unwrap();
     let image: Vec<u8> = medium.image().durable.values().flat_map(|buffer| buffer.0).collect();

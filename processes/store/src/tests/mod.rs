@@ -7,6 +7,7 @@ mod model;
 mod sample;
 mod tier_rig;
 
+mod buffers;
 mod conditions;
 mod damage;
 mod faults;

@@ -17,11 +17,11 @@ use std::path::Path;
 use std::thread;
 
 use onecopy_os::durable;
-use onecopy_server_rules::disk::{Condition, Disk, Flaw, ShardState, Stored, Ticket, Torn};
+use onecopy_server_rules::disk::{Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, ShardId, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Time, Version, VolumeId};
 
 use self::backing::Backing;
 use self::share::{Cache, Share};
@@ -202,6 +202,10 @@ impl Tiers {
 }
 
 impl Disk for Tiers {
+    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
+        self.flash.take_in(content)
+    }
+
     fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
         match &mut self.backing {
             Some(backing) => backing.stage(&mut self.flash, shard, record),

@@ -9,9 +9,9 @@ use onecopy_protocol::versions;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::session::Placement;
-use onecopy_wire::{Block, Bytes, Checksum, Content, LogicalTime, Version};
+use onecopy_wire::{Content, LogicalTime, Version};
 
-use crate::disk::Ticket;
+use crate::disk::{Intact, Ticket};
 use crate::nodes::Caller;
 
 /// Past this many, writers are pushed back.
@@ -24,8 +24,8 @@ pub(super) struct Pending {
     /// Of the attempt that was ordered.
     pub arrival: LogicalTime,
     pub ticket: Ticket,
-    /// The checksum and bytes, kept to be sent again or put in RAM.
-    pub block: Option<(Checksum, Box<Block>)>,
+    /// Kept to be sent again or put in RAM.
+    pub block: Option<Intact>,
     pub placement: Placement,
     /// The latest attempt's request.
     pub caller: Caller,
@@ -35,8 +35,7 @@ pub(super) struct Pending {
 
 impl Pending {
     pub fn content(&self) -> Option<Content<'_>> {
-        let (checksum, bytes) = self.block.as_ref()?;
-        Some(Content { checksum: *checksum, bytes: Bytes(bytes) })
+        self.block.as_ref().map(Intact::content)
     }
 
     pub fn record(&self) -> Record<'_> {

@@ -88,18 +88,21 @@ impl Primary {
                 return Some(Reply::Failed(Failure::OutOfVersions));
             }
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
-            Some(it) if !it.is_intact() => return Some(Reply::Failed(Failure::DamagedInTransit)),
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
             Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),
             _ if self.log.is_full() => return Some(Reply::Busy),
             _ => {}
+        }
+        let block = write.content.and_then(|content| cx.disk.take_in(content));
+        if block.is_none() && write.content.is_some() {
+            return Some(Reply::Failed(Failure::DamagedInTransit));
         }
         let mut pending = Pending {
             version: self.log.next_version(),
             id,
             arrival,
             ticket: Ticket::default(),
-            block: write.content.map(|content| (content.checksum, Box::new(*content.bytes.0))),
+            block,
             placement: write.placement,
             caller,
             conflicts: Vec::new(),
