@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use onecopy_auth::Holder;
-use onecopy_net::places;
+use onecopy_protocol::places;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 

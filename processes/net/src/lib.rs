@@ -29,7 +29,6 @@ mod error;
 mod framer;
 pub mod handshake;
 mod links;
-pub mod places;
 mod poller;
 pub mod socket;
 mod strangers;

@@ -7,6 +7,7 @@ mod bell;
 pub mod clock;
 pub mod durable;
 pub mod fork;
+pub mod heap;
 mod lease_clock;
 pub mod random;
 pub mod spin;

@@ -10,6 +10,7 @@ pub mod guard;
 pub mod known_map;
 pub mod map_rules;
 pub mod node;
+pub mod places;
 pub mod restore;
 pub mod runs;
 pub mod settings;

@@ -21,6 +21,8 @@ const TURN_FRAMES: usize = 128;
 const PAUSE_BYTES: usize = 256 << 10;
 /// While its credential is throttled, the same, and also the most that one turn reads.
 const THROTTLED_BYTES: usize = 16 << 10;
+/// A frame is long once more than this has arrived, which is twice a write.
+const SHORT_FRAME_BYTES: usize = 16 << 10;
 /// A caller with this much unsent has stalled. Only answers to earlier requests get it there.
 const CALLER_STALL_BYTES: usize = 32 << 20;
 /// The same for links that are always read from.
@@ -53,6 +55,8 @@ pub(super) struct Link<T> {
     /// A caller's buffers count towards its credential's, until the link ends.
     pub account: Option<Account>,
     pub charged: usize,
+    /// What it is charged for a long frame that is unfinished.
+    pub gathered: usize,
     /// Its account was over its first limit when its last turn began.
     pub is_throttled: bool,
     /// How long its present frame has been unfinished.
@@ -93,6 +97,7 @@ impl<T> Link<T> {
             is_caller: false,
             account: None,
             charged: 0,
+            gathered: 0,
             is_throttled: false,
             frame_wait: Duration::ZERO,
             reader_wait: Duration::ZERO,
@@ -115,12 +120,17 @@ impl<T> Link<T> {
     /// Closes the socket, and frees the buffers.
     pub fn detach(&mut self, epoll: &OwnedFd, accounts: &mut Accounts) {
         (self.outbox, self.left) = Default::default();
-        if let Some(account) = self.account.take() {
-            accounts.charge(account, &mut self.charged, 0);
-        }
+        self.close_account(accounts);
         if let Some(socket) = self.socket.take() {
             // Closing alone leaves it watched while a child being spawned shares it.
             let _ = epoll::delete(epoll, &socket);
+        }
+    }
+
+    pub fn close_account(&mut self, accounts: &mut Accounts) {
+        if let Some(account) = self.account.take() {
+            accounts.charge(account, &mut self.charged, 0);
+            accounts.charge_frame(account, &mut self.gathered, 0);
         }
     }
 
@@ -138,6 +148,13 @@ impl<T> Link<T> {
 
     pub fn buffer_bytes(&self) -> usize {
         self.outbox.capacity() + self.left.capacity()
+    }
+
+    /// How much has arrived of an unfinished frame, if that is long.
+    pub fn long_frame_bytes(&self) -> usize {
+        let is_long = self.left.len() > SHORT_FRAME_BYTES
+            && matches!(frame::body(&self.left, MAX_FRAME), Ok(None));
+        if is_long { self.left.len() } else { 0 }
     }
 
     pub fn shrink_buffers(&mut self) {

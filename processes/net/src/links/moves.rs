@@ -16,9 +16,7 @@ impl<T: Copy> Links<T> {
     pub fn release(&mut self, id: LinkId) -> Option<Released<T>> {
         self.table.live(id).filter(|link| link.is_open() && link.awaits_greeting)?;
         let mut link = self.table.remove(id)?;
-        if let Some(account) = link.account.take() {
-            self.accounts.charge(account, &mut link.charged, 0);
-        }
+        link.close_account(&mut self.accounts);
         let _ = epoll::delete(self.waker.epoll(), link.socket.as_ref()?);
         Some(Released(link.into()))
     }

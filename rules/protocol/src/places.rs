@@ -1,18 +1,17 @@
-//! Shares a listener's places between credentials. One may take all that nobody else wants.
+//! Shares a bounded number of places between credentials. One may take all that nobody else wants.
 
-use std::collections::HashMap;
-use std::hash::Hash;
+use std::collections::BTreeMap;
 
-/// When every place is `taken`, the connection that gives way to one of `newcomer`: the highest of
+/// When every place is `taken`, the one that gives way to `newcomer`: the highest of
 /// whoever has the most, as long as that leaves them no fewer than the newcomer.
-pub fn gives_way<H: Eq + Hash, T: Ord + Copy>(
+pub fn gives_way<H: Ord, T: Ord + Copy>(
     newcomer: &H,
     taken: impl IntoIterator<Item = (H, T)>,
 ) -> Option<T> {
-    let mut holders = HashMap::new();
-    for (holder, connection) in taken {
-        let (count, highest) = holders.entry(holder).or_insert((0_usize, connection));
-        (*count, *highest) = (*count + 1, connection.max(*highest));
+    let mut holders = BTreeMap::new();
+    for (holder, place) in taken {
+        let (count, highest) = holders.entry(holder).or_insert((0_usize, place));
+        (*count, *highest) = (*count + 1, place.max(*highest));
     }
     let own = holders.get(newcomer).map_or(0, |&(count, _)| count);
     let (most, highest) = holders.into_values().max()?;
