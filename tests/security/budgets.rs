@@ -8,13 +8,15 @@ use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::messages::{self, Purpose};
 use onecopy_cluster::{ClusterFile, Control, Role};
 use onecopy_net::socket::raise_open_files_limit;
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::frame::{self, Caller, Greeting, MAX_FRAME, framed};
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::session::{Action, Reply, Request, ToNode, ToServer};
-use onecopy_wire::{BlockAddr, ServerId, ShardId};
+use onecopy_wire::session::{Action, Placement, Reply, Request, ToNode, ToServer, Write};
+use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, ZERO_BLOCK};
 
 use crate::common::process::peak_memory_kib;
-use crate::common::{PATIENCE, TestCluster, pattern, server};
+use crate::common::{PATIENCE, TestCluster, eventually, pattern, server};
+use crate::raw_node::RawNode;
 use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
 
@@ -195,4 +197,71 @@ fn a_coordinator_bounds_a_credentials_memory_and_places_and_ends_a_stalled_frame
     println!("the coordinator grew by {grown} KiB for {} callers", places.len());
     assert!(grown < 128 << 10);
     assert_serves(&cluster, 1);
+}
+
+/// Sends a write of `addr` that is older than whatever its primary has seen of other nodes.
+fn send_late_write(node: &mut RawNode, id: u64, addr: BlockAddr) {
+    let write = Write {
+        number: id,
+        confirmed_below: 0,
+        moment: 0,
+        retry_after: None,
+        heard: Default::default(),
+        if_version: None,
+        placement: Placement::Uncached,
+        content: Some(Content::of(&ZERO_BLOCK)),
+    };
+    let (term, volumes_revision) = (node.map.locate(addr).term, node.map.volumes.revision);
+    let action = Action::Write(write);
+    let request = Request { id, addr, term, volumes_revision, generation: None, action };
+    node.wire.send(&ToServer::Request(request));
+}
+
+/// Whether write `id` is held. If not, it is turned away.
+fn is_challenged(node: &mut RawNode, id: u64) -> bool {
+    loop {
+        match frame::decode(&node.wire.next_body().unwrap()).unwrap() {
+            ToNode::Challenge { id: of, .. } if of == id => return true,
+            ToNode::Reply { id: of, reply, .. } if of == id => {
+                assert_eq!(reply, Reply::Busy);
+                return false;
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_credential_that_answers_no_challenge_leaves_others_a_place_for_their_writes() {
+    const PLACES: u64 = 512;
+    let cluster = cluster_with_volumes();
+    let connect = |name| {
+        let credential = issue(&cluster, &format!("node {name} --volumes db")).0;
+        let mut node = RawNode::connect(&file_for(&cluster, &credential), "db");
+        node.ask(Action::Settle).unwrap();
+        node
+    };
+    // A later connection makes the writes of the earlier ones suspect.
+    let [mut mute, mut other, _newest] = ["mute", "other", "newest"].map(connect);
+    let (first, second) = (mute.addr, BlockAddr::new(mute.addr.volume(), 1));
+    let mut ids = 2..;
+    // A held write is dropped after a lease, so on a slow host the places may not fill at once.
+    eventually("every place stays taken", || {
+        let mut is_held = |node: &mut RawNode, addr, count| {
+            let sent = ids.by_ref().take(count).inspect(|&id| send_late_write(node, id, addr));
+            let last = sent.last().unwrap();
+            is_challenged(node, last)
+        };
+        let began = Instant::now();
+        let was_full = !is_held(&mut mute, first, PLACES as usize + 1);
+        let has_place = is_held(&mut other, second, 1);
+        let is_full = !is_held(&mut mute, first, 1);
+        let counts = was_full && is_full && began.elapsed() < LEASE;
+        assert!(has_place || !counts, "the other's write was turned away");
+        if !counts {
+            // The next attempt begins with every place free.
+            thread::sleep(2 * LEASE);
+        }
+        counts
+    });
 }

@@ -7,11 +7,11 @@ use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_server_rules::{ConnId, LaneMessage, LaneReport, ServerNet};
-use onecopy_wire::LaneId;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
+use onecopy_wire::{LaneId, Time};
 
 use crate::mail::Letter;
 use crate::partners::Partners;
@@ -58,6 +58,10 @@ impl ServerNet for Network {
         self.links.close(LinkId(conn.0));
     }
 
+    fn credential_of(&self, conn: ConnId) -> Option<usize> {
+        self.links.credential_of(LinkId(conn.0))
+    }
+
     fn add_partner(&mut self, server: ServerLane, route: Route) {
         self.partners.add(server, route);
     }
@@ -70,6 +74,14 @@ impl ServerNet for Network {
         if let Some(link) = self.partners.open_link(server) {
             self.links.send(link, message);
         }
+    }
+
+    fn is_backed_up(&self, server: ServerLane) -> bool {
+        self.partners.open_link(server).is_some_and(|link| self.links.is_backed_up(link))
+    }
+
+    fn last_idle(&self) -> Time {
+        self.links.last_idle()
     }
 
     fn close_peer(&mut self, server: ServerLane) {

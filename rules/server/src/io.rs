@@ -22,6 +22,10 @@ pub trait ServerNet {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
+    /// A number that nodes' connections share if their credentials have one name.
+    fn credential_of(&self, _conn: ConnId) -> Option<usize> {
+        None
+    }
     /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.
     fn add_partner(&mut self, peer: ServerLane, route: Route);
     /// Closes a partner's link for good. No event of it may follow.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::places;
 use onecopy_protocol::timing::LEASE;
 use onecopy_wire::session::{Action, Demand, Reply, Request, ToNode, Write};
 use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime};
@@ -16,11 +17,12 @@ use crate::ConnId;
 use crate::host::Cx;
 use crate::nodes::Caller;
 
-/// Past this many, the writers who would be held are pushed back.
+/// Past this many, the credential that has the most is pushed back.
 const MAX_HELD: usize = 512;
 
 struct Held {
     caller: Caller,
+    credential: Option<usize>,
     arrival: LogicalTime,
     /// Without its bytes, which are in `block`.
     request: Request<'static>,
@@ -41,6 +43,12 @@ impl HeldWrites {
     /// Each one's caller, and when it arrived.
     pub fn all(&self) -> impl Iterator<Item = (Caller, LogicalTime)> {
         self.0.iter().map(|held| (held.caller, held.arrival))
+    }
+
+    /// The arrival of the write that gives its place to one with `credential`. It is the last of its
+    /// own credential, so no node's later write overtakes it.
+    fn gives_way(&self, credential: Option<usize>) -> Option<LogicalTime> {
+        places::gives_way(&credential, self.0.iter().map(|held| (held.credential, held.arrival)))
     }
 
     fn first_of(&self, addr: BlockAddr) -> Option<usize> {
@@ -77,7 +85,10 @@ impl Primary {
         if !is_suspect && !is_behind {
             return Some(arrival);
         }
-        if self.held.0.len() >= MAX_HELD {
+        let (credential, is_full) =
+            (cx.net.credential_of(sender.conn), self.held.0.len() >= MAX_HELD);
+        let displaced = is_full.then(|| self.held.gives_way(credential)).flatten();
+        if is_full && displaced.is_none() {
             cx.turn_away(caller, Reply::Busy);
             return None;
         }
@@ -92,11 +103,16 @@ impl Primary {
         let action = Action::Write(write.with_content(None));
         self.held.0.push_back(Held {
             caller,
+            credential,
             arrival,
             request: Request { id, addr, term, volumes_revision, generation, action },
             block: write.content.map(|it| (it.checksum, Box::new(*it.bytes.0))),
             is_wanted: !is_suspect,
         });
+        // Only now, as this write may be the next of its block.
+        if let Some(displaced) = displaced {
+            self.drop_held(cx, |held| held.arrival == displaced);
+        }
         None
     }
 
