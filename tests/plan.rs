@@ -44,7 +44,9 @@ fn a_recorded_node_gets_the_flash_reads_that_plan_predicts() {
 
 #[test]
 fn a_limited_volume_leaves_room_for_the_others() {
-    let cluster = small_cluster();
+    // It counts every slot, and several lanes keep a few vacant while RAM moves between them.
+    let (ram, threads) = (Some(2 * MIB), Some(onecopy_launch::Threads::Each(1)));
+    let cluster = TestCluster::with(&Spec { servers: Some(2), ram, threads, ..Spec::default() });
     let client = cluster.client(MIB);
     let [greedy, modest] = ["greedy", "modest"].map(|name| {
         cluster.onecopy(&format!("volume create {name} --size 32MiB")).ok();

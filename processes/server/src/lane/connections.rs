@@ -79,7 +79,10 @@ impl Lane {
 
     fn admit_partner(&mut self, link: LinkId, hello: &PartnerHello) {
         let peer = hello.origin();
-        if !self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, &hello.table)) {
+        // A server that should not dial is refused below, and its table is not believed.
+        if peer.server < self.process.me.server
+            && !self.machine.apply(|server, io| server.on_peer_lanes(io, peer.server, &hello.table))
+        {
             return self.refuse(link, &STILL_LINKED);
         }
         if let Err(unwelcome) = self.machine.net.partners.check_caller(peer, link) {

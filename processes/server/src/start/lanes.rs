@@ -38,7 +38,7 @@ pub struct Site<'a> {
 impl Site<'_> {
     pub fn build(&self, parts: Vec<Parts>, store: Tiers) -> Result<Vec<Lane>, ServerError> {
         let table = &self.process.table;
-        let stores = [store];
+        let stores = store.into_lanes(table.count(), |shard| table.lane_of(shard).0.into())?;
         let mut lanes = Vec::new();
         for (id, (parts, mut store)) in table.lanes().zip(parts.into_iter().zip(stores)) {
             let (process, me) = (Arc::clone(self.process), self.process.me);

@@ -62,7 +62,7 @@ pub fn start(
     let me = Member { server: id, incarnation: Incarnation(random::number()) };
     let own_address = file.server(id)?.address.as_str();
     let search = Search::start(own_address, me, &credential)?;
-    let count = count_lanes(file, id, open_files)?.min(1);
+    let count = count_lanes(file, id, open_files)?;
     let (ram_pool, arenas) = arena::allocate(file.ram, count)
         .map_err(|cause| ServerError::Ram { bytes: file.ram, cause })?;
     let (mailboxes, parts) = prepare_lanes(file, me, arenas)?;

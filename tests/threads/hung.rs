@@ -1,0 +1,138 @@
+//! One of a server's threads stops, as under a debugger, while the others run.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::{fs, io, ptr};
+
+use onecopy_client::Placement;
+use onecopy_inspect::{ServerState, status};
+
+use crate::common::{TestCluster, assert_holds, eventually, fill, server};
+use crate::load::under_load;
+use crate::{cluster_of, report};
+
+pub fn thread_of(pid: u32, lane: usize) -> Option<libc::pid_t> {
+    let mut tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let name = format!("lane-{lane}\n");
+    let task =
+        tasks.find(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it == name));
+    task?.file_name().to_str()?.parse().ok()
+}
+
+/// A thread of server 0, which runs again when this is dropped.
+struct Stopped(libc::pid_t);
+
+impl Stopped {
+    /// Wherever it is just now.
+    fn lane(cluster: &TestCluster, lane: usize) -> Self {
+        let thread = thread_of(cluster.pid(server(0)).unwrap(), lane).unwrap();
+        // SAFETY: none of these calls is given memory to use.
+        let is_stopped = unsafe {
+            libc::ptrace(libc::PTRACE_SEIZE, thread, 0usize, 0usize) == 0
+                && libc::ptrace(libc::PTRACE_INTERRUPT, thread, 0usize, 0usize) == 0
+                && libc::waitpid(thread, ptr::null_mut(), libc::__WALL) == thread
+        };
+        assert!(is_stopped, "cannot stop a thread: {}", io::Error::last_os_error());
+        Self(thread)
+    }
+
+    /// Where it waits for work, and so holds no lock that would stop other threads too.
+    fn idle_lane(cluster: &TestCluster, lane: usize) -> Self {
+        let mut stopped = None;
+        eventually("it is caught waiting", || {
+            let thread = Self::lane(cluster, lane);
+            let call = fs::read_to_string(format!("/proc/{}/syscall", thread.0)).unwrap();
+            let call = call.split(' ').next().and_then(|it| it.parse().ok());
+            let waits = [libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2].map(Some);
+            stopped = waits.contains(&call).then_some(thread);
+            stopped.is_some()
+        });
+        stopped.unwrap()
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        // SAFETY: it is given no memory to use.
+        unsafe { libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize) };
+    }
+}
+
+fn is_live(cluster: &TestCluster) -> bool {
+    let mut stream =
+        TcpStream::connect(cluster.file().servers[0].metrics.as_ref().unwrap()).unwrap();
+    stream.write_all(b"GET /livez HTTP/1.0\r\n\r\n").unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    answer.contains(" 200 ")
+}
+
+#[test]
+fn a_lane_that_stops_at_any_point_under_load_fails_over_and_comes_back() {
+    let mut cluster = cluster_of(3);
+    under_load(&mut cluster, |cluster, progress| {
+        for lane in [0, 2] {
+            let stopped = Stopped::lane(cluster, lane);
+            progress.expect_more();
+            drop(stopped);
+            cluster.settle();
+        }
+    });
+    assert!(report(&cluster, 1).counters.failovers > 0);
+}
+
+#[test]
+fn a_hung_lane_is_named_while_the_others_serve_and_its_old_ram_answers_nobody() {
+    let mut cluster = cluster_of(4);
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Evict);
+    let writes = report(&cluster, 0).counters.writes;
+
+    let stopped = Stopped::idle_lane(&cluster, 0);
+    fill(&volume, 0..1024, 1, Placement::Uncached);
+    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..1024, 1);
+    eventually("only its shards have moved", || {
+        let status = status(cluster.file());
+        let [first, second] = [0, 1].map(|id| &status.servers[id]);
+        (first.state, first.leads, second.leads) == (ServerState::LaneHung, 6, 10)
+            && first.lanes.iter().map(|it| it.hung).eq([true, false, false, false])
+            && first.counters.writes > writes
+            && status.shards.not_serving.is_empty()
+            && status.warnings.iter().any(|it| it.code == "lane-hung")
+    });
+    eventually("it is not live", || !is_live(&cluster));
+    let audit = onecopy_inspect::audit(cluster.file());
+    assert!(format!("{audit:?}").contains("lane 0 has hung") && !audit.is_clean(), "{audit:?}");
+    // It must hear of this too, though only later.
+    cluster.onecopy("volume create later --size 8MiB").ok();
+
+    drop(stopped);
+    assert_holds(&volume, 0..1024, 1);
+    cluster.settle();
+    fill(&cluster.client(0).volume("later").unwrap(), 0..1024, 0, Placement::Evict);
+    assert_holds(&volume, 0..1024, 1);
+    eventually("it is live", || is_live(&cluster));
+    cluster.assert_audit_is_clean();
+}
+
+#[test]
+fn a_hung_lane_does_not_keep_a_server_from_stopping() {
+    let mut cluster = cluster_of(4);
+    cluster.allow_error("lane 1 had hung");
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Evict);
+    let stopped = Stopped::idle_lane(&cluster, 1);
+    let pid = rustix::process::Pid::from_raw(cluster.pid(server(0)).unwrap() as i32).unwrap();
+    crate::common::process::signal_process(pid, rustix::process::Signal::TERM);
+    // The thread ends with its process, and its tracer must collect it.
+    eventually("it has ended", || {
+        // SAFETY: it is given no memory to use.
+        unsafe { libc::waitpid(stopped.0, ptr::null_mut(), libc::__WALL | libc::WNOHANG) > 0 }
+    });
+    eventually("it says why", || {
+        cluster.reap().iter().any(|it| it.to_string().contains("lane 1 had hung"))
+    });
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    assert_holds(&volume, 0..1024, 0);
+}

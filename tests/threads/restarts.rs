@@ -1,0 +1,62 @@
+//! The number of lanes changes from one start to the next.
+
+use onecopy_client::Placement;
+
+use crate::common::{TestCluster, assert_holds, eventually, fill, server};
+use crate::load::under_load;
+use crate::{cluster_of, report};
+
+fn restart_with(cluster: &mut TestCluster, id: u32, threads: u32) {
+    let mut file = cluster.file().clone();
+    file.servers[id as usize].threads = Some(threads);
+    cluster.set_file(file).unwrap();
+    cluster.restart(server(id)).unwrap();
+    cluster.settle();
+    eventually("it has the new lanes", || {
+        report(cluster, id as usize).lanes.len() == threads as usize
+    });
+}
+
+#[test]
+fn one_server_at_a_time_changes_its_lanes_under_load_after_a_stop_or_a_kill() {
+    let mut cluster = cluster_of(1);
+    under_load(&mut cluster, |cluster, progress| {
+        for (id, threads, is_killed) in [(0, 5, false), (1, 2, true), (0, 3, true), (1, 1, false)] {
+            match is_killed {
+                true => cluster.kill(server(id)),
+                false => cluster.terminate(server(id)).unwrap(),
+            }
+            progress.expect_more();
+            restart_with(cluster, id, threads);
+        }
+    });
+}
+
+#[test]
+fn what_some_lanes_stored_is_read_by_another_number_with_no_partner_to_help() {
+    let mut cluster = cluster_of(7);
+    cluster.kill(server(1));
+    let volume = cluster.client(0).volume("db").unwrap();
+    for (round, threads) in [(0, 2), (1, 20), (2, 1)] {
+        fill(&volume, 0..1024, round, Placement::Uncached);
+        let mut file = cluster.file().clone();
+        file.threads = Some(threads);
+        cluster.set_file(file).unwrap();
+        cluster.restart(server(0)).unwrap();
+        eventually("it leads all", || report(&cluster, 0).leads == 16);
+        assert_holds(&volume, 0..1024, round);
+    }
+}
+
+#[test]
+fn a_stop_hands_over_every_lanes_shards_with_their_cached_blocks() {
+    let mut cluster = cluster_of(4);
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Evict);
+    cluster.settle();
+    let failovers = report(&cluster, 1).counters.failovers;
+    cluster.terminate(server(0)).unwrap();
+    eventually("its partner has them all in RAM", || report(&cluster, 1).ram_blocks == 1024);
+    assert_eq!(report(&cluster, 1).counters.failovers, failovers);
+    assert_holds(&volume, 0..1024, 0);
+}
