@@ -59,7 +59,8 @@ impl Site<'_> {
         let common = Arc::new(common);
         let poller = Poller::new(Duration::ZERO).map_err(Error::system("make a poller"))?;
         let lane = |(lane, frames)| {
-            let log = CopyLog::lane_from_env(owner, lane).map_err(Error::system("log copies"))?;
+            let log =
+                CopyLog::lane_from_env(owner, lane, count).map_err(Error::system("log copies"))?;
             let place = (shares.clone(), lane, known.clone());
             let node = Node::in_lane(map.clone(), self.settings(), frames, place);
             Ok(Runtime::new(Arc::clone(&common), file, node, &poller, log))

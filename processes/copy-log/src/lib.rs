@@ -48,13 +48,13 @@ pub struct CopyLog {
 impl CopyLog {
     /// Starts a log in the directory that [`ENV_VAR`] names, if it is set.
     pub fn from_env(owner: Owner) -> io::Result<Option<Self>> {
-        Self::lane_from_env(owner, 0)
+        Self::lane_from_env(owner, 0, 1)
     }
 
-    /// The same, for one of an owner's threads.
-    pub fn lane_from_env(owner: Owner, lane: usize) -> io::Result<Option<Self>> {
+    /// The same, for one of an owner's `lanes`.
+    pub fn lane_from_env(owner: Owner, lane: usize, lanes: usize) -> io::Result<Option<Self>> {
         let Some(dir) = env::var_os(ENV_VAR).map(PathBuf::from) else { return Ok(None) };
-        Self::create_for_lane(&dir, owner, lane).map(Some).map_err(|error| {
+        Self::create_for_lane(&dir, owner, lane, lanes).map(Some).map_err(|error| {
             let dir = dir.display();
             io::Error::new(error.kind(), format!("cannot write to {ENV_VAR}={dir}: {error}"))
         })
@@ -62,16 +62,21 @@ impl CopyLog {
 
     /// Starts a log in a new file of `dir`.
     pub fn create(dir: &Path, owner: Owner) -> io::Result<Self> {
-        Self::create_for_lane(dir, owner, 0)
+        Self::create_for_lane(dir, owner, 0, 1)
     }
 
-    /// The same, for one of an owner's threads.
-    pub fn create_for_lane(dir: &Path, owner: Owner, lane: usize) -> io::Result<Self> {
+    /// The same, for one of an owner's `lanes`.
+    pub fn create_for_lane(
+        dir: &Path,
+        owner: Owner,
+        lane: usize,
+        lanes: usize,
+    ) -> io::Result<Self> {
         let name = match owner {
             Owner::Server(member) => format!("server-{}-{}", member.server, member.incarnation),
             Owner::Node(node) => format!("node-{node}"),
         };
-        let name = if lane == 0 { name } else { format!("{name}-lane-{lane}") };
+        let name = if lanes == 1 { name } else { format!("{name}-lane-{lane}-of-{lanes}") };
         fs::create_dir_all(dir)?;
         let file = File::create_new(dir.join(name).with_extension(EXTENSION))?;
         let mut log = Self { chunk: map_chunk(&file, 0)?, file, chunks: 1, used: 0 };
@@ -126,24 +131,31 @@ pub struct Recorded {
     pub events: Vec<(Time, CopyEvent)>,
 }
 
-/// Reads every log in `dir`, with each owner's lanes as one. Their writers should have stopped.
+/// Reads every log in `dir`, with each owner's lanes as one. An owner that lacks the file of a lane
+/// is left out, so that it counts as unlogged. Their writers should have stopped.
 pub fn read_dir(dir: &Path) -> io::Result<Vec<Recorded>> {
-    let mut logs = Vec::<Recorded>::new();
+    // Each with how many of its files are missing.
+    let mut logs = Vec::<(Recorded, usize)>::new();
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == EXTENSION)
             && let Some(log) = read(&path)?
         {
-            match logs.iter_mut().find(|it| (it.owner, it.pid) == (log.owner, log.pid)) {
-                Some(whole) => {
+            match logs.iter_mut().find(|(it, _)| (it.owner, it.pid) == (log.owner, log.pid)) {
+                Some((whole, missing)) => {
                     whole.events.extend(log.events);
                     whole.events.sort_by_key(|&(time, _)| time);
+                    *missing = missing.saturating_sub(1);
                 }
-                None => logs.push(log),
+                None => logs.push((log, lanes_in_name(&path).unwrap_or(1).saturating_sub(1))),
             }
         }
     }
-    Ok(logs)
+    Ok(logs.into_iter().filter_map(|(log, missing)| (missing == 0).then_some(log)).collect())
+}
+
+fn lanes_in_name(path: &Path) -> Option<usize> {
+    path.file_stem()?.to_str()?.rsplit_once("-of-")?.1.parse().ok()
 }
 
 /// Reads one log. `None` if its process died before it had written the header.

@@ -28,10 +28,14 @@ fn the_lanes_of_one_owner_are_read_as_one_log_in_order_of_time() {
     let dir = tempfile::tempdir().unwrap();
     let owner = Owner::Node(NodeId(1));
     let event = |number| CopyEvent::Removed { addr: BlockAddr(number), token: Token(number) };
-    let mut lanes = [0, 1].map(|lane| CopyLog::create_for_lane(dir.path(), owner, lane).unwrap());
+    let mut lanes =
+        [0, 1].map(|lane| CopyLog::create_for_lane(dir.path(), owner, lane, 2).unwrap());
     (0..100).for_each(|number| lanes[number as usize % 2].record(event(number)));
 
     let [recorded] = &copy_log::read_dir(dir.path()).unwrap()[..] else { panic!("one log") };
     assert!(recorded.events.is_sorted_by_key(|(time, _)| *time));
     assert!((0..100).all(|number| recorded.events.iter().any(|it| it.1 == event(number))));
+
+    std::fs::remove_file(dir.path().read_dir().unwrap().next().unwrap().unwrap().path()).unwrap();
+    assert_eq!(copy_log::read_dir(dir.path()).unwrap(), [], "a part must not pass for the whole");
 }

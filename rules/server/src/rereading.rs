@@ -79,12 +79,16 @@ impl Rereading {
 
 impl Shards {
     pub(crate) fn reread(&mut self, cx: &mut Cx<'_>) {
+        // Every lane takes part in a pass, and one speaks for all.
+        let is_first = cx.host.lane.0 == 0;
         let rereading = &mut cx.host.device.rereading;
         if !rereading.is_under_way() {
             if !rereading.should_begin(&cx.host.siblings) {
                 return;
             }
-            tracing::warn!("the disk has several damaged blocks; reading all the others");
+            if is_first {
+                tracing::warn!("the disk has several damaged blocks; reading all the others");
+            }
             rereading.begun += 1;
             cx.disk.set_needs_rereading(true);
             self.all().for_each(|shard| shard.unread = Some(Cursor::default()));
@@ -96,7 +100,9 @@ impl Shards {
             rereading.read = rereading.begun;
         }
         if rereading.has_ended(&cx.host.siblings) {
-            tracing::info!("every block of the disk has been read");
+            if is_first {
+                tracing::info!("every block of the disk has been read");
+            }
             cx.disk.set_needs_rereading(false);
             (rereading.ended, rereading.failures) = (rereading.begun, 0);
             rereading.budget = Budget::default();

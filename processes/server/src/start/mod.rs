@@ -132,10 +132,11 @@ fn prepare_lanes(
     me: Member,
     arenas: Vec<Arena>,
 ) -> io::Result<(Vec<Mailbox>, Vec<Parts>)> {
+    let lanes = arenas.len();
     let prepare = |(lane, arena)| {
         let poller = Poller::new(file.poll)?;
         let (mailbox, letters) = Mailbox::new(poller.waker());
-        let copy_log = CopyLog::lane_from_env(Owner::Server(me), lane)?;
+        let copy_log = CopyLog::lane_from_env(Owner::Server(me), lane, lanes)?;
         Ok((mailbox, Parts { poller, letters, arena, copy_log }))
     };
     arenas.into_iter().enumerate().map(prepare).collect()
