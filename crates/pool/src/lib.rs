@@ -20,6 +20,8 @@ mod register;
 mod search;
 mod striped;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 pub use arena::Page;
 pub use badges::Checker;

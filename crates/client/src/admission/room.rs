@@ -43,12 +43,12 @@ impl Room {
     }
 
     /// Whether there is a place of each kind.
-    pub(crate) fn has_some(&self) -> bool {
+    pub fn has_some(&self) -> bool {
         self.taken.0.iter().zip(self.limits()).all(|(taken, limit)| taken.load(SeqCst) < limit)
     }
 
     /// After [`Self::has_some`]. A caller who had just found nobody waiting may have been quicker.
-    pub(super) fn take_anyway(&self, recipient: &Recipient) {
+    pub fn take_anyway(&self, recipient: &Recipient) {
         self.taken.0[usize::from(recipient.takes_room)].fetch_add(1, SeqCst);
     }
 

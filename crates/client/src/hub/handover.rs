@@ -12,6 +12,9 @@ use onecopy_pool::Padded;
 
 use crate::sync::{AtomicU32, Mutex, MutexGuard};
 
+/// After so many rounds for others, a caller must get on with its own work.
+const MOST_ROUNDS: usize = 4;
+
 /// What the holder is asked to do, besides taking the jobs in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Duties(u32);
@@ -69,6 +72,20 @@ impl<T, J> Handover<T, J> {
     pub fn is_due(&self) -> bool {
         fence(SeqCst);
         self.left.0.duties.load(SeqCst) != 0
+    }
+
+    /// Unless another thread holds it, gives it to `round` with what was left, for as long as more is
+    /// asked. Tells whether it stopped early, and so left that to the caller.
+    pub fn serve(&self, mut round: impl FnMut(Held<'_, T, J>, Duties)) -> bool {
+        for _ in 0..MOST_ROUNDS {
+            let Some(mut held) = self.try_lock() else { return false };
+            let duties = self.collect(&mut held);
+            round(held, duties);
+            if !self.is_due() {
+                return false;
+            }
+        }
+        true
     }
 
     pub fn try_lock(&self) -> Option<Held<'_, T, J>> {

@@ -60,7 +60,15 @@ impl Offered {
         }
     }
 
-    pub fn take(&self, lane: usize) -> bool {
+    /// Tries each of the lanes, unless another thread has taken it over meanwhile.
+    pub fn share(&self, mut lanes: LaneSet, mut try_lane: impl FnMut(usize)) {
+        let Some(first) = lanes.pop() else { return };
+        self.add(lanes);
+        try_lane(first);
+        lanes.iter().filter(|&lane| self.take(lane)).for_each(try_lane);
+    }
+
+    fn take(&self, lane: usize) -> bool {
         let bit = 1 << lane;
         self.0.0.load(SeqCst) & bit != 0 && self.0.0.fetch_and(!bit, SeqCst) & bit != 0
     }
@@ -93,9 +101,19 @@ impl Earliest {
         time < self.get() && time.0 < self.0.0.fetch_min(time.0, SeqCst)
     }
 
-    /// If it has come, the caller must look at every lane's, and lower this to those that have not.
-    pub fn take_if_due(&self, now: Time) -> bool {
+    /// Once it has come, the lanes whose times have. It then stands for the others only, until those
+    /// have shown new ones.
+    pub fn take_due<'a>(
+        &self,
+        now: Time,
+        times: impl Iterator<Item = &'a AtomicU64>,
+    ) -> Option<LaneSet> {
         let forget = |time| (time <= now.0).then_some(Time::NEVER.0);
-        self.0.0.fetch_update(SeqCst, Relaxed, forget).is_ok()
+        self.0.0.fetch_update(SeqCst, Relaxed, forget).ok()?;
+        let mut due = LaneSet::default();
+        for (lane, time) in times.map(|time| Time(time.load(SeqCst))).enumerate() {
+            if time <= now { due.insert(lane) } else { _ = self.lower(time) }
+        }
+        Some(due)
     }
 }

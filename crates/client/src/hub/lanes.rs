@@ -14,9 +14,6 @@ use super::lane_set::LaneSet;
 use crate::runtime::{Job, Runtime};
 use crate::sync::AtomicU64;
 
-/// After so many rounds for others, a caller leaves the lane to whoever comes next.
-const MOST_ROUNDS: usize = 4;
-
 pub(super) struct Lane {
     pub runtime: Handover<Runtime, Job>,
     /// [`Runtime::deadline`] and [`Runtime::next_expiry`], as of its last unlock.
@@ -44,7 +41,8 @@ impl Hub {
         assert!(!self.is_inherited(), "a child must leave its parent's lanes alone");
         let (mut held, mut progress) = (self.lock(lane), Progress::default());
         // They were called first.
-        let duties = self.take_in(lane, &mut held);
+        let duties = self.lanes[lane].runtime.collect(&mut held);
+        take_in(&mut held);
         let result = work(&mut held.0);
         self.end_round(lane, held, duties, &mut progress);
         if self.lanes[lane].runtime.is_due() {
@@ -73,8 +71,8 @@ impl Hub {
         if !progress.has_woken {
             self.poll_sockets(&mut progress);
         }
-        if self.next_due.take_if_due(now) {
-            self.ask_the_due(now, &mut progress);
+        if let Some(due) = self.next_due.take_due(now, self.lanes.iter().map(|it| &it.deadline)) {
+            self.ask(due, Duties::TURN, &mut progress);
         }
         self.serve(&mut progress);
         progress.has_woken
@@ -82,14 +80,9 @@ impl Hub {
 
     /// For the background thread: ends the operations whose time is up.
     pub(super) fn heed_alarm(&self, now: Time) {
-        if self.alarm.take_if_due(now) {
+        if let Some(due) = self.alarm.take_due(now, self.lanes.iter().map(|it| &it.expiry)) {
             let mut progress = Progress::default();
-            for (index, lane) in self.lanes.iter().enumerate() {
-                match Time(lane.expiry.load(SeqCst)) {
-                    due if due <= now => self.ask(LaneSet::of(index), Duties::TURN, &mut progress),
-                    later => _ = self.alarm.lower(later),
-                }
-            }
+            self.ask(due, Duties::TURN, &mut progress);
             self.with_admission(&mut progress, |_| {});
             self.serve(&mut progress);
         }
@@ -97,30 +90,21 @@ impl Hub {
 
     /// Tries each lane that it has asked for something, unless another thread takes that over.
     pub(super) fn serve(&self, progress: &mut Progress) {
-        while let Some(first) = progress.asked.pop() {
-            let rest = std::mem::take(&mut progress.asked);
-            self.offered.add(rest);
-            self.serve_lane(first, progress);
-            for lane in rest.iter() {
-                if self.offered.take(lane) {
-                    self.serve_lane(lane, progress);
-                }
-            }
+        while !progress.asked.is_empty() {
+            let asked = std::mem::take(&mut progress.asked);
+            self.offered.share(asked, |lane| self.serve_lane(lane, progress));
         }
     }
 
     fn serve_lane(&self, lane: usize, progress: &mut Progress) {
-        let runtime = &self.lanes[lane].runtime;
-        for _ in 0..MOST_ROUNDS {
-            let Some(mut held) = runtime.try_lock() else { return };
-            let duties = self.take_in(lane, &mut held);
+        let is_left = self.lanes[lane].runtime.serve(|mut held, duties| {
+            take_in(&mut held);
             self.end_round(lane, held, duties, progress);
-            if !runtime.is_due() {
-                return;
-            }
+        });
+        if is_left {
+            self.offered.add(LaneSet::of(lane));
+            self.attendance.summon();
         }
-        self.offered.add(LaneSet::of(lane));
-        self.attendance.summon();
     }
 
     fn poll_sockets(&self, progress: &mut Progress) {
@@ -137,15 +121,6 @@ impl Hub {
         self.ask(found, Duties::TURN, progress);
     }
 
-    fn ask_the_due(&self, now: Time, progress: &mut Progress) {
-        for (index, lane) in self.lanes.iter().enumerate() {
-            match Time(lane.deadline.load(SeqCst)) {
-                due if due <= now => self.ask(LaneSet::of(index), Duties::TURN, progress),
-                later => _ = self.next_due.lower(later),
-            }
-        }
-    }
-
     /// A round takes microseconds, and a thread that sleeps on the lock loses far more.
     fn lock(&self, lane: usize) -> Held<'_, Runtime, Job> {
         let runtime = &self.lanes[lane].runtime;
@@ -153,14 +128,6 @@ impl Hub {
             .try_lock()
             .or_else(|| spin::until(self.poll, || runtime.try_lock()))
             .unwrap_or_else(|| runtime.lock())
-    }
-
-    fn take_in(&self, lane: usize, held: &mut Held<'_, Runtime, Job>) -> Duties {
-        let duties = self.lanes[lane].runtime.collect(held);
-        let (runtime, jobs) = &mut **held;
-        runtime.begin_round(clock::now());
-        jobs.drain(..).for_each(|job| runtime.take_in(job));
-        duties
     }
 
     /// Does the duties, unlocks, and sees to what that led to. No lock ends any other way.
@@ -210,4 +177,10 @@ impl Hub {
             self.common.background.wake();
         }
     }
+}
+
+fn take_in(held: &mut Held<'_, Runtime, Job>) {
+    let (runtime, jobs) = &mut **held;
+    runtime.begin_round(clock::now());
+    jobs.drain(..).for_each(|job| runtime.take_in(job));
 }
