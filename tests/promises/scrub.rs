@@ -24,15 +24,15 @@ fn a_scrubbed_disk_can_serve_alone() {
     }
     file.sync_all().unwrap();
 
-    // The count alone may get there early: a read that a repair overtakes has it done again.
     let is_whole = || {
         let disk = fs::read(&path).unwrap();
         let is_stored = |bytes: Vec<u8>| disk.chunks(BLOCK).any(|slot| slot == bytes);
         BLOCKS.into_iter().all(|number| is_stored(bytes_of(block(number), 1)))
     };
     let repairs = || rig.cli.json("status")["servers"][0]["repairs"].as_u64();
-    let is_repaired = || repairs() >= Some(BLOCKS.len() as u64) && is_whole();
-    assert!(within_a_minute(is_repaired), "{:?}", repairs());
+    let each_once = Some(BLOCKS.len() as u64);
+    assert!(within_a_minute(|| repairs() == each_once && is_whole()), "{:?}", repairs());
     rig.kill(&[Server(1)]);
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
+    assert_eq!(rig.cli.json("status")["servers"][0]["repairs"].as_u64(), each_once);
 }

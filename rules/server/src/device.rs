@@ -9,7 +9,7 @@ use onecopy_protocol::known_map::is_deleted;
 use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
 use onecopy_wire::peer::{DiskSpeed, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::{ShardState, Ticket};
 use crate::failed_reads::FailedReads;
@@ -38,6 +38,8 @@ pub(crate) struct Device {
     /// With when each began.
     loads: FxHashMap<u64, (Load, Time)>,
     last_tag: u64,
+    /// The loads whose blocks have been repaired since they began.
+    overtaken: FxHashSet<u64>,
     reloads: VecDeque<BlockAddr>,
     /// When each kind of work last made progress, or began.
     writes_moved: Time,
@@ -72,9 +74,21 @@ impl Device {
         }
     }
 
-    pub fn finish_load(&mut self, now: Time, tag: u64) -> Load {
+    /// Also says whether a repair has overtaken it.
+    pub fn finish_load(&mut self, now: Time, tag: u64) -> (Load, bool) {
         self.loads_moved = now;
-        self.loads.remove(&tag).expect("each load finishes once").0
+        let (load, _) = self.loads.remove(&tag).expect("each load finishes once");
+        (load, !self.overtaken.is_empty() && self.overtaken.remove(&tag))
+    }
+
+    /// The block has new bytes at the version that it had.
+    fn note_repair(&mut self, addr: BlockAddr) {
+        let is_overtaken = |load: &Load| {
+            load.addr == addr
+                && !matches!(load.purpose, Purpose::SupplyReplaced { .. } | Purpose::Probe)
+        };
+        let loads = self.loads.iter().filter(|(_, (load, _))| is_overtaken(load));
+        self.overtaken.extend(loads.map(|(&tag, _)| tag));
     }
 
     pub fn is_swamped(&self) -> bool {
@@ -187,6 +201,11 @@ impl Cx<'_> {
 
     /// Stages a record and publishes it at once.
     pub fn apply(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        if let Record::Copy { addr, version, .. } = *record
+            && self.disk.version(shard, addr) == version
+        {
+            self.host.device.note_repair(addr);
+        }
         let ticket = self.stage(shard, record);
         if let Record::Write { addr, .. } | Record::Copy { addr, .. } = *record {
             self.publish(ticket, addr);

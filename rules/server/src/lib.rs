@@ -139,10 +139,7 @@ impl Server {
 
     /// A read of the disk has finished.
     pub fn on_loaded(&mut self, io: &mut ServerIo<'_>, tag: u64, loaded: Loaded<'_>) {
-        self.handle(io, |shards, cx| {
-            let load = cx.host.device.finish_load(cx.now, tag);
-            shards.on_loaded(cx, load, loaded);
-        });
+        self.handle(io, |shards, cx| shards.on_loaded(cx, tag, loaded));
     }
 
     /// The wall clock has jumped, so the machine may have been paused with its clock standing still.

@@ -13,7 +13,15 @@ use crate::shards::Shards;
 use crate::supply::supply_of;
 
 impl Shards {
-    pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
+    pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
+        let (load, is_overtaken) = cx.host.device.finish_load(cx.now, tag);
+        // The bytes that failed are no longer the block's.
+        if is_overtaken && loaded.content().is_none() {
+            let shard = self.id_of(load.addr);
+            if cx.disk.version(shard, load.addr) == load.version {
+                return cx.load(shard, load);
+            }
+        }
         if load.purpose == Purpose::Probe {
             return cx.count_read(matches!(loaded, Loaded::Unreadable));
         }
