@@ -40,6 +40,7 @@ mod cut_off;
 mod damage;
 mod deleted;
 mod deposed;
+mod detached;
 mod faults;
 mod judge;
 mod late;

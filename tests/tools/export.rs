@@ -90,7 +90,7 @@ fn a_failover_or_a_write_to_another_volume_does_not_fail_it_and_hides_no_change(
 #[test]
 fn a_shrink_an_engine_or_a_deletion_fails_it() {
     let mut cluster = TestCluster::start(2);
-    filled(&cluster);
+    let volume = filled(&cluster);
     let regrown = export(&mut cluster, "", |cluster, _| {
         cluster.onecopy("volume resize db --size 12MiB").ok();
         cluster.onecopy("volume resize db --size 32MiB").ok();
@@ -105,8 +105,6 @@ fn a_shrink_an_engine_or_a_deletion_fails_it() {
     cluster.onecopy("volume export db -").fails("attached");
     cluster.onecopy("volume detach db").ok();
 
-    // A new node has heard of the detach, so a server that has not makes it wait.
-    let volume = cluster.client(0).volume("db").unwrap();
     volume.discard_range(400..WRITTEN.end).unwrap();
     let deleted = export(&mut cluster, "", |cluster, _| {
         cluster.onecopy("volume delete db").ok();

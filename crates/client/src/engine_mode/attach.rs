@@ -14,6 +14,7 @@ use onecopy_wire::session::Failure;
 use onecopy_wire::{BlockAddr, VolumeId};
 
 use super::callback::Callback;
+use super::reopening::await_reopening;
 use super::{Access, EngineOptions, EngineVolume};
 use crate::client::boxed;
 use crate::{Client, ClusterFile, Error, Options, Result, Volume};
@@ -65,6 +66,7 @@ impl EngineVolume {
             volume,
             checker: checker.expect("the client has started"),
             attachment,
+            file: Arc::new(file.clone()),
             _callback: callback.map(Arc::new),
         })
     }
@@ -72,7 +74,8 @@ impl EngineVolume {
     /// Closes, and opens the volume to other nodes. Call it once every dirty buffer is written.
     /// Without it the volume stays attached, as after a crash, until another engine attaches.
     ///
-    /// It first waits for the writes in flight, and does nothing more if one of them fails.
+    /// It first waits for the writes in flight, and does nothing more if one of them fails. At the
+    /// end it waits until every primary has heard, and only logs a warning if one has not in 5 s.
     pub fn detach(&self) -> Result<()> {
         self.volume.hub().check_origin()?;
         if !self.volume.hub().finish_writes(Duration::MAX) {
@@ -82,9 +85,14 @@ impl EngineVolume {
         self.close();
         let Some(attachment) = self.attachment else { return Ok(()) };
         match self.volume.client().0.control.detach(&self.volume, attachment) {
-            Err(ControlError::Refused(Refusal::Attached(_))) => Err(Error::Superseded),
-            result => Ok(result.map(drop)?),
+            Err(ControlError::Refused(Refusal::Attached(_))) => return Err(Error::Superseded),
+            result => result?,
+        };
+        if let Err(error) = await_reopening(&self.file, self.volume.id()) {
+            let name = self.volume.name();
+            tracing::warn!("{name} is detached, but not every server has confirmed it: {error}");
         }
+        Ok(())
     }
 
     /// Gives the error of a superseded engine its real cause.

@@ -5,6 +5,7 @@
 mod attach;
 mod callback;
 mod queue;
+mod reopening;
 mod types;
 
 use std::fmt;
@@ -25,7 +26,7 @@ pub use types::{
 
 use crate::mailbox::Delivery;
 use crate::volume::Prepared;
-use crate::{Block, Counters, NodeId, Request, Result, Volume, WriteOptions};
+use crate::{Block, ClusterFile, Counters, NodeId, Request, Result, Volume, WriteOptions};
 
 /// One volume, on a node of its own whose cache is the engine's buffers. Clones are cheap, and any
 /// thread may call it. Requests for one block take effect in the order submitted.
@@ -34,6 +35,7 @@ pub struct EngineVolume {
     volume: Volume,
     checker: Checker,
     attachment: Option<Attachment>,
+    file: Arc<ClusterFile>,
     _callback: Option<Arc<callback::Callback>>,
 }
 
