@@ -14,6 +14,7 @@ use onecopy_net::Poller;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::{self, Thread};
 use onecopy_pool::{Budget, Page, Pool, Reader, Striped};
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::Frames;
 use onecopy_wire::NodeId;
 
@@ -26,13 +27,13 @@ use crate::{Counters, Error, Options, Queue, Result};
 const MAP_BACKLOG: usize = 256;
 /// How long to wait for the coordinators to confirm what the node knows of a volume.
 pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the last handle's drop waits for writes that nobody observes. It covers a failover.
+/// How long the last handle's drop waits for another write to commit. It covers a failover.
 const LAST_WRITES: Duration = Duration::from_secs(5);
 
 /// One database node. Clones share its cache and connections.
 ///
 /// It closes when its last clone, [`crate::Volume`] and [`Queue`] are dropped, once the writes
-/// in flight have ended or 5 s have passed.
+/// in flight have ended, or 5 s have passed in which none committed.
 #[derive(Clone)]
 pub struct Client(pub(crate) Arc<Shared>);
 
@@ -159,8 +160,19 @@ pub(crate) fn boxed<F: Frames<Page = Page> + Send + 'static>(all: Vec<F>) -> Vec
 impl Shared {
     fn spawn(&self, name: &str, work: impl FnOnce(&Hub) + Send + 'static) -> Result<Thread> {
         let hub = Arc::clone(&self.hub);
-        let thread = thread::spawn(name, move || work(&hub));
+        let thread = thread::spawn(name, Guard::inherit(move || work(&hub)));
         thread.map_err(Error::system("start a thread"))
+    }
+
+    /// Nobody would learn of their failure, so a slow disk is waited for as long as they commit.
+    fn finish_last_writes(&self) {
+        let committed = || self.hub.each_lane(|runtime| runtime.counters().writes).sum::<u64>();
+        let mut before = committed();
+        while !self.hub.finish_writes(LAST_WRITES) {
+            if mem::replace(&mut before, committed()) == before {
+                return;
+            }
+        }
     }
 
     fn close(&self) {
@@ -182,7 +194,7 @@ impl Drop for Shared {
             // Their drops would join threads that are not here, and hang the parent's sockets up.
             mem::forget((Arc::clone(&self.hub), self.threads.get_mut().take()));
         } else if self.threads.get_mut().as_ref().is_some_and(|it| !it.0.is_current()) {
-            self.hub.finish_writes(LAST_WRITES);
+            self.finish_last_writes();
         }
         self.close();
     }
