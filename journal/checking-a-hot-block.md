@@ -18,8 +18,10 @@ Each guard was switched off in turn in every process, with a local edit of `Guar
 | `NodeLeaseExpires` | a stale read |
 | `PrimaryNeedsLease` | duplicates in an audit and in `where` |
 
-`a_crowd_catches_nodes_that_share_an_old_loan` repeats the first two. With 15 writes a second it needed 8 s to see
-the first, and with 100 it needs one or two.
+A test repeated the first two with the crowd. With 15 writes a second it needed 8 s to see the first, with 100 one or two,
+and on a disk with syncs of 60 ms it once saw nothing in a minute. So `nodes_that_share_an_old_loan_are_caught` stages the race:
+it holds a loan on its way, commits a write, and lets a second reader ask. That still took some 30 attempts while the node's
+background thread had every guard on. That thread now inherits them, and the first attempt succeeds.
 
 ## The crowd made failovers look slow
 

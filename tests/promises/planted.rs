@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+#[cfg(debug_assertions)]
+use onecopy_protocol::guard::Guard;
+
 use crate::callers::{BLOCK, block, bytes_of, decode, final_reads, make_volume};
 use crate::judge::Outcome::{self, MayHaveWritten, Read, ReadFailed, Refused, WriteFailed, Wrote};
 use crate::judge::{Call, Excused, Outage, Record, judge};
@@ -147,31 +150,46 @@ fn writes_that_a_real_cluster_lost_are_caught() {
     assert!(judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale")));
 }
 
-/// The callers do their nodes' work, so a check that is off on their threads is off in the nodes.
+/// A write commits while a loan is on its way to a node, and another reader there asks after that.
+/// A check that is off on the calling thread is off in the node.
+#[cfg(debug_assertions)]
+fn overtake_a_loan(rig: &Rig) -> Vec<Call> {
+    use std::thread::{scope, sleep};
+
+    use crate::callers::{Caller, hot_blocks, open};
+    use crate::switch::Harm;
+
+    /// Time for a request to reach its server. If it does not, the attempt only shows nothing.
+    const PAUSE: Duration = Duration::from_millis(100);
+    let [near, far] = [Process::Library, Process::Far].map(|it| open(&rig.file_of(it)));
+    let (number, mut writer) = (hot_blocks().next().unwrap(), Caller::new(Process::Library));
+    writer.write_batch(&near, &[number]);
+    far.scan(number).unwrap();
+
+    let mut reader = Caller::new(Process::Far);
+    rig.switch.harm(Harm::Cut, |_, to| to == Process::Far);
+    scope(|scope| {
+        scope.spawn(Guard::inherit(|| far.scan(number).map(drop)));
+        sleep(PAUSE);
+        writer.write_batch(&near, &[number]);
+        scope.spawn(Guard::inherit(|| reader.read_block(&far, number)));
+        sleep(PAUSE);
+        rig.switch.heal();
+    });
+    writer.record.calls.into_iter().chain(reader.record.calls).collect()
+}
+
 #[test]
 #[cfg(debug_assertions)]
-fn a_crowd_catches_nodes_that_share_an_old_loan() {
-    use onecopy_protocol::guard::Guard;
-
-    use crate::crowd::Crowd;
-
+fn nodes_that_share_an_old_loan_are_caught() {
     let rig = Rig::start(2);
-    let (shards, mut record) = (make_volume(&rig.cli), Record::default());
+    let shards = make_volume(&rig.cli);
+    let is_stale = || {
+        let record = Record { calls: overtake_a_loan(&rig), ..Record::default() };
+        judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale"))
+    };
+    assert!(!is_stale());
     for guard in [Guard::CheckNamesVersion, Guard::LoanForEarlierCallers] {
-        let is_caught = within_a_minute(|| {
-            let mut load = Load::idle(&rig);
-            let crowd = Crowd::gather(&mut load, &[]);
-            for (node, volume) in [&load.libraries[..]; 4].concat() {
-                let (crowd, writes) = (crowd.clone(), node == Process::Library);
-                load.repeat(node, move |it| {
-                    guard.without(|| crowd.use_library(it, &volume, writes))
-                });
-            }
-            std::thread::sleep(Duration::from_secs(1));
-            record.calls.extend(load.stop().calls);
-            judge(&record, &[], &shards).iter().any(|it| it.starts_with("stale"))
-        });
-        assert!(is_caught, "{guard:?}");
-        record.calls.retain(|call| !matches!(call.outcome, Read(_)));
+        assert!(within_a_minute(|| guard.without(is_stale)), "{guard:?}");
     }
 }
