@@ -36,7 +36,6 @@ mod strangers;
 pub use connection::Connection;
 pub use error::NetError;
 pub use framer::Framer;
-pub use links::trial::note_wait;
 pub use links::{FRAME_PATIENCE, HANDSHAKE_TIMEOUT, Inbox, LinkEvent, LinkId, Links, Released};
 pub use poller::{Poller, Ready, Waker};
 pub use strangers::Strangers;

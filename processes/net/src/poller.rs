@@ -31,7 +31,6 @@ pub struct Ready {
     pub key: u64,
     pub(crate) readable: bool,
     pub(crate) writable: bool,
-    pub(crate) has_ended: bool,
 }
 
 impl Ready {
@@ -159,8 +158,7 @@ impl Poller {
         }
         let now = clock::now();
         work::next_turn(now, now);
-        let is_first = crate::links::trial::on(crate::links::trial::YIELD_FIRST);
-        if (is_first || now - self.turn_began >= spin::LONGEST_TURN) && spin::pays(now) {
+        if now - self.turn_began >= spin::LONGEST_TURN && spin::pays(now) {
             self.give_way(now);
         }
     }
@@ -219,7 +217,6 @@ impl Poller {
         let ready = events.iter().map(|&epoll::Event { flags, data, .. }| Ready {
             key: data.u64(),
             readable: flags.intersects(EventFlags::IN | ended),
-            has_ended: flags.intersects(ended | EventFlags::RDHUP),
             writable: flags.intersects(EventFlags::OUT | ended),
         });
         self.ready.extend(ready.filter(|ready| ready.key != OWN_KEY));

@@ -76,7 +76,7 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
 }
 
 /// Sets a TCP option that `rustix` lacks, and tells whether the kernel took it.
-pub(crate) fn set_option(socket: &impl AsFd, name: c_int, value: c_int) -> bool {
+fn set_option(socket: &impl AsFd, name: c_int, value: c_int) -> bool {
     let (socket, size) = (socket.as_fd().as_raw_fd(), size_of::<c_int>() as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel reads only `size` bytes of `value`.
     unsafe {

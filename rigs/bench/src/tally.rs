@@ -52,9 +52,6 @@ impl Tally {
             Source::Flash => &mut self.flash,
         };
         class.record(wait);
-        if source == Source::Ram {
-            onecopy_net::note_wait(wait);
-        }
         if source != Source::Local {
             self.index_misses += u64::from(access.role == Role::Index);
             self.hot_misses += u64::from(access.role == Role::Hot);

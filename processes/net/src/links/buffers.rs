@@ -82,70 +82,6 @@ impl Outbox {
         frame::encode(message, bytes);
     }
 
-    /// As [`Self::push`], but a block is sealed, or sent on `socket`, from where it lies.
-    pub fn push_direct(
-        &mut self,
-        message: &impl Serialize,
-        mut channel: Option<&mut Channel>,
-        socket: &TcpStream,
-        spares: &mut Spares,
-    ) {
-        struct Pieces<F>(F);
-        impl<F: FnMut(&[u8])> std::io::Write for Pieces<F> {
-            fn write(&mut self, piece: &[u8]) -> std::io::Result<usize> {
-                self.0(piece);
-                Ok(piece.len())
-            }
-            fn flush(&mut self) -> std::io::Result<()> {
-                Ok(())
-            }
-        }
-        let length = postcard::experimental::serialized_size(message).expect("it serializes");
-        if length < 8192 {
-            return self.push(message, channel.is_some(), spares);
-        }
-        spares.lend(&mut self.bytes);
-        if channel.is_some() {
-            spares.lend(&mut self.unsealed);
-        }
-        let mut take = |piece: &[u8]| match &mut channel {
-            Some(_) if piece.len() < 8192 => self.unsealed.extend_from_slice(piece),
-            Some(channel) => {
-                channel.seal(&self.unsealed, &mut self.bytes);
-                self.unsealed.clear();
-                channel.seal(piece, &mut self.bytes);
-            }
-            None if piece.len() < 8192 => self.bytes.extend_from_slice(piece),
-            None => {
-                let slices = [&self.bytes[self.sent..], piece].map(std::io::IoSlice::new);
-                let sent =
-                    net::sendmsg(socket, &slices, &mut Default::default(), SendFlags::NOSIGNAL)
-                        .unwrap_or(0);
-                let own = sent.min(self.ready());
-                self.sent += own;
-                self.bytes.extend_from_slice(&piece[sent - own..]);
-            }
-        };
-        take(&(length as u32).to_le_bytes());
-        postcard::to_io(message, Pieces(take)).expect("it serializes");
-        if self.ready() == 0 {
-            spares.take_back(&mut self.bytes);
-            self.sent = 0;
-        }
-    }
-
-    pub fn unsent(&self) -> &[u8] {
-        &self.bytes[self.sent..]
-    }
-
-    pub fn note_sent(&mut self, count: usize, spares: &mut Spares) {
-        self.sent += count;
-        if self.ready() == 0 {
-            spares.take_back(&mut self.bytes);
-            self.sent = 0;
-        }
-    }
-
     /// Readies what the channel has to say and, if it takes them yet, the frames.
     pub fn seal(&mut self, channel: &mut Channel, spares: &mut Spares) {
         spares.lend(&mut self.bytes);
@@ -206,27 +142,21 @@ impl Inbox {
         channel: Option<&mut Channel>,
         left: &mut Vec<u8>,
         limit: usize,
-        (most, peeks): (usize, bool),
+        most: usize,
         spares: &mut Spares,
-    ) -> Result<Option<usize>, NetError> {
-        let mut read = None;
+    ) -> Result<(), NetError> {
         self.unread = 0..0;
         let (start, mut end) = (left.len(), left.len());
         if frame::body(left, limit)?.is_none() {
             let room = &mut self.bytes[start..start + RECEIVE_BYTES];
             let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
             let most = most.min(into.len());
-            let count = match net::recv(
-                socket,
-                &mut into[..most],
-                if peeks { RecvFlags::PEEK } else { RecvFlags::empty() },
-            ) {
+            let count = match net::recv(socket, &mut into[..most], RecvFlags::empty()) {
                 Ok((0, _)) => return Err(NetError::HungUp),
                 Ok((count, _)) => count,
-                Err(Errno::AGAIN | Errno::INTR) => return Ok(Some(0)),
+                Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
                 Err(errno) => return Err(errno.into()),
             };
-            read = Some(count);
             end += match channel {
                 Some(channel) => channel.open_into(&self.sealed[..count], room)?,
                 None => count,
@@ -242,26 +172,13 @@ impl Inbox {
                     left.reserve_exact(whole.min(2 * end) - start);
                 }
                 left.extend_from_slice(&self.bytes[start..end]);
-                return Ok(read);
+                return Ok(());
             }
         }
         self.bytes[..start].copy_from_slice(left);
         spares.take_back(left);
         self.unread = 0..end;
-        Ok(read)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.unread.is_empty()
-    }
-
-    pub(super) fn discard(&mut self, socket: &TcpStream, count: usize) {
-        let _ = net::recv(socket, &mut self.bytes[..count], RecvFlags::TRUNC);
-    }
-
-    pub(super) fn copy_again(&mut self, at: Range<usize>) {
-        self.sealed[..at.len().min(100_000)]
-            .copy_from_slice(&self.bytes[at.clone()][..at.len().min(100_000)]);
+        Ok(())
     }
 
     /// Steps over the next frame, if all of it is here, and tells where its body is.

@@ -79,12 +79,6 @@ pub(super) struct Link<T> {
     pub sent_lately: usize,
     /// It is in the queue for a turn.
     pub queued: bool,
-    /// Its socket may hold more than has been read.
-    pub has_unread: bool,
-    pub has_ended: bool,
-    /// Nothing has been sent since the last read.
-    pub owes_ack: bool,
-    pub peeked: usize,
     watched_for: EventFlags,
 }
 
@@ -113,10 +107,6 @@ impl<T> Link<T> {
             blocked: false,
             sent_lately: 0,
             queued: false,
-            has_unread: false,
-            has_ended: false,
-            owes_ack: false,
-            peeked: 0,
             watched_for: EventFlags::IN,
         }
     }
@@ -183,8 +173,7 @@ impl<T> Link<T> {
 
     /// Whether it needs a turn even if no more bytes arrive.
     pub fn has_frames_left(&self) -> bool {
-        !self.is_paused()
-            && (self.has_unread || !matches!(frame::body(&self.left, self.frame_limit()), Ok(None)))
+        !self.is_paused() && !matches!(frame::body(&self.left, self.frame_limit()), Ok(None))
     }
 
     /// Tells the poller what the link now waits for, if that has changed.
@@ -192,9 +181,6 @@ impl<T> Link<T> {
         let mut wanted = EventFlags::empty();
         wanted.set(EventFlags::IN, !self.is_paused());
         wanted.set(EventFlags::OUT, self.blocked);
-        if super::trial::on(super::trial::EDGES) {
-            wanted |= EventFlags::ET | EventFlags::RDHUP;
-        }
         if let Some(socket) = self.socket.as_ref().filter(|_| wanted != self.watched_for) {
             epoll::modify(epoll, socket, EventData::new_u64(self.id.0), wanted)?;
             self.watched_for = wanted;

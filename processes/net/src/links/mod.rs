@@ -12,7 +12,6 @@ mod open;
 mod receive;
 mod resolver;
 mod send;
-pub(crate) mod trial;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -83,10 +82,6 @@ pub enum LinkEvent<'a> {
 /// The links of one loop, each with a tag that tells its owner what it is for.
 pub struct Links<T> {
     table: Table<T>,
-    trial: Option<trial::Trial>,
-    ring: Option<io_uring::IoUring>,
-    /// The link whose turn has no frame after the present one.
-    last_frame_of: Option<LinkId>,
     credential: Credential,
     /// When the open links' credentials are next checked.
     next_check: Time,
@@ -134,9 +129,6 @@ impl<T: Copy> Links<T> {
     pub fn new(poller: &Poller, credential: Credential) -> Self {
         Self {
             table: Table(Slab::new()),
-            trial: None,
-            ring: io_uring::IoUring::new(64).ok(),
-            last_frame_of: None,
             credential,
             next_check: Time::ZERO,
             handshake_turns: VecDeque::new(),

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::link::Phase;
-use super::trial;
 use super::{Inbox, LinkEvent, LinkId, Links};
 use crate::{NetError, Ready, handshake};
 
@@ -23,63 +22,10 @@ impl<T: Copy> Links<T> {
     /// Starts a round with what the poller found. Keys that are no link's are ignored.
     pub fn begin_round(&mut self, ready: &[Ready]) {
         self.connect_resolved();
-        if self.trial.is_none() && self.table.0.iter().filter(|(_, it)| it.is_open()).count() > 5 {
-            self.trial = Some(trial::Trial::new());
-        }
-        if let Some(trial) = &mut self.trial
-            && let slice = trial.slice
-            && let changed = trial.step()
-            && slice != trial.slice
-        {
-            for (_, link) in &mut self.table.0 {
-                let _ = link.update_watch(self.waker.epoll());
-                let is_server = matches!(self.credential.holder(), onecopy_auth::Holder::Server(_));
-                let clamp = if is_server { trial::SERVER_CLAMP } else { trial::NODE_CLAMP };
-                if let Some(socket) = link.socket.as_ref().filter(|_| trial.varied & clamp != 0) {
-                    let (buffer, bytes) =
-                        if trial::on(clamp) { (1 << 20, 120_000) } else { (64_000, 1 << 24) };
-                    let _ = rustix::net::sockopt::set_socket_recv_buffer_size(socket, buffer);
-                    crate::socket::set_option(socket, libc::TCP_WINDOW_CLAMP, bytes);
-                }
-                if let Some(socket) =
-                    link.socket.as_ref().filter(|_| changed & trial::LONG_TIMERS != 0)
-                {
-                    let is_long = trial::on(trial::LONG_TIMERS);
-                    for name in [45, 46] {
-                        crate::socket::set_option(
-                            socket,
-                            name,
-                            if is_long { 200_000 } else { 5_000 },
-                        );
-                    }
-                }
-            }
-            trial.watchers.clear();
-            while trial::on(trial::MORE_WATCHERS)
-                && trial.watchers.len() < 2
-                && !matches!(self.credential.holder(), onecopy_auth::Holder::Server(_))
-            {
-                use rustix::event::epoll;
-                let watcher =
-                    epoll::create(epoll::CreateFlags::CLOEXEC).expect("a descriptor is left");
-                let _ = epoll::add(
-                    &watcher,
-                    &self.waker,
-                    epoll::EventData::new_u64(0),
-                    epoll::EventFlags::IN,
-                );
-                trial.watchers.push(watcher);
-            }
-            trial.begin();
-        }
         for ready in ready {
             let id = LinkId(ready.key);
             if ready.writable {
                 self.transmit(id);
-            }
-            if let Some(link) = self.table.live(id) {
-                link.has_unread |= ready.readable;
-                link.has_ended |= ready.has_ended;
             }
             if let Some(link) = self.table.live(id).filter(|link| ready.readable && !link.queued) {
                 link.queued = true;
@@ -146,20 +92,7 @@ impl<T: Copy> Links<T> {
         let (limit, most) = (link.frame_limit(), link.read_limit());
         if let Some(socket) = &link.socket {
             let channel = link.channel.as_deref_mut();
-            let peeks = link.owes_ack && link.is_caller && trial::on(trial::PEEK);
-            let read = inbox.fill(
-                socket,
-                channel,
-                &mut link.left,
-                limit,
-                (most, peeks),
-                &mut self.spares,
-            )?;
-            if let Some(count) = read {
-                link.has_unread = count >= most.min(200_000) || link.has_ended;
-                link.owes_ack |= count > 0;
-                link.peeked = if peeks { count } else { 0 };
-            }
+            inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
             inbox.turn = Some((id, link.turn_frames));
         }
         Ok(())
@@ -174,10 +107,6 @@ impl<T: Copy> Links<T> {
         }
         let Some(at) = inbox.next_frame(link.frame_limit())? else { return Ok(None) };
         link.frame_wait = Duration::ZERO;
-        self.last_frame_of = inbox.is_empty().then_some(id);
-        if trial::on(trial::EXTRA_COPY) {
-            inbox.copy_again(at.clone());
-        }
         let step = match link.phase {
             Phase::Open => {
                 handshake::check_not_dismissed(inbox.body(at.clone()))?;
@@ -193,7 +122,6 @@ impl<T: Copy> Links<T> {
 
     fn end_turn(&mut self, id: LinkId, inbox: &mut Inbox) {
         inbox.turn = None;
-        self.last_frame_of = None;
         let Some(link) = self.table.live(id) else { return };
         inbox.leave(&mut link.left, &mut self.spares);
         // Other links' turns rarely add to a caller's answers, so these need not wait for them.
@@ -202,11 +130,6 @@ impl<T: Copy> Links<T> {
         } else {
             self.queue_if_frames_left(id);
             self.charge(id);
-        }
-        if let Some(link) = self.table.live(id)
-            && let count @ 1.. = std::mem::take(&mut link.peeked)
-        {
-            inbox.discard(link.socket.as_ref().expect("it is live"), count);
         }
     }
 

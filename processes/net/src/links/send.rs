@@ -8,7 +8,6 @@ use onecopy_wire::Time;
 use serde::Serialize;
 
 use super::link::Link;
-use super::trial;
 use super::{LinkId, Links};
 use crate::NetError;
 
@@ -26,20 +25,7 @@ impl<T: Copy> Links<T> {
     /// As [`Self::send`] and in order with it, but the message may wait for others to go with it.
     pub fn send_within(&mut self, id: LinkId, message: &impl Serialize, patience: Duration) {
         let Some(link) = self.table.live(id) else { return };
-        let is_direct = trial::on(trial::DIRECT)
-            && link.is_open()
-            && (link.channel.is_some()
-                || link.is_caller && !link.blocked && self.last_frame_of == Some(id));
-        match &link.socket {
-            Some(socket) if is_direct => link.outbox.push_direct(
-                message,
-                link.channel.as_deref_mut(),
-                socket,
-                &mut self.spares,
-            ),
-            _ => link.outbox.push(message, link.channel.is_some(), &mut self.spares),
-        }
-        link.owes_ack &= link.outbox.len() > 0;
+        link.outbox.push(message, link.channel.is_some(), &mut self.spares);
         let is_blocked = link.blocked;
         if link.is_stalled() {
             let waiting = link.outbox.len();
@@ -84,9 +70,6 @@ impl<T: Copy> Links<T> {
             }
             self.held.pop();
         }
-        if trial::on(trial::RING_SENDS) && self.unsent.len() > 1 {
-            self.send_through_ring();
-        }
         for index in 0..self.unsent.len() {
             let id = self.unsent[index];
             if self.table.live(id).is_some_and(|link| link.send_by == Time::ZERO) {
@@ -95,46 +78,6 @@ impl<T: Copy> Links<T> {
         }
         self.unsent.clear();
         self.expire_handshakes();
-    }
-
-    /// Makes the due sends in one system call. What is left, or fails, goes the usual way.
-    fn send_through_ring(&mut self) {
-        use std::os::fd::AsRawFd;
-        let Some(ring) = &mut self.ring else { return };
-        let mut count = 0;
-        self.unsent.sort_unstable();
-        self.unsent.dedup();
-        for &id in self.unsent.iter().take(64) {
-            let Some(link) =
-                self.table.live(id).filter(|it| it.send_by == Time::ZERO && it.is_open())
-            else {
-                continue;
-            };
-            if let Some(channel) = &mut link.channel {
-                link.outbox.seal(channel, &mut self.spares);
-            }
-            let (Some(socket), bytes @ [_, ..]) = (&link.socket, link.outbox.unsent()) else {
-                continue;
-            };
-            let send = io_uring::opcode::Send::new(
-                io_uring::types::Fd(socket.as_raw_fd()),
-                bytes.as_ptr(),
-                bytes.len() as u32,
-            );
-            let send = send.flags(libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL).build().user_data(id.0);
-            // SAFETY: the bytes and the socket stay as they are until the wait below has ended.
-            unsafe { ring.submission().push(&send) }.expect("the ring has room for 64");
-            count += 1;
-        }
-        while count > 0 && ring.submit_and_wait(count).is_err() {}
-        for done in ring.completion() {
-            if let (Some(link), Ok(sent)) =
-                (self.table.live(LinkId(done.user_data())), done.result().try_into())
-            {
-                link.outbox.note_sent(sent, &mut self.spares);
-                link.owes_ack = false;
-            }
-        }
     }
 
     /// Hands the kernel as much of a link's outbox as it takes.
@@ -153,7 +96,6 @@ impl<T: Copy> Links<T> {
         link.blocked = link.outbox.ready() > 0;
         if link.outbox.ready() < waiting {
             link.reader_wait = Duration::ZERO;
-            link.owes_ack = false;
             link.sent_lately += waiting - link.outbox.ready();
         }
         match sent.and_then(|()| link.update_watch(self.waker.epoll())) {

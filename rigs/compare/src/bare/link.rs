@@ -91,18 +91,6 @@ impl Link {
         &room[..kept + count]
     }
 
-    /// Puts what it kept before `bytes`, unless that is nothing.
-    pub fn join<'a>(&mut self, bytes: &'a [u8], room: &'a mut [u8]) -> &'a [u8] {
-        let kept = self.partial.len();
-        if kept == 0 {
-            return bytes;
-        }
-        room[..kept].copy_from_slice(&self.partial);
-        room[kept..][..bytes.len()].copy_from_slice(bytes);
-        self.partial.clear();
-        &room[..kept + bytes.len()]
-    }
-
     /// Moves the first message of `bytes` to the room for its length, and gives its header.
     /// `None` if there is no whole one, and then it keeps the rest for the next read.
     pub fn open<'a>(

@@ -6,7 +6,6 @@
 
 mod link;
 mod process;
-mod ring;
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -44,9 +43,6 @@ pub struct Options {
     /// Seal each message with AES-128-GCM
     #[arg(long)]
     encrypted: bool,
-    /// Have every other server receive through io_uring
-    #[arg(long)]
-    ring: bool,
 }
 
 /// Gives the fields of `onecopy bench --json` that apply. It forks, so no other thread may run.
@@ -131,13 +127,12 @@ fn report(options: Options, tallies: &[Tally]) -> Result<Value> {
     let micros = |quantile| waits.value_at_quantile(quantile) as f64 / 1e3;
     let hit = json!({ "mean": waits.mean() / 1e3, "p50": micros(0.5), "p99": micros(0.99) });
     Ok(json!({
-           "seconds": seconds,
-    "epoll_and_ring_work": ([0, 1].map(|it| servers.iter().skip(it).step_by(2).map(|it| it.work.as_secs_f64()).sum::<f64>())),
-           "reads_per_s": reads / seconds,
-           "latency_us": { "ram_hit": hit },
-           "node_cpu_seconds": cpu(nodes),
-           "server_cpu_seconds": cpu(servers),
-           "node_work_us_per_read": 1e6 * work(nodes) / reads,
-           "server_work_us_per_read": 1e6 * work(servers) / reads,
-       }))
+        "seconds": seconds,
+        "reads_per_s": reads / seconds,
+        "latency_us": { "ram_hit": hit },
+        "node_cpu_seconds": cpu(nodes),
+        "server_cpu_seconds": cpu(servers),
+        "node_work_us_per_read": 1e6 * work(nodes) / reads,
+        "server_work_us_per_read": 1e6 * work(servers) / reads,
+    }))
 }

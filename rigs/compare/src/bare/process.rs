@@ -93,15 +93,8 @@ impl Process {
 
     pub fn run(mut self, start: Time, measured: Range<Time>) -> Result<Tally> {
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let server = self.me.checked_sub(self.options.nodes.into());
-        let wants_ring = self.options.ring && server.is_some_and(|it| it % 2 == 1);
-        let mut ring = wants_ring
-            .then(super::ring::Ring::new)
-            .and_then(|it| it.inspect_err(|error| eprintln!("using epoll: {error}")).ok());
         for (other, link) in (0..).zip(&self.links) {
-            if let (Some(Link { socket, .. }), Some(ring)) = (link, &mut ring) {
-                ring.watch(socket, other as usize)?;
-            } else if let Some(Link { socket, .. }) = link {
+            if let Some(Link { socket, .. }) = link {
                 let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
                 epoll::add(&poller, socket, epoll::EventData::new_u64(other), flags)?;
             }
@@ -117,28 +110,8 @@ impl Process {
             } else if now >= measured.end + LINGER {
                 break;
             }
-            if ring.is_none() {
-                epoll::wait(&poller, spare_capacity(&mut ready), Some(&Timespec::default()))?;
-            }
+            epoll::wait(&poller, spare_capacity(&mut ready), Some(&Timespec::default()))?;
             let mut did_work = !ready.is_empty();
-            while let Some(ring) = &mut ring
-                && let Some((from, bytes, is_over)) = ring.next()?
-            {
-                did_work = true;
-                if let Some((buffer, count)) = bytes {
-                    let link = self.links[from].as_mut().expect("it is watched");
-                    let mut bytes = link.join(ring.bytes(buffer, count), &mut room);
-                    while let Some(header) = self.next_message(from, &mut bytes)? {
-                        self.handle(from, header)?;
-                    }
-                    ring.lend(buffer);
-                }
-                let link = self.links[from].as_mut().expect("it is watched");
-                link.flush();
-                if is_over {
-                    ring.watch(&link.socket, from)?;
-                }
-            }
             ready.drain(..).try_for_each(|it| self.receive(it.data.u64() as usize, &mut room))?;
             did_work |= is_node && now < measured.end && self.ask(now, &mut due);
             self.flush();
