@@ -31,6 +31,7 @@ pub struct Ready {
     pub key: u64,
     pub(crate) readable: bool,
     pub(crate) writable: bool,
+    pub(crate) has_ended: bool,
 }
 
 impl Ready {
@@ -217,6 +218,7 @@ impl Poller {
         let ready = events.iter().map(|&epoll::Event { flags, data, .. }| Ready {
             key: data.u64(),
             readable: flags.intersects(EventFlags::IN | ended),
+            has_ended: flags.intersects(EventFlags::RDHUP | ended),
             writable: flags.intersects(EventFlags::OUT | ended),
         });
         self.ready.extend(ready.filter(|ready| ready.key != OWN_KEY));

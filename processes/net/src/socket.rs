@@ -20,9 +20,11 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Without a limit, the kernel keeps up to 4 MiB for each caller that does not read.
 const UNSENT_BYTES: u32 = 256 << 10;
+/// A node's receive window, which carries 2 GB/s at a round trip of 1 ms.
+const WINDOW_BYTES: c_int = 2 << 20;
 /// From Linux 6.15. Without them, a lost packet that no other follows costs 200 ms.
-const TCP_RTO_MIN_US: c_int = 45;
-const TCP_DELACK_MAX_US: c_int = 46;
+const TCP_RTO_MIN_US: (c_int, c_int) = (libc::IPPROTO_TCP, 45);
+const TCP_DELACK_MAX_US: (c_int, c_int) = (libc::IPPROTO_TCP, 46);
 /// The kernel takes no less than two of its ticks, of which it has 100 to 1,000 a second.
 const SHORT_TIMERS: [c_int; 2] = [5_000, 20_000];
 
@@ -75,13 +77,25 @@ pub fn tune(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
     Ok(())
 }
 
-/// Sets a TCP option that `rustix` lacks, and tells whether the kernel took it.
-fn set_option(socket: &impl AsFd, name: c_int, value: c_int) -> bool {
+/// Makes room for twice [`WINDOW_BYTES`]. A low-water mark does that past the limit on
+/// `SO_RCVBUF`, and the room outlasts it. No memory is taken until bytes wait.
+pub(crate) fn widen_receive_buffer(socket: &impl AsFd) {
+    for bytes in [2 * WINDOW_BYTES, 1] {
+        set_option(socket, (libc::SOL_SOCKET, libc::SO_RCVLOWAT), bytes);
+    }
+}
+
+/// Keeps the window below the free room. The kernel then acknowledges a block as it arrives, and
+/// not inside the `recv` of a caller that waits for it. Now and then it forgets this.
+pub(crate) fn hold_window(socket: &impl AsFd) {
+    set_option(socket, (libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP), WINDOW_BYTES);
+}
+
+/// Sets an option that `rustix` lacks, and tells whether the kernel took it.
+fn set_option(socket: &impl AsFd, (level, name): (c_int, c_int), value: c_int) -> bool {
     let (socket, size) = (socket.as_fd().as_raw_fd(), size_of::<c_int>() as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel reads only `size` bytes of `value`.
-    unsafe {
-        libc::setsockopt(socket, libc::IPPROTO_TCP, name, (&raw const value).cast(), size) == 0
-    }
+    unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), size) == 0 }
 }
 
 /// Bounds the bytes that wait in the kernel. Those on their way do not count.
@@ -145,11 +159,11 @@ mod tests {
         listener.set_nonblocking(false).unwrap();
         let dialled = connect(listener.local_addr().unwrap(), Duration::from_secs(60)).unwrap();
         for socket in [dialled, listener.accept().unwrap().0] {
-            for name in [TCP_RTO_MIN_US, TCP_DELACK_MAX_US] {
+            for (level, name) in [TCP_RTO_MIN_US, TCP_DELACK_MAX_US] {
                 let (mut micros, mut size) = (c_int::MAX, size_of::<c_int>() as libc::socklen_t);
                 let (socket, value) = (socket.as_raw_fd(), (&raw mut micros).cast());
                 // SAFETY: the descriptor is open, and `value` has room for `size` bytes.
-                unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, name, value, &raw mut size) };
+                unsafe { libc::getsockopt(socket, level, name, value, &raw mut size) };
                 assert_eq!(micros <= 20_000, is_offered, "option {name} is {micros}");
             }
         }

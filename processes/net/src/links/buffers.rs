@@ -2,16 +2,15 @@
 //! holds none and busy ones keep reusing the few that are in the CPU's cache.
 
 use std::mem;
-use std::net::TcpStream;
 use std::ops::Range;
 
 use onecopy_auth::{Channel, MAX_RECORD};
 use onecopy_wire::frame::{self, FrameError, MAX_FRAME, PREFIX};
 use rustix::io::Errno;
-use rustix::net::{self, RecvFlags, SendFlags};
 use serde::Serialize;
 
 use super::LinkId;
+use super::tcp::Tcp;
 use crate::NetError;
 
 /// The most bytes that one turn takes from a socket.
@@ -94,15 +93,11 @@ impl Outbox {
     }
 
     /// Makes one send, of as much as the socket takes.
-    pub fn send(&mut self, socket: &TcpStream, spares: &mut Spares) -> Result<(), Errno> {
+    pub fn send(&mut self, socket: &Tcp, spares: &mut Spares) -> Result<(), Errno> {
         if self.ready() == 0 {
             return Ok(());
         }
-        match net::send(socket, &self.bytes[self.sent..], SendFlags::NOSIGNAL) {
-            Ok(count) => self.sent += count,
-            Err(Errno::AGAIN | Errno::INTR) => {}
-            Err(errno) => return Err(errno),
-        }
+        self.sent += socket.send(&self.bytes[self.sent..])?;
         if self.ready() == 0 {
             spares.take_back(&mut self.bytes);
             self.sent = 0;
@@ -138,7 +133,7 @@ impl Inbox {
     /// `most` bytes.
     pub(super) fn fill(
         &mut self,
-        socket: &TcpStream,
+        socket: &mut Tcp,
         channel: Option<&mut Channel>,
         left: &mut Vec<u8>,
         limit: usize,
@@ -151,12 +146,7 @@ impl Inbox {
             let room = &mut self.bytes[start..start + RECEIVE_BYTES];
             let into = if channel.is_some() { &mut *self.sealed } else { &mut *room };
             let most = most.min(into.len());
-            let count = match net::recv(socket, &mut into[..most], RecvFlags::empty()) {
-                Ok((0, _)) => return Err(NetError::HungUp),
-                Ok((count, _)) => count,
-                Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
-                Err(errno) => return Err(errno.into()),
-            };
+            let count @ 1.. = socket.receive(&mut into[..most])? else { return Ok(()) };
             end += match channel {
                 Some(channel) => channel.open_into(&self.sealed[..count], room)?,
                 None => count,

@@ -1,19 +1,17 @@
 //! One connection's state.
 
-use std::net::TcpStream;
-use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use onecopy_auth::{Channel, Pass};
 use onecopy_wire::frame::{self, MAX_FRAME};
 use onecopy_wire::{ServerId, Time};
-use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
 use super::LinkId;
 use super::budget::{Account, Accounts};
 use super::buffers::{Outbox, RECEIVE_BYTES};
-use crate::{NetError, handshake};
+use super::tcp::Tcp;
+use crate::{NetError, Waker, handshake};
 
 /// The most frames that a link delivers in one turn.
 const TURN_FRAMES: usize = 128;
@@ -44,7 +42,7 @@ pub(super) struct Link<T> {
     pub id: LinkId,
     pub tag: T,
     pub phase: Phase,
-    pub socket: Option<TcpStream>,
+    pub socket: Option<Tcp>,
     /// Its TLS. A link that goes on in the clear drops it once it is open.
     pub channel: Option<Box<Channel>>,
     /// Who is at the other end, once it is open.
@@ -79,7 +77,6 @@ pub(super) struct Link<T> {
     pub sent_lately: usize,
     /// It is in the queue for a turn.
     pub queued: bool,
-    watched_for: EventFlags,
 }
 
 impl<T> Link<T> {
@@ -107,23 +104,21 @@ impl<T> Link<T> {
             blocked: false,
             sent_lately: 0,
             queued: false,
-            watched_for: EventFlags::IN,
         }
     }
 
-    pub fn attach(&mut self, socket: TcpStream, epoll: &OwnedFd) -> Result<(), Errno> {
-        epoll::add(epoll, &socket, EventData::new_u64(self.id.0), self.watched_for)?;
+    pub fn attach(&mut self, socket: Tcp, poller: &Waker) -> Result<(), Errno> {
+        socket.watch(poller, self.id)?;
         self.socket = Some(socket);
         Ok(())
     }
 
     /// Closes the socket, and frees the buffers.
-    pub fn detach(&mut self, epoll: &OwnedFd, accounts: &mut Accounts) {
+    pub fn detach(&mut self, poller: &Waker, accounts: &mut Accounts) {
         (self.outbox, self.left) = Default::default();
         self.close_account(accounts);
         if let Some(socket) = self.socket.take() {
-            // Closing alone leaves it watched while a child being spawned shares it.
-            let _ = epoll::delete(epoll, &socket);
+            socket.unwatch(poller);
         }
     }
 
@@ -176,15 +171,10 @@ impl<T> Link<T> {
         !self.is_paused() && !matches!(frame::body(&self.left, self.frame_limit()), Ok(None))
     }
 
-    /// Tells the poller what the link now waits for, if that has changed.
-    pub fn update_watch(&mut self, epoll: &OwnedFd) -> Result<(), Errno> {
-        let mut wanted = EventFlags::empty();
-        wanted.set(EventFlags::IN, !self.is_paused());
-        wanted.set(EventFlags::OUT, self.blocked);
-        if let Some(socket) = self.socket.as_ref().filter(|_| wanted != self.watched_for) {
-            epoll::modify(epoll, socket, EventData::new_u64(self.id.0), wanted)?;
-            self.watched_for = wanted;
-        }
-        Ok(())
+    /// Tells the poller what the link now waits for.
+    pub fn update_watch(&mut self, poller: &Waker) -> Result<(), Errno> {
+        let reads = !self.is_paused();
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        socket.rewatch((poller, self.id), reads, self.blocked)
     }
 }

@@ -12,10 +12,11 @@ mod open;
 mod receive;
 mod resolver;
 mod send;
+mod tcp;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::net::{Shutdown, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -168,7 +169,7 @@ impl<T: Copy> Links<T> {
 
     /// The address of a link's other end.
     pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
-        self.table.get(id)?.socket.as_ref()?.peer_addr().ok()
+        self.table.get(id)?.socket.as_ref()?.remote_address().ok()
     }
 
     /// Who is at an open link's other end.
@@ -203,7 +204,7 @@ impl<T: Copy> Links<T> {
     pub fn close(&mut self, id: LinkId) {
         self.transmit(id);
         if let Some(mut link) = self.table.remove(id) {
-            link.detach(self.waker.epoll(), &mut self.accounts);
+            link.detach(&self.waker, &mut self.accounts);
         }
     }
 
@@ -212,7 +213,7 @@ impl<T: Copy> Links<T> {
     pub fn finish(&mut self, id: LinkId) {
         self.transmit(id);
         let socket = self.table.live(id).and_then(|link| link.socket.as_ref());
-        if let Some(Err(error)) = socket.map(|socket| socket.shutdown(Shutdown::Write)) {
+        if let Some(Err(error)) = socket.map(tcp::Tcp::finish) {
             self.fail(id, error.into());
         }
     }
@@ -220,7 +221,7 @@ impl<T: Copy> Links<T> {
     /// Closes a link's socket, and queues the news for its owner.
     fn fail(&mut self, id: LinkId, error: NetError) {
         if let Some(link) = self.table.live(id) {
-            link.detach(self.waker.epoll(), &mut self.accounts);
+            link.detach(&self.waker, &mut self.accounts);
             link.phase = Phase::Failed(error);
             self.failed.push_back(id);
         }

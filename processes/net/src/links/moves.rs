@@ -1,7 +1,6 @@
 //! Moves an open link to another loop, which may be on another thread.
 
 use onecopy_wire::Time;
-use rustix::event::epoll;
 
 use super::link::Link;
 use super::{LinkId, Links};
@@ -17,7 +16,7 @@ impl<T: Copy> Links<T> {
         self.table.live(id).filter(|link| link.is_open() && link.awaits_greeting)?;
         let mut link = self.table.remove(id)?;
         link.close_account(&mut self.accounts);
-        let _ = epoll::delete(self.waker.epoll(), link.socket.as_ref()?);
+        link.socket.as_ref()?.unwatch(&self.waker);
         Some(Released(link.into()))
     }
 
@@ -30,7 +29,7 @@ impl<T: Copy> Links<T> {
         let caller = link.peer.as_ref().filter(|_| link.is_caller);
         link.account = caller.map(|pass| self.accounts.of(&pass.holder));
         let socket = link.socket.take().expect("an open link has a socket");
-        match entry.insert(*link).attach(socket, self.waker.epoll()) {
+        match entry.insert(*link).attach(socket, &self.waker) {
             Ok(()) => self.transmit(id),
             Err(errno) => self.fail(id, errno.into()),
         }

@@ -10,8 +10,9 @@ use onecopy_wire::{Member, ServerId, Time};
 
 use super::budget::Accounts;
 use super::link::{Link, Phase};
+use super::tcp::Tcp;
 use super::{HANDSHAKE_TIMEOUT, LinkEvent, LinkId, Links};
-use crate::{NetError, handshake, socket};
+use crate::{NetError, handshake};
 
 /// How often open links are checked.
 pub(super) const CHECK_GAP: Duration = Duration::from_millis(250);
@@ -37,9 +38,11 @@ impl<T: Copy> Links<T> {
     /// [`LinkEvent::Closed`]. A caller whose credential or hello is wrong is told why.
     pub fn accept(&mut self, socket: TcpStream, tag: T) -> LinkId {
         let id = self.add(tag, Phase::AwaitingHello);
-        let remote = socket.set_nonblocking(true).and_then(|()| socket.peer_addr());
-        let channel = remote.map(|remote| Channel::accept(&self.credential, remote.ip()));
-        if let Err(error) = channel.map_err(Into::into).and_then(|it| self.attach(id, socket, it)) {
+        let attached = Tcp::accepted(socket).map_err(NetError::from).and_then(|socket| {
+            let channel = Channel::accept(&self.credential, socket.remote_address()?.ip());
+            self.attach(id, socket, channel)
+        });
+        if let Err(error) = attached {
             self.fail(id, error);
         }
         id
@@ -75,15 +78,15 @@ impl<T: Copy> Links<T> {
         id
     }
 
-    fn attach(&mut self, id: LinkId, socket: TcpStream, channel: Channel) -> Result<(), NetError> {
+    fn attach(&mut self, id: LinkId, socket: Tcp, channel: Channel) -> Result<(), NetError> {
         let link = &mut self.table.0[id.slot()];
         link.channel = Some(channel.into());
-        Ok(link.attach(socket, self.waker.epoll())?)
+        Ok(link.attach(socket, &self.waker)?)
     }
 
     fn connect(&mut self, id: LinkId, server: ServerId, to: SocketAddr) -> Result<(), NetError> {
         let channel = Channel::dial(&self.credential, to.ip(), Holder::Server(server));
-        self.attach(id, socket::dial(to)?, channel)?;
+        self.attach(id, Tcp::dial(to)?, channel)?;
         self.table.0[id.slot()].phase = Phase::AwaitingGreeting(server);
         self.transmit(id);
         Ok(())
@@ -135,9 +138,10 @@ impl<T: Copy> Links<T> {
             }
             _ => unreachable!("only a link in its handshake has a socket and is not open"),
         };
-        // A node's requests are bounded by its window, and a full socket makes it shed evictions.
-        if matches!(credential.holder(), Holder::Server(_)) {
-            link.socket.as_ref().map(socket::limit_unsent).transpose()?;
+        let socket = link.socket.as_mut().expect("it has just been read");
+        match credential.holder() {
+            Holder::Server(_) => socket.set_up_for_server()?,
+            _ => socket.set_up_for_node(),
         }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
         Ok(event)
@@ -168,7 +172,10 @@ impl<T: Copy> Links<T> {
             return;
         }
         self.next_check = now + CHECK_GAP;
-        self.table.0.iter_mut().for_each(|(_, link)| link.sent_lately /= 2);
+        for (_, link) in &mut self.table.0 {
+            link.sent_lately /= 2;
+            link.socket.iter_mut().for_each(Tcp::tend);
+        }
         let links = self.table.0.iter().filter(|(_, link)| link.is_open());
         let invalid = links.filter_map(|(_, link)| {
             Some((link.id, self.credential.check(link.peer.as_ref()?).err()?))

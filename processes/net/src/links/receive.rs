@@ -27,8 +27,9 @@ impl<T: Copy> Links<T> {
             if ready.writable {
                 self.transmit(id);
             }
-            if let Some(link) = self.table.live(id).filter(|link| ready.readable && !link.queued) {
-                link.queued = true;
+            let Some(link) = self.table.live(id).filter(|_| ready.readable) else { continue };
+            link.socket.iter_mut().for_each(|socket| socket.note_readable(ready.has_ended));
+            if !std::mem::replace(&mut link.queued, true) {
                 let queue =
                     if link.is_open() { &mut self.turns } else { &mut self.handshake_turns };
                 queue.push_back(id);
@@ -90,7 +91,7 @@ impl<T: Copy> Links<T> {
         link.queued = false;
         link.is_throttled = link.account.is_some_and(|it| self.accounts.is_throttled(it));
         let (limit, most) = (link.frame_limit(), link.read_limit());
-        if let Some(socket) = &link.socket {
+        if let Some(socket) = &mut link.socket {
             let channel = link.channel.as_deref_mut();
             inbox.fill(socket, channel, &mut link.left, limit, most, &mut self.spares)?;
             inbox.turn = Some((id, link.turn_frames));
@@ -127,6 +128,8 @@ impl<T: Copy> Links<T> {
         // Other links' turns rarely add to a caller's answers, so these need not wait for them.
         if link.is_caller && link.outbox.len() > 0 || !link.is_open() {
             self.transmit(id);
+        } else if let Err(errno) = link.update_watch(&self.waker) {
+            self.fail(id, errno.into());
         } else {
             self.queue_if_frames_left(id);
             self.charge(id);

@@ -98,7 +98,7 @@ impl<T: Copy> Links<T> {
             link.reader_wait = Duration::ZERO;
             link.sent_lately += waiting - link.outbox.ready();
         }
-        match sent.and_then(|()| link.update_watch(self.waker.epoll())) {
+        match sent.and_then(|()| link.update_watch(&self.waker)) {
             Ok(()) => self.queue_if_frames_left(id),
             Err(errno) => self.fail(id, errno.into()),
         }

@@ -43,6 +43,25 @@ fn frames_arrive_whole_and_in_order_however_the_stream_is_cut() {
 }
 
 #[test]
+fn a_hang_up_is_noticed_behind_bytes_that_arrived_with_it() {
+    for count in [1, 40] {
+        let mut server = Loop::new();
+        let (socket, _) = server.caller();
+        let stream = framed(&Some(vec![7u8; 8192])).repeat(count);
+        let mut rest = &stream[..];
+        offer(&socket, &mut rest);
+        while !rest.is_empty() {
+            server.round();
+            offer(&socket, &mut rest);
+        }
+        drop(socket);
+        server.run_until(|this| this.seen.len() > count);
+        assert!(matches!(server.seen.pop(), Some((_, Event::Closed(NetError::HungUp)))));
+        assert_eq!(server.frames().len(), count);
+    }
+}
+
+#[test]
 fn held_messages_keep_their_place_and_leave_with_the_least_patient() {
     let mut both = Loop::new();
     let [dialled, _] = both.open_pair();

@@ -1,0 +1,130 @@
+//! All that a link knows of TCP. Another transport must offer the same: an ordered stream of bytes
+//! that never blocks, and readiness under the link's id.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpStream};
+
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendFlags};
+
+use super::LinkId;
+use crate::{NetError, Waker, socket};
+
+/// One link's connection.
+///
+/// The poller reports each arrival once, which spares it a second look at every socket. So a read
+/// that may have left something behind has the socket reported again.
+pub(super) struct Tcp {
+    socket: TcpStream,
+    watched_for: EventFlags,
+    /// It has been reported, and no read has emptied it since.
+    may_have_more: bool,
+    /// The end of the stream waits behind its bytes.
+    has_ended: bool,
+    /// While its window is held: whether it has received since that was last seen to.
+    holds_window: Option<bool>,
+}
+
+impl Tcp {
+    /// Starts to connect. The first send reports how that went.
+    pub fn dial(address: SocketAddr) -> io::Result<Self> {
+        socket::dial(address).map(Self::new)
+    }
+
+    pub fn accepted(socket: TcpStream) -> io::Result<Self> {
+        socket.set_nonblocking(true).map(|()| Self::new(socket))
+    }
+
+    fn new(socket: TcpStream) -> Self {
+        let watched_for = interest(true, false);
+        Self { socket, watched_for, may_have_more: false, has_ended: false, holds_window: None }
+    }
+
+    pub fn remote_address(&self) -> io::Result<SocketAddr> {
+        self.socket.peer_addr()
+    }
+
+    /// For a server's end. A node's requests are bounded by its window, and a full socket would
+    /// only make it shed evictions.
+    pub fn set_up_for_server(&mut self) -> io::Result<()> {
+        socket::limit_unsent(&self.socket)
+    }
+
+    pub fn set_up_for_node(&mut self) {
+        socket::widen_receive_buffer(&self.socket);
+        self.holds_window = Some(true);
+        self.tend();
+    }
+
+    /// Call it a few times a second.
+    pub fn tend(&mut self) {
+        if self.holds_window == Some(true) {
+            socket::hold_window(&self.socket);
+            self.holds_window = Some(false);
+        }
+    }
+
+    pub fn watch(&self, poller: &Waker, id: LinkId) -> Result<(), Errno> {
+        epoll::add(poller.epoll(), &self.socket, EventData::new_u64(id.0), self.watched_for)
+    }
+
+    /// Closing alone would leave it watched while a child being spawned shares it.
+    pub fn unwatch(&self, poller: &Waker) {
+        let _ = epoll::delete(poller.epoll(), &self.socket);
+    }
+
+    /// Tells the poller what the link now waits for, if that needs telling.
+    pub fn rewatch(
+        &mut self,
+        (poller, id): (&Waker, LinkId),
+        reads: bool,
+        writes: bool,
+    ) -> Result<(), Errno> {
+        let wanted = interest(reads, writes);
+        if wanted != self.watched_for || reads && self.may_have_more {
+            epoll::modify(poller.epoll(), &self.socket, EventData::new_u64(id.0), wanted)?;
+            (self.watched_for, self.may_have_more) = (wanted, false);
+        }
+        Ok(())
+    }
+
+    /// The poller has found it readable.
+    pub fn note_readable(&mut self, has_ended: bool) {
+        (self.may_have_more, self.has_ended) = (true, self.has_ended || has_ended);
+    }
+
+    /// Reads once, and counts the bytes, which may be none.
+    pub fn receive(&mut self, room: &mut [u8]) -> Result<usize, NetError> {
+        let count = match net::recv(&self.socket, &mut *room, RecvFlags::empty()) {
+            Ok((0, _)) => return Err(NetError::HungUp),
+            Ok((count, _)) => count,
+            Err(Errno::AGAIN) => 0,
+            Err(Errno::INTR) => return Ok(0),
+            Err(errno) => return Err(errno.into()),
+        };
+        self.may_have_more = count == room.len() || self.has_ended;
+        self.holds_window = self.holds_window.map(|_| true);
+        Ok(count)
+    }
+
+    /// Sends once, and counts the bytes that were taken.
+    pub fn send(&self, bytes: &[u8]) -> Result<usize, Errno> {
+        match net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
+            Err(Errno::AGAIN) => Ok(0),
+            outcome => outcome,
+        }
+    }
+
+    /// Sends the end of the stream.
+    pub fn finish(&self) -> io::Result<()> {
+        self.socket.shutdown(Shutdown::Write)
+    }
+}
+
+fn interest(reads: bool, writes: bool) -> EventFlags {
+    let mut flags = EventFlags::ET;
+    flags.set(EventFlags::IN | EventFlags::RDHUP, reads);
+    flags.set(EventFlags::OUT, writes);
+    flags
+}
