@@ -1,11 +1,11 @@
 //! A server's directories, and a thread that notices when they stop being the ones that it opened.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use onecopy_cluster::{ClusterFile, DataDir, DataDirError, Gone, HostNotes, Role};
-use onecopy_store::Watch;
+use onecopy_store::{Tiers, Watch};
 use onecopy_wire::ServerId;
 use onecopy_wire::history::{HistoryId, Mark};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ pub struct Directories {
     pub disk: Option<DataDir>,
     pub notes: HostNotes,
     gone: OnceLock<Gone>,
-    stores: Mutex<Vec<(PathBuf, Watch)>>,
+    stores: Mutex<Vec<Watch>>,
 }
 
 impl Directories {
@@ -47,15 +47,11 @@ impl Directories {
     }
 
     /// Call it once the store is open.
-    pub fn hold_store(&self) -> Result<(), DataDirError> {
+    pub fn hold_store(&self, store: &Tiers) -> Result<(), DataDirError> {
         for dir in self.each().filter(|dir| dir.path().join(BLOCKS).exists()) {
             dir.hold(BLOCKS)?;
-            let path = dir.path().join(BLOCKS);
-            let watch = Watch::new(dir.path());
-            let watch =
-                watch.map_err(|cause| DataDirError::Io { path: dir.path().into(), cause })?;
-            self.stores.lock().push((path, watch));
         }
+        *self.stores.lock() = store.watches();
         Ok(self.check()?)
     }
 
@@ -90,8 +86,8 @@ impl Directories {
 
     /// A copy over a store keeps its inode.
     fn check_stores(&self) -> Result<(), Gone> {
-        self.stores.lock().iter_mut().try_for_each(|(path, watch)| match watch.has_gone_back() {
-            true => Err(self.gone.get_or_init(|| Gone::overwritten(path.clone())).clone()),
+        self.stores.lock().iter_mut().try_for_each(|watch| match watch.has_gone_back() {
+            true => Err(self.gone.get_or_init(|| Gone::overwritten(watch.path().into())).clone()),
             false => Ok(()),
         })
     }

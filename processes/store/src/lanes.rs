@@ -1,7 +1,7 @@
 //! The lanes that share a store, and how one thread wakes another's.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crossbeam_utils::CachePadded;
 use onecopy_os::Bell;
@@ -50,16 +50,19 @@ pub struct Wakeup {
     is_pending: CachePadded<AtomicBool>,
     /// The lane's descriptor.
     pub bell: Arc<Bell>,
+    /// Used in its place.
+    pub waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Wakeup {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { is_pending: AtomicBool::new(false).into(), bell: Arc::new(Bell::new()?) })
+        let (is_pending, bell) = (AtomicBool::new(false).into(), Arc::new(Bell::new()?));
+        Ok(Self { is_pending, bell, waker: OnceLock::new() })
     }
 
     pub fn send(&self) {
         if !self.is_pending.swap(true, AcqRel) {
-            self.bell.ring();
+            self.waker.get().map_or_else(|| self.bell.ring(), |wake| wake());
         }
     }
 

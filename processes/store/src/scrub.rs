@@ -70,33 +70,18 @@ pub fn bad_copies(device: &dyn Device, expected: PageRef) -> u64 {
 
 pub struct Scrub {
     period: Duration,
-    head_grace: Duration,
     next: Part,
     /// `None` while a check runs, or if none ever does.
     due: Option<Time>,
     damaged: BTreeMap<Part, Check>,
-    /// When the first of the heads that are damaged now was found.
-    head_found: Time,
-    /// That was at least `head_grace` ago, as of the last check.
-    is_grace_over: bool,
     /// How many damaged copies have been replaced.
     pub mended: u64,
 }
 
 impl Scrub {
-    pub fn new(period: Duration, head_grace: Duration, mended: u64) -> Self {
+    pub fn new(period: Duration, mended: u64) -> Self {
         let due = (!period.is_zero()).then_some(Time::ZERO);
-        let (damaged, head_found, is_grace_over) = Default::default();
-        Self {
-            period,
-            head_grace,
-            next: Part::Head(0),
-            due,
-            damaged,
-            head_found,
-            is_grace_over,
-            mended,
-        }
+        Self { period, next: Part::Head(0), due, damaged: BTreeMap::new(), mended }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -123,10 +108,6 @@ impl Scrub {
         check: Check,
     ) -> Option<(Part, Option<String>)> {
         self.rest(now, journal);
-        if !self.knows_damaged_head() {
-            self.head_found = now;
-        }
-        self.is_grace_over = now - self.head_found >= self.head_grace;
         let is_damaged =
             check.bad_copies > 0 && check.part.settled(journal) == Some(check.expected);
         let is_news = is_damaged && self.damaged.insert(check.part, check).is_none();
@@ -139,10 +120,6 @@ impl Scrub {
 
     /// Whether commits must go round the ring, to write a head again.
     pub fn has_damaged_head(&self) -> bool {
-        self.is_grace_over && self.knows_damaged_head()
-    }
-
-    fn knows_damaged_head(&self) -> bool {
         matches!(self.damaged.first_key_value(), Some((Part::Head(_), _)))
     }
 

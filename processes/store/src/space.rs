@@ -85,6 +85,14 @@ impl Space {
         (0..count).map(|page| [slots[page], slots[count + page]]).collect()
     }
 
+    /// Two slots that are as far apart as a page's copies.
+    pub fn take_apart(&mut self) -> Copies {
+        let slots: [Slot; PAGES_AT_ONCE as usize + 1] = std::array::from_fn(|_| self.take());
+        let [first, between @ .., last] = slots;
+        between.into_iter().for_each(|slot| self.free.insert(slot));
+        [first, last]
+    }
+
     /// If slots that were never written have been taken, the next ones to fill with zeros.
     pub fn prepare(&mut self) -> Range<Slot> {
         if self.frontier <= self.prepared {

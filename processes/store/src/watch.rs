@@ -1,81 +1,92 @@
 //! Notices another program that cuts an open store's file short, or copies a backup over it.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::time::SystemTime;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
-use onecopy_wire::BLOCK_SIZE;
+use onecopy_os::random;
 
-use crate::device::{Buffer, FILE_NAME, open_uncached};
-use crate::format::{Head, Label, RING, head_slots};
+use crate::device::{Buffer, Slot, load};
+use crate::format::{Copies, Head, Label, head_slots};
+use crate::shared::Shared;
 
-/// A store's file never shrinks, and each head is only ever replaced by a later one of the same start.
+/// Compares a store's file with what the store has put there. Damage to one slot passes: that is
+/// the scrub's business.
 pub struct Watch {
-    file: File,
-    length: u64,
-    modified: Option<SystemTime>,
-    /// The label and the commit last seen in each turn of the ring.
-    heads: [Option<(Label, u64)>; RING],
+    store: Weak<Shared>,
+    path: PathBuf,
+    /// The file never shrinks.
+    slots: Slot,
+    /// `None` if the disk had no room for one.
+    canary: Option<Canary>,
+}
+
+/// Two slots that only the watch writes, once for each look that finds a new commit. A busy store
+/// replaces a backup's heads long before a look, and these stay as the backup had them.
+struct Canary {
+    slots: Copies,
+    /// Random, so that no other start's canary has it.
+    token: u64,
+    /// The commit that they were written after, and their bytes. `None` if that write failed.
+    written: Option<(u64, Arc<Buffer>)>,
 }
 
 impl Watch {
-    /// Starts to watch the store that is open in `dir`.
-    pub fn new(dir: &Path) -> io::Result<Self> {
-        let (file, _) = open_uncached(&dir.join(FILE_NAME), File::options().read(true))?;
-        let mut watch = Self { file, length: 0, modified: None, heads: [None; RING] };
+    /// Call it before the first poll, while no commit is under way. Blocks.
+    pub(crate) fn new(store: &Arc<Shared>) -> Self {
+        let slots = store.with(|state| state.has_room().then(|| state.space.take_apart()));
+        let canary = slots.map(|slots| Canary { slots, token: random::number(), written: None });
+        let mut watch =
+            Self { store: Arc::downgrade(store), path: store.path.clone(), slots: 0, canary };
         watch.has_gone_back();
-        Ok(watch)
+        watch
     }
 
-    /// Whether the file has lost something since the last call. It blocks. What cannot be read is
-    /// damage, which is the scrub's business.
+    /// The store's file.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether the file has lost something that the store wrote, while that was open. It blocks.
     pub fn has_gone_back(&mut self) -> bool {
-        let Ok(found) = self.file.metadata() else { return false };
-        if found.len() < self.length {
+        let Some(store) = self.store.upgrade() else { return false };
+        let (commit, label, has_failed) = store.with(|state| {
+            (state.journal.durable_commit(), state.journal.label(), state.failure.is_some())
+        });
+        let slots = store.device.slots().unwrap_or(self.slots);
+        if slots < self.slots
+            || has_older_head(&store, commit, label)
+            || self.canary.as_ref().is_some_and(|canary| canary.is_replaced(&store))
+        {
             return true;
         }
-        self.length = found.len();
-        let modified = found.modified().ok();
-        let is_changed = std::mem::replace(&mut self.modified, modified) != modified;
-        is_changed && (0..RING).any(|turn| self.has_older_head(turn))
-    }
-
-    fn has_older_head(&mut self, turn: usize) -> bool {
-        let ([slot, _], mut bytes) = (head_slots(turn as u64), Buffer::ZERO);
-        let read = self.file.read_exact_at(&mut bytes.0, u64::from(slot) * BLOCK_SIZE as u64);
-        let Some(head) = read.ok().and_then(|()| Head::decode(&bytes)) else { return false };
-        let before = self.heads[turn].replace((head.label, head.commit));
-        before.is_some_and(|(label, commit)| head.label != label || head.commit < commit)
+        self.slots = slots;
+        self.canary.iter_mut().filter(|_| !has_failed).for_each(|it| it.renew(&store, commit));
+        false
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::fs;
+/// Whether an earlier head is in both of the places where `commit` put its own.
+fn has_older_head(store: &Shared, commit: u64, label: Label) -> bool {
+    let head_in = |slot| Head::decode(&*load(&*store.device, slot).ok()?);
+    let is_older = |head: Head| head.label != label || head.commit < commit;
+    head_slots(commit).into_iter().all(|slot| head_in(slot).is_some_and(is_older))
+}
 
-    use super::*;
-    use crate::{Store, StoreOptions};
+impl Canary {
+    fn is_replaced(&self, store: &Shared) -> bool {
+        let Some((_, bytes)) = &self.written else { return false };
+        let differs = |&slot: &Slot| load(&*store.device, slot).is_ok_and(|it| it.0 != bytes.0);
+        self.slots.iter().all(differs)
+    }
 
-    #[test]
-    fn later_commits_and_damage_pass_and_earlier_commits_do_not() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join(FILE_NAME);
-        let commit = || Store::open(dir.path(), StoreOptions::default()).unwrap().close().unwrap();
-        commit();
-        let (backup, mut watch) = (fs::read(&path).unwrap(), Watch::new(dir.path()).unwrap());
-        // The file's time may not move between two steps.
-        let mut look = || {
-            watch.modified = None;
-            watch.has_gone_back()
-        };
-        commit();
-        assert!(!look());
-        let file = File::options().write(true).open(&path).unwrap();
-        file.write_all_at(&[0x5a; 2 * BLOCK_SIZE], 0).unwrap();
-        assert!(!look());
-        file.write_all_at(&backup, 0).unwrap();
-        assert!(look());
+    fn renew(&mut self, store: &Shared, commit: u64) {
+        if self.written.as_ref().is_some_and(|(last, _)| *last == commit) {
+            return;
+        }
+        let mut bytes = Arc::new(Buffer::ZERO);
+        let words = [self.token, commit].map(u64::to_le_bytes);
+        Arc::make_mut(&mut bytes).0[..16].copy_from_slice(words.as_flattened());
+        let outcome = store.device.write(&self.slots.map(|slot| (slot, Arc::clone(&bytes))));
+        self.written = outcome.ok().map(|()| (commit, bytes));
     }
 }

@@ -93,6 +93,8 @@ impl Lane {
         letters: Receiver<Letter>,
         to_front: ToFront,
     ) -> io::Result<Self> {
+        let waker = poller.waker();
+        machine.store.wake_with(move || waker.wake());
         machine.store.descriptors().try_for_each(|it| poller.watch(it, STORE_KEY))?;
         Ok(Self {
             process: Arc::clone(&machine.net.process),

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, ControlError, DataDir, Interest, MapLink, OwnRun, Role};
+use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, Waker, socket};
 use onecopy_os::random;
@@ -39,8 +39,6 @@ const STOP_CHECK: Duration = Duration::from_millis(100);
 /// Such a server says what it waits for after a second, and then once in this many checks.
 const CHECKS_PER_WARNING: u64 = 100;
 const FIRST_WARNING: u64 = 10;
-/// Several of the looks that [`Directories`] takes at the store.
-const HEAD_GRACE: Duration = DataDir::CHECK_GAP.saturating_mul(4);
 /// How many reads the disk behind a flash cache serves at once.
 const DISK_QUEUE: usize = 32;
 /// With this many updates unread, the map link waits.
@@ -71,7 +69,7 @@ pub fn start(
     let lineage = Lineage::read(directories)?;
     let options = tier_options(file, id, &lineage.directories)?;
     let store = Tiers::open(lineage.directories.data.path(), options)?;
-    lineage.directories.hold_store()?;
+    lineage.directories.hold_store(&store)?;
 
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
@@ -171,16 +169,14 @@ pub fn tier_options(
             read_latency: file.flash_latency,
             poll: file.poll,
             scrub_period: file.scrub_period,
-            head_grace: HEAD_GRACE,
             ..StoreOptions::default()
         },
         disk: StoreOptions {
             label: directories.disk.as_ref().map(label).transpose()?,
             read_latency: file.disk_latency,
             queue_depth: DISK_QUEUE,
-            poll: Duration::ZERO,
             scrub_period: file.scrub_period,
-            head_grace: HEAD_GRACE,
+            ..StoreOptions::default()
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     })

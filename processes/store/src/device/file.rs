@@ -47,7 +47,9 @@ impl FileDevice {
 
     /// Writes and syncs poll for `poll` before they sleep.
     pub fn open(path: &Path, poll: Duration) -> io::Result<Self> {
-        let (file, kind) = open_uncached(path, OpenOptions::new().read(true).write(true))?;
+        let kind = file_system(path)?;
+        let flags = if kind == "tmpfs" { 0 } else { libc::O_DIRECT };
+        let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
         let aio = (kind != "tmpfs").then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
@@ -146,13 +148,6 @@ fn or_warn<T>(context: io::Result<T>) -> Option<T> {
         tracing::warn!("the store is slower without AIO ({cause}); raise sysctl fs.aio-max-nr");
     };
     context.inspect_err(warn).ok()
-}
-
-/// Opens a file for direct I/O unless it is in memory, and names its file system.
-pub fn open_uncached(path: &Path, options: &mut OpenOptions) -> io::Result<(File, &'static str)> {
-    let kind = file_system(path)?;
-    let flags = if kind == "tmpfs" { 0 } else { libc::O_DIRECT };
-    Ok((options.custom_flags(flags).open(path)?, kind))
 }
 
 fn file_system(path: &Path) -> io::Result<&'static str> {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use aio::Reader;
-pub use file::{FILE_NAME, FileDevice, open_uncached};
+pub use file::{FILE_NAME, FileDevice};
 use onecopy_os::Bell;
 pub use onecopy_server_rules::disk::Buffer;
 use onecopy_wire::BLOCK_SIZE;

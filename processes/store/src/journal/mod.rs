@@ -18,7 +18,7 @@ pub use read_ahead::ReadAhead;
 pub use reader::{Reader, Visit};
 
 use crate::device::{Buffer, Slot};
-use crate::format::{Entry, Head, PageRef, Position, RING};
+use crate::format::{Entry, Head, Label, PageRef, Position, RING};
 use crate::lanes::LaneSet;
 use crate::space::Space;
 
@@ -80,6 +80,10 @@ impl Journal {
 
     pub fn durable_commit(&self) -> u64 {
         self.durable_commit
+    }
+
+    pub fn label(&self) -> Label {
+        self.chain.head.label
     }
 
     /// Whether every closed group is durable.
@@ -168,8 +172,12 @@ impl Journal {
         // The group goes to the device only once the one before is durable.
         (head.commit, head.durable, head.in_flight) = (self.open_commit, self.closed_end.offset, 1);
         let mut commit = self.spare.take().unwrap_or_else(|| Box::new(Commit::new(head.clone())));
+        // Within a page the tail only grows, so most of it is there from the last use.
         let mut tail = mem::take(&mut commit.head.tail);
-        tail.clone_from(&head.tail);
+        if commit.head.end.page() != head.end.page() {
+            tail.clear();
+        }
+        tail.extend_from_slice(&head.tail[tail.len()..]);
         (commit.head, commit.lanes) = (Head { tail, ..*head }, mem::take(&mut self.open_lanes));
         mem::swap(&mut commit.group, &mut self.open);
         if mem::take(&mut self.change_bytes) > 0 {

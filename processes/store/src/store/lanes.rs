@@ -85,6 +85,10 @@ impl Store {
         self.shared.with(|_| work());
     }
 
+    pub(crate) fn wake_with(&self, wake: impl Fn() + Send + Sync + 'static) {
+        assert!(self.wakeup.waker.set(Box::new(wake)).is_ok(), "a lane has one waker");
+    }
+
     pub(crate) fn wake_lane(&self, lane: usize) {
         self.shared.wake(lane);
     }

@@ -35,6 +35,7 @@ use crate::reads::{FinishedRead, Reads, SlowTier};
 use crate::recovery::{self, Found, Opened};
 use crate::scrub::Scrub;
 use crate::shared::{Shared, State};
+use crate::watch::Watch;
 use crate::workers::Workers;
 
 /// How a store behaves.
@@ -48,17 +49,14 @@ pub struct StoreOptions {
     pub poll: Duration,
     /// Every head and journal page is read at least this often. Zero is never.
     pub scrub_period: Duration,
-    /// How long the scrub leaves a damaged head as it is. An old head may be the only sign that a
-    /// backup was copied over the file, and mending erases it, so a [`crate::Watch`] must look first.
-    pub head_grace: Duration,
     /// Replaces the label that it has.
     pub label: Option<Label>,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        let [read_latency, poll, scrub_period, head_grace] = [Duration::ZERO; 4];
-        Self { read_latency, queue_depth: 128, poll, scrub_period, head_grace, label: None }
+        let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
+        Self { read_latency, queue_depth: 128, poll, scrub_period, label: None }
     }
 }
 
@@ -133,7 +131,7 @@ impl Store {
     ) -> Result<Self, Unusable> {
         let Opened { mut catalog, journal, space, mended } =
             recovery::open(&*device, options.label)?;
-        let scrub = Scrub::new(options.scrub_period, options.head_grace, mended);
+        let scrub = Scrub::new(options.scrub_period, mended);
         let state =
             State::new(journal, space, scrub, mem::take(&mut catalog.facts), device.is_memory());
         let shared = Arc::new(Shared::new(device, path, state));
@@ -177,6 +175,10 @@ impl Store {
     /// How many damaged copies of heads and journal pages it has replaced since it opened.
     pub fn bookkeeping_repairs(&self) -> u64 {
         self.shared.with(|state| state.scrub.mended)
+    }
+
+    pub(crate) fn watch(&self) -> Watch {
+        Watch::new(&self.shared)
     }
 
     /// Gives no space back from now on. A cache would only take it again.

@@ -37,11 +37,13 @@ impl Store {
         if self.fault == Some(Fault::Hang) {
             return None;
         }
-        let work = (self.has_news() || self.wakeup.is_pending()).then_some(Time::ZERO);
-        let reap = self.catalog.index.has_dropped().then_some(self.reap_at);
-        let deadlines =
-            [work, reap, self.reads.deadline(), self.release_deadline(), self.upkeep_at];
-        deadlines.into_iter().flatten().min()
+        if self.has_news() || self.wakeup.is_pending() {
+            return Some(Time::ZERO);
+        }
+        let earlier = |first: Time, other: Option<Time>| other.map_or(first, |it| it.min(first));
+        let reap = if self.catalog.index.has_dropped() { self.reap_at } else { Time::NEVER };
+        let own = earlier(earlier(reap, self.reads.deadline()), self.release_deadline());
+        Some(earlier(own, self.upkeep_at)).filter(|&deadline| deadline < Time::NEVER)
     }
 
     fn has_news(&self) -> bool {

@@ -24,6 +24,7 @@ mod slow_tier;
 mod space;
 mod tier_damage;
 mod tiers;
+mod watch;
 
 /// A directory on the build's disk, and one on tmpfs.
 fn directories() -> [tempfile::TempDir; 2] {

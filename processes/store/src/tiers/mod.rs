@@ -5,31 +5,27 @@
 
 mod backing;
 mod demotion;
+mod disk;
 mod pairing;
 mod promotion;
 mod purge;
 mod share;
 mod view;
 
-use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::thread;
 
 use onecopy_os::durable;
-use onecopy_server_rules::disk::{Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn};
-use onecopy_wire::inspect::Damage;
+use onecopy_server_rules::disk::{Disk, Ticket};
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Time, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use self::backing::Backing;
 use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
-use crate::format::Place;
 use crate::reads::Owner;
-use crate::store::Amendment;
-use crate::{FinishedRead, Store, StoreError, StoreOptions};
+use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
 
 /// The directory of the disk tier, inside a server's data directory.
 pub const DISK_DIR: &str = "disk";
@@ -117,8 +113,7 @@ impl Tiers {
 
     /// Whether it holds a term or a volume that `map` has not reached, or has forgotten.
     pub fn is_ahead_of(&self, map: &ClusterMap) -> bool {
-        let below = self.backing.as_ref().and_then(|backing| backing.disk.last_volume());
-        self.flash.last_volume().max(below) > Some(map.volumes.last_id)
+        self.last_volume() > Some(map.volumes.last_id)
             || map.shards.iter().any(|it| self.state(it.shard).is_ahead_of(it))
     }
 
@@ -154,14 +149,24 @@ impl Tiers {
 
     /// See [`Store::deadline`].
     pub fn deadline(&self) -> Option<Time> {
-        let below = self.backing.as_ref().and_then(|backing| backing.deadline(&self.flash));
-        self.flash.deadline().into_iter().chain(below).min()
+        let Some(backing) = &self.backing else { return self.flash.deadline() };
+        self.flash.deadline().into_iter().chain(backing.deadline(&self.flash)).min()
     }
 
     /// Each tier's signal of completions. See [`Store::as_fd`].
     pub fn descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        let below = self.backing.as_ref().map(|backing| backing.disk.as_fd());
-        [self.flash.as_fd()].into_iter().chain(below)
+        self.stores().map(Store::as_fd)
+    }
+
+    /// Has `wake` called, from any thread, in place of most rings of the descriptors. That saves a
+    /// system call if the lane is awake.
+    pub fn wake_with(&self, wake: impl Fn() + Clone + Send + Sync + 'static) {
+        self.stores().for_each(|store| store.wake_with(wake.clone()));
+    }
+
+    /// One for each tier. Call it once, before the first poll. Blocks.
+    pub fn watches(&self) -> Vec<Watch> {
+        self.stores().map(Store::watch).collect()
     }
 
     /// The flash tier's file system.
@@ -176,8 +181,7 @@ impl Tiers {
 
     /// See [`Store::bookkeeping_repairs`].
     pub fn bookkeeping_repairs(&self) -> u64 {
-        let below = self.backing.as_ref().map_or(0, |it| it.disk.bookkeeping_repairs());
-        self.flash.bookkeeping_repairs() + below
+        self.stores().map(Store::bookkeeping_repairs).sum()
     }
 
     /// See [`Store::close`].
@@ -186,170 +190,7 @@ impl Tiers {
         self.backing.map_or(Ok(()), |backing| backing.disk.close())
     }
 
-    fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
-        match &self.backing {
-            Some(backing) => backing.view(&self.flash).place(shard, addr),
-            None => self.flash.place(shard, addr),
-        }
-    }
-
-    fn amend(&mut self, shard: ShardId, addr: BlockAddr, amendment: Amendment) {
-        match &mut self.backing {
-            Some(backing) => backing.amend(&mut self.flash, shard, addr, amendment),
-            None => self.flash.amend(shard, addr, amendment),
-        }
-    }
-}
-
-impl Disk for Tiers {
-    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
-        self.flash.take_in(content)
-    }
-
-    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
-        match &mut self.backing {
-            Some(backing) => backing.stage(&mut self.flash, shard, record),
-            None => self.flash.stage(shard, record),
-        }
-    }
-
-    fn publish(&mut self, ticket: Ticket) {
-        match &mut self.backing {
-            Some(backing) => backing.publish(&mut self.flash, ticket),
-            None => self.flash.publish(ticket),
-        }
-    }
-
-    fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
-        match &mut self.backing {
-            Some(backing) => backing.read(&mut self.flash, shard, addr, tag),
-            None => self.flash.read(shard, addr, tag),
-        }
-    }
-
-    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
-        self.flash.note_committed(shard, versions);
-    }
-
-    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
-        let below = || {
-            let place = self.backing.as_ref()?.disk.place(shard, addr);
-            let is_shadowed = !self.flash.place(shard, addr).is_unwritten();
-            let is_kept =
-                version != Version::ZERO && place.version == version && !place.is_barred();
-            (is_shadowed && is_kept).then(|| place.condition())
-        };
-        self.flash.replaced(shard, addr, version).or_else(below)
-    }
-
-    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
-        match &mut self.backing {
-            Some(backing) if self.flash.replaced(shard, addr, version).is_none() => {
-                backing.read_shadowed(shard, addr, tag);
-            }
-            _ => self.flash.read_replaced(shard, addr, version, tag),
-        }
-    }
-
-    fn probe(&mut self, tag: u64) {
-        // The disk behind flash holds most blocks, so it is the one to doubt.
-        self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);
-    }
-
-    fn state(&self, shard: ShardId) -> &ShardState {
-        self.flash.state(shard)
-    }
-
-    fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
-        self.place(shard, addr).version
-    }
-
-    fn digests(&self, shard: ShardId) -> Vec<u64> {
-        match &self.backing {
-            Some(backing) => backing.shadows.digests(&backing.disk, shard),
-            None => self.flash.index().digests(shard),
-        }
-    }
-
-    fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
-        match &self.backing {
-            Some(backing) => backing.view(&self.flash).list(shard, region, from, limit),
-            None => self.flash.list(shard, region, from, limit),
-        }
-    }
-
-    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        let ticket = self.flash.stage_hole(shard, addr, version);
-        if let Some(backing) = &mut self.backing {
-            backing.note_staged(ticket, Some((shard, addr, false)));
-        }
-        ticket
-    }
-
-    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
-        self.place(shard, addr).condition()
-    }
-
-    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
-        self.amend(shard, addr, Amendment::Flaw(flaw));
-    }
-
-    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
-        self.amend(shard, addr, Amendment::Confirm(checksum));
-    }
-
-    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
-        match &self.backing {
-            Some(backing) => backing.view(&self.flash).owed(shard, after, limit),
-            None => self.flash.index().owed(shard, after).take(limit).collect(),
-        }
-    }
-
-    fn damage(&self, shard: ShardId) -> Damage {
-        match &self.backing {
-            Some(backing) => backing.shadows.tally(&backing.disk, shard).into(),
-            None => self.flash.index().tally(shard).into(),
-        }
-    }
-
-    fn torn(&self, shard: ShardId) -> Vec<Torn> {
-        match &self.backing {
-            Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
-            None => self.flash.torn().iter().filter(|it| it.0 == shard).map(|it| it.1).collect(),
-        }
-    }
-
-    fn needs_rereading(&self) -> bool {
-        self.flash.needs_rereading()
-    }
-
-    fn set_needs_rereading(&mut self, is_needed: bool) {
-        self.flash.set_needs_rereading(is_needed);
-    }
-
-    fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
-        if let Some(backing) = &mut self.backing {
-            backing.drop_volumes(&self.flash, is_deleted);
-        }
-        self.flash.drop_volumes(is_deleted);
-    }
-
-    fn is_full(&self) -> bool {
-        self.flash.is_full() || self.backing.as_ref().is_some_and(|it| it.disk.is_full())
-    }
-
-    fn has_room(&self) -> bool {
-        self.flash.has_room()
-    }
-
-    fn take_favoured(&mut self) -> Vec<BlockAddr> {
-        let favoured = self.backing.as_mut().map(|it| std::mem::take(&mut it.promotions.favoured));
-        favoured.unwrap_or_default()
-    }
-
-    fn favour(&mut self, shard: ShardId, addr: BlockAddr) {
-        if let Some(backing) = &mut self.backing {
-            backing.favour(shard, addr);
-        }
+    fn stores(&self) -> impl Iterator<Item = &Store> {
+        [&self.flash].into_iter().chain(self.backing.as_ref().map(|backing| &backing.disk))
     }
 }

@@ -1,0 +1,78 @@
+//! A backup that is copied over an open store is noticed, and damage is not taken for one.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use onecopy_wire::BLOCK_SIZE;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::damage::SPOILS;
+use super::directories;
+use super::driver::Driver;
+use super::medium::{Image, Medium};
+use crate::StoreOptions;
+use crate::device::FILE_NAME;
+use crate::format::RING;
+
+#[test]
+fn later_commits_and_damage_pass_and_earlier_commits_do_not() {
+    for dir in directories() {
+        let path = dir.path().join(FILE_NAME);
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        let mut watch = driver.store.watches().remove(0);
+        let backup = fs::read(&path).unwrap();
+        driver.write([0]);
+        assert!(!watch.has_gone_back());
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[0x5a; RING * BLOCK_SIZE], 0).unwrap();
+        assert!(!watch.has_gone_back());
+        file.write_all_at(&backup, 0).unwrap();
+        assert!(watch.has_gone_back() && watch.path() == path);
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_short_is_noticed() {
+    let medium = Medium::of(Image::default());
+    let mut watch = medium.open().map(|store| (store.watches().remove(0), store)).unwrap();
+    medium.state.lock().image.slots -= 1;
+    assert!(watch.0.has_gone_back());
+}
+
+#[test]
+fn a_backup_is_noticed_however_recent_and_even_if_commits_or_the_scrub_have_replaced_its_heads() {
+    let is_busy: fn(&mut Driver) = |driver| (0..2 * RING).for_each(|_| driver.write([1]));
+    let scrubs: fn(&mut Driver) = |it| (0..200).for_each(|_| it.poll(Duration::from_millis(10)));
+    for (looks_between, then) in [(true, is_busy), (true, scrubs), (false, |_| {})] {
+        let medium = Medium::of(Image::default());
+        let options = StoreOptions { scrub_period: Duration::from_secs(1), ..Default::default() };
+        let mut driver = Driver::new(medium.open_with(options).unwrap(), Default::default());
+        let mut watch = driver.store.watches().remove(0);
+        driver.write([0]);
+        let backup = medium.image();
+        driver.write([0]);
+        assert!(!looks_between || !watch.has_gone_back());
+        medium.state.lock().image = backup;
+        then(&mut driver);
+        assert!(watch.has_gone_back());
+    }
+}
+
+#[test]
+fn no_damage_to_a_quarter_megabyte_passes_for_a_backup() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let mut driver = Driver::on(&medium);
+    let mut watch = driver.store.watches().remove(0);
+    driver.write(0..50);
+    assert!(!watch.has_gone_back());
+    let sound = medium.image();
+    for (first, spoil) in (0..400).flat_map(|first| SPOILS.map(|spoil| (first, spoil))) {
+        let mut image = sound.clone();
+        image.durable.extend(image.unsynced.drain(..));
+        (first..first + 32).for_each(|slot| spoil(&mut image, slot, &mut rng));
+        medium.state.lock().image = image;
+        assert!(!watch.has_gone_back(), "from slot {first}");
+    }
+}

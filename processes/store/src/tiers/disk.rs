@@ -1,0 +1,181 @@
+//! The tiers as the server's rules see them. These calls only touch memory.
+
+use std::ops::RangeInclusive;
+
+use onecopy_server_rules::disk::{Condition, Disk, Flaw, Intact, ShardState, Stored, Ticket, Torn};
+use onecopy_wire::inspect::Damage;
+use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
+
+use super::Tiers;
+use crate::format::Place;
+use crate::store::Amendment;
+
+impl Tiers {
+    fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).place(shard, addr),
+            None => self.flash.place(shard, addr),
+        }
+    }
+
+    fn amend(&mut self, shard: ShardId, addr: BlockAddr, amendment: Amendment) {
+        match &mut self.backing {
+            Some(backing) => backing.amend(&mut self.flash, shard, addr, amendment),
+            None => self.flash.amend(shard, addr, amendment),
+        }
+    }
+}
+
+impl Disk for Tiers {
+    fn take_in(&mut self, content: Content<'_>) -> Option<Intact> {
+        self.flash.take_in(content)
+    }
+
+    fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> Ticket {
+        match &mut self.backing {
+            Some(backing) => backing.stage(&mut self.flash, shard, record),
+            None => self.flash.stage(shard, record),
+        }
+    }
+
+    fn publish(&mut self, ticket: Ticket) {
+        match &mut self.backing {
+            Some(backing) => backing.publish(&mut self.flash, ticket),
+            None => self.flash.publish(ticket),
+        }
+    }
+
+    fn read(&mut self, shard: ShardId, addr: BlockAddr, tag: u64) {
+        match &mut self.backing {
+            Some(backing) => backing.read(&mut self.flash, shard, addr, tag),
+            None => self.flash.read(shard, addr, tag),
+        }
+    }
+
+    fn note_committed(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
+        self.flash.note_committed(shard, versions);
+    }
+
+    fn replaced(&self, shard: ShardId, addr: BlockAddr, version: Version) -> Option<Condition> {
+        let below = || {
+            let place = self.backing.as_ref()?.disk.place(shard, addr);
+            let is_shadowed = !self.flash.place(shard, addr).is_unwritten();
+            let is_kept =
+                version != Version::ZERO && place.version == version && !place.is_barred();
+            (is_shadowed && is_kept).then(|| place.condition())
+        };
+        self.flash.replaced(shard, addr, version).or_else(below)
+    }
+
+    fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        match &mut self.backing {
+            Some(backing) if self.flash.replaced(shard, addr, version).is_none() => {
+                backing.read_shadowed(shard, addr, tag);
+            }
+            _ => self.flash.read_replaced(shard, addr, version, tag),
+        }
+    }
+
+    fn probe(&mut self, tag: u64) {
+        // The disk behind flash holds most blocks, so it is the one to doubt.
+        self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);
+    }
+
+    fn state(&self, shard: ShardId) -> &ShardState {
+        self.flash.state(shard)
+    }
+
+    fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
+        self.place(shard, addr).version
+    }
+
+    fn digests(&self, shard: ShardId) -> Vec<u64> {
+        match &self.backing {
+            Some(backing) => backing.shadows.digests(&backing.disk, shard),
+            None => self.flash.index().digests(shard),
+        }
+    }
+
+    fn list(&self, shard: ShardId, region: usize, from: BlockAddr, limit: usize) -> Vec<Stored> {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).list(shard, region, from, limit),
+            None => self.flash.list(shard, region, from, limit),
+        }
+    }
+
+    fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        let ticket = self.flash.stage_hole(shard, addr, version);
+        if let Some(backing) = &mut self.backing {
+            backing.note_staged(ticket, Some((shard, addr, false)));
+        }
+        ticket
+    }
+
+    fn condition(&self, shard: ShardId, addr: BlockAddr) -> Condition {
+        self.place(shard, addr).condition()
+    }
+
+    fn set_flaw(&mut self, shard: ShardId, addr: BlockAddr, flaw: Option<Flaw>) {
+        self.amend(shard, addr, Amendment::Flaw(flaw));
+    }
+
+    fn confirm(&mut self, shard: ShardId, addr: BlockAddr, checksum: Checksum) {
+        self.amend(shard, addr, Amendment::Confirm(checksum));
+    }
+
+    fn owed(&self, shard: ShardId, after: Option<BlockAddr>, limit: usize) -> Vec<BlockAddr> {
+        match &self.backing {
+            Some(backing) => backing.view(&self.flash).owed(shard, after, limit),
+            None => self.flash.index().owed(shard, after).take(limit).collect(),
+        }
+    }
+
+    fn damage(&self, shard: ShardId) -> Damage {
+        match &self.backing {
+            Some(backing) => backing.shadows.tally(&backing.disk, shard).into(),
+            None => self.flash.index().tally(shard).into(),
+        }
+    }
+
+    fn torn(&self, shard: ShardId) -> Vec<Torn> {
+        match &self.backing {
+            Some(backing) => backing.torn.get(&shard).cloned().unwrap_or_default(),
+            None => self.flash.torn().iter().filter(|it| it.0 == shard).map(|it| it.1).collect(),
+        }
+    }
+
+    fn needs_rereading(&self) -> bool {
+        self.flash.needs_rereading()
+    }
+
+    fn set_needs_rereading(&mut self, is_needed: bool) {
+        self.flash.set_needs_rereading(is_needed);
+    }
+
+    fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
+        if let Some(backing) = &mut self.backing {
+            backing.drop_volumes(&self.flash, is_deleted);
+        }
+        self.flash.drop_volumes(is_deleted);
+    }
+
+    fn is_full(&self) -> bool {
+        self.flash.is_full() || self.backing.as_ref().is_some_and(|it| it.disk.is_full())
+    }
+
+    fn has_room(&self) -> bool {
+        self.flash.has_room()
+    }
+
+    fn take_favoured(&mut self) -> Vec<BlockAddr> {
+        let favoured = self.backing.as_mut().map(|it| std::mem::take(&mut it.promotions.favoured));
+        favoured.unwrap_or_default()
+    }
+
+    fn favour(&mut self, shard: ShardId, addr: BlockAddr) {
+        if let Some(backing) = &mut self.backing {
+            backing.favour(shard, addr);
+        }
+    }
+}
