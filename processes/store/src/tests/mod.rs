@@ -2,6 +2,7 @@
 
 mod crash;
 mod driver;
+mod lane_rig;
 mod medium;
 mod model;
 mod sample;
@@ -13,6 +14,8 @@ mod damage;
 mod faults;
 mod files;
 mod golden;
+#[cfg(feature = "shuttle")]
+mod interleavings;
 mod lanes;
 mod migration;
 mod power;

@@ -14,7 +14,6 @@ mod view;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
-use std::thread;
 
 use onecopy_os::durable;
 use onecopy_server_rules::disk::{Disk, Ticket};
@@ -25,6 +24,7 @@ use self::backing::Backing;
 use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
 use crate::reads::Owner;
+use crate::sync::thread;
 use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
 
 /// The directory of the disk tier, inside a server's data directory.
@@ -63,16 +63,15 @@ impl Tiers {
         if !pairing::reconcile(&mut flash, &mut disk) {
             return Err(StoreError::DiskBehindFlash { path });
         }
+        Ok(Self::pair(flash, disk, options))
+    }
+
+    pub(crate) fn pair(mut flash: Store, disk: Store, options: TierOptions) -> Self {
         flash.keep_space();
-        let capacity = options.flash_blocks.unwrap_or(usize::MAX);
-        let backing = Backing::new(
-            &flash,
-            disk,
-            Share::of(Cache::new(1)),
-            capacity,
-            options.disk.scrub_period,
-        );
-        Ok(Self { flash, backing: Some(Box::new(backing)) })
+        let (share, capacity) =
+            (Share::of(Cache::new(1)), options.flash_blocks.unwrap_or(usize::MAX));
+        let backing = Backing::new(&flash, disk, share, capacity, options.disk.scrub_period);
+        Self { flash, backing: Some(Box::new(backing)) }
     }
 
     /// With no disk behind it.
