@@ -1,7 +1,7 @@
 //! Times lanes that share a store: `store_lanes DIR LANES [REQUESTS_PER_SECOND]`.
 //!
 //! Each lane gives the store what Larkspur's requests bring a server: 27 reads and 20 writes for
-//! each 100. `COMMITS_AT_ONCE` sets that option. It polls all the time. Without a rate it keeps 16 reads and writes under way.
+//! each 100. It polls all the time. Without a rate it keeps 16 reads and writes under way.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -130,12 +130,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let share = f64::from(READS + WRITES) / 100.0;
     let rate = rate.first().map(|rate| rate.parse::<f64>()).transpose()?;
     let gap = rate.map(|rate| Duration::from_secs_f64(count as f64 / (rate * share)));
-    let commits_at_once = std::env::var("COMMITS_AT_ONCE").map_or(Ok(1), |it| it.parse())?;
-    let flash = StoreOptions {
-        commits_at_once,
-        poll: Duration::from_micros(500),
-        ..StoreOptions::default()
-    };
+    let flash = StoreOptions { poll: Duration::from_micros(500), ..StoreOptions::default() };
     let store = Tiers::open(dir.path(), TierOptions { flash, ..TierOptions::default() })?;
     let (stores, filled) = (store.into_lanes(count, |it| it.0 as usize)?, Barrier::new(count));
     let results: Vec<_> = thread::scope(|scope| {

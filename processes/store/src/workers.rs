@@ -20,12 +20,12 @@ pub struct Workers {
     /// `None` if the device is memory. It needs no bound: each lane has one on its reads.
     reads: Option<Sender<Read>>,
     readers: Vec<std::thread::JoinHandle<()>>,
-    writer: Vec<thread::JoinHandle<()>>,
+    writer: Option<thread::JoinHandle<()>>,
 }
 
 impl Workers {
     /// The writer polls for `poll` after each job.
-    pub fn start(shared: &Arc<Shared>, poll: Duration, writers: usize) -> io::Result<Self> {
+    pub fn start(shared: &Arc<Shared>, poll: Duration) -> io::Result<Self> {
         let (reads, readers, writer) = Default::default();
         let mut workers = Self { shared: Arc::clone(shared), reads, readers, writer };
         if shared.device.is_memory() {
@@ -38,15 +38,13 @@ impl Workers {
             let reader = std::thread::Builder::new().name("store-read".to_owned());
             workers.readers.push(reader.spawn(move || reads.iter().for_each(|it| it(&shared)))?);
         }
-        for _ in 0..writers {
-            let (shared, writer) = (Arc::clone(shared), thread::Builder::new());
-            workers.writer.push(writer.name("store-write".to_owned()).spawn(move || {
-                while let Some(job) = shared.wait_for_job(poll) {
-                    let done = job.run(&shared);
-                    shared.with(|state| state.finish(done));
-                }
-            })?);
-        }
+        let (shared, writer) = (Arc::clone(shared), thread::Builder::new());
+        workers.writer = Some(writer.name("store-write".to_owned()).spawn(move || {
+            while let Some(job) = shared.wait_for_job(poll) {
+                let done = job.run(&shared);
+                shared.with(|state| state.finish(done));
+            }
+        })?);
         Ok(workers)
     }
 
@@ -66,6 +64,6 @@ impl Drop for Workers {
         self.shared.stop();
         // A thread that panicked has said why.
         self.readers.drain(..).for_each(|thread| _ = thread.join());
-        self.writer.drain(..).for_each(|thread| _ = thread.join());
+        self.writer.take().into_iter().for_each(|thread| _ = thread.join());
     }
 }

@@ -34,9 +34,8 @@ const READS_IN_MEMORY: usize = 8;
 pub struct FileDevice {
     file: Arc<File>,
     kind: &'static str,
-    /// Those that no thread is using.
-    writers: Mutex<Vec<Writer>>,
-    poll: Duration,
+    /// `None` on tmpfs, or if the machine has none to spare.
+    aio: Option<Mutex<Writer>>,
     fault_file: PathBuf,
 }
 
@@ -53,19 +52,8 @@ impl FileDevice {
         let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
         // Whoever made the file may have died before its name was durable.
         File::open(path.with_file_name("."))?.sync_all()?;
-        let (writers, fault_file) = (Mutex::default(), fault::file_beside(path));
-        Ok(Self { file: Arc::new(file), kind, writers, poll, fault_file })
-    }
-
-    fn with_writer<T>(&self, work: impl FnOnce(Option<&mut Writer>) -> T) -> T {
-        if self.is_memory() {
-            return work(None);
-        }
-        let idle = self.writers.lock().pop();
-        let mut writer = idle.or_else(|| or_warn(Writer::new(self.poll)));
-        let result = work(writer.as_mut());
-        self.writers.lock().extend(writer);
-        result
+        let aio = (kind != "tmpfs").then(|| or_warn(Writer::new(poll))).flatten().map(Mutex::new);
+        Ok(Self { file: Arc::new(file), kind, aio, fault_file: fault::file_beside(path) })
     }
 
     fn allocate(&self, how: FallocateFlags, slots: Range<Slot>) -> io::Result<()> {
@@ -140,18 +128,18 @@ impl Device for FileDevice {
     }
 
     fn write(&self, writes: &[Write]) -> io::Result<()> {
-        self.with_writer(|writer| match writer {
-            Some(aio) => aio.write(&self.file, writes),
+        match &self.aio {
+            Some(aio) => aio.lock().write(&self.file, writes),
             None => (writes.iter())
                 .try_for_each(|(slot, from)| self.file.write_all_at(&from.0, byte_offset(*slot))),
-        })
+        }
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.with_writer(|writer| match writer {
-            Some(aio) => aio.sync(&self.file),
+        match &self.aio {
+            Some(aio) => aio.lock().sync(&self.file),
             None => self.file.sync_data(),
-        })
+        }
     }
 }
 

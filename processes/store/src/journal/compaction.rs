@@ -83,7 +83,7 @@ impl Compaction {
     /// Call it before a group is closed.
     pub fn advance(&mut self, journal: &mut Journal, space: &mut Space) {
         if let Stage::Through(start, commit) = self.stage
-            && commit <= journal.durable_commit()
+            && commit < journal.open_commit()
         {
             self.stage = Stage::Resting;
             self.damaged.take_if(|page| *page < start.page());

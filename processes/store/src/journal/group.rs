@@ -59,10 +59,6 @@ pub struct Commit {
     pub head: Head,
     /// Those that wait for it.
     pub lanes: LaneSet,
-    /// The last commit that was durable when it began.
-    pub seals: u64,
-    /// It fills slots with zeros.
-    pub prepares: bool,
     /// Kept for its memory.
     head_bytes: Arc<Buffer>,
 }
@@ -70,7 +66,7 @@ pub struct Commit {
 impl Commit {
     pub fn new(head: Head) -> Self {
         let (group, lanes) = Default::default();
-        Self { group, head, lanes, seals: 0, prepares: false, head_bytes: Arc::clone(&ZEROS) }
+        Self { group, head, lanes, head_bytes: Arc::clone(&ZEROS) }
     }
 
     /// The numbers of the full pages that its head refers to.

@@ -28,7 +28,7 @@ const GROUP_ENTRY_BYTES: usize = 32 << 10;
 /// A larger group shares the cost of writing fresh space among enough blocks.
 const PREPARE_BELOW_BLOCKS: usize = 16;
 
-/// One group is open. Closed ones wait their turn, and several may be at the device.
+/// One group is open. Closed ones wait their turn, and one more may be at the device.
 pub struct Journal {
     chain: Chain,
     /// Where the open group's entries begin.
@@ -40,18 +40,8 @@ pub struct Journal {
     /// The lanes that made those changes.
     open_lanes: LaneSet,
     closed: VecDeque<Box<Commit>>,
-    /// Those that have gone to the device, each with its head once it is back.
-    running: VecDeque<Option<(Box<Commit>, PageRef)>>,
-    pub at_once: usize,
-    /// How many may follow the last durable head at once, as that says.
-    allowed: usize,
-    /// The last one that began fills slots with zeros, which a later one may write too.
-    is_preparing: bool,
-    durable_end: u64,
-    /// The last commit that a durable head shows as durable.
-    sealed_commit: u64,
-    /// Kept for their memory.
-    spare: VecDeque<Box<Commit>>,
+    /// Kept for its memory.
+    spare: Option<Box<Commit>>,
     durable_commit: u64,
     /// The last closed commit with a change.
     changed_in: u64,
@@ -76,15 +66,9 @@ impl Journal {
             durable_commit: head.commit,
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
-            durable_end: head.end.offset,
-            sealed_commit: head.commit,
-            running: VecDeque::new(),
-            at_once: 1,
-            allowed: 1,
-            is_preparing: false,
             chain,
             closed: VecDeque::new(),
-            spare: VecDeque::new(),
+            spare: None,
             heads,
             prepares,
         }
@@ -108,25 +92,12 @@ impl Journal {
     }
 
     pub fn is_committing(&self) -> bool {
-        !self.running.is_empty()
-    }
-
-    pub fn sealed_commit(&self) -> u64 {
-        self.sealed_commit
-    }
-
-    /// Whether a group that is closed now would begin at once.
-    pub fn is_ready(&self) -> bool {
-        self.closed.is_empty() && self.has_place()
-    }
-
-    fn has_place(&self) -> bool {
-        self.running.len() < if self.is_preparing { 1 } else { self.allowed }
+        self.durable_commit + 1 + (self.closed.len() as u64) < self.open_commit
     }
 
     /// Whether a restart could not yet tell damage to some change from a tear.
     pub fn is_unsealed(&self) -> bool {
-        self.changed_in > self.sealed_commit
+        self.changed_in + 1 == self.open_commit
     }
 
     pub fn durable_pages(&self) -> Range<u64> {
@@ -194,13 +165,13 @@ impl Journal {
 
     /// Closes the open group. It may be empty.
     pub fn close_group(&mut self, space: &mut Space) {
-        let is_small = self.prepares && self.open.writes.len() < PREPARE_BELOW_BLOCKS;
-        let fresh = if is_small { space.prepare() } else { 0..0 };
-        self.open.add_zeros(fresh.clone());
+        if self.prepares && self.open.writes.len() < PREPARE_BELOW_BLOCKS {
+            self.open.add_zeros(space.prepare());
+        }
         let head = &mut self.chain.head;
-        (head.commit, head.in_flight) = (self.open_commit, self.at_once as u8);
-        let mut commit =
-            self.spare.pop_front().unwrap_or_else(|| Box::new(Commit::new(head.clone())));
+        // The group goes to the device only once the one before is durable.
+        (head.commit, head.durable, head.in_flight) = (self.open_commit, self.closed_end.offset, 1);
+        let mut commit = self.spare.take().unwrap_or_else(|| Box::new(Commit::new(head.clone())));
         // Within a page the tail only grows, so most of it is there from the last use.
         let mut tail = mem::take(&mut commit.head.tail);
         if commit.head.end.page() != head.end.page() {
@@ -208,7 +179,6 @@ impl Journal {
         }
         tail.extend_from_slice(&head.tail[tail.len()..]);
         (commit.head, commit.lanes) = (Head { tail, ..*head }, mem::take(&mut self.open_lanes));
-        commit.prepares = !fresh.is_empty();
         mem::swap(&mut commit.group, &mut self.open);
         if mem::take(&mut self.change_bytes) > 0 {
             self.changed_in = self.open_commit;
@@ -219,29 +189,19 @@ impl Journal {
 
     /// Whether the oldest closed group may go to a device with that many slots.
     pub fn can_commit(&self, capacity: Slot) -> bool {
-        self.has_place() && self.closed.front().is_some_and(|it| it.group.fits(capacity))
+        !self.is_committing() && self.closed.front().is_some_and(|it| it.group.fits(capacity))
     }
 
     pub fn start_commit(&mut self, capacity: Slot) -> Option<Box<Commit>> {
-        let mut commit = self.can_commit(capacity).then(|| self.closed.pop_front())??;
-        (commit.head.durable, commit.seals) = (self.durable_end, self.durable_commit);
-        self.is_preparing = commit.prepares;
-        self.running.push_back(None);
-        Some(commit)
+        self.can_commit(capacity).then(|| self.closed.pop_front())?
     }
 
-    /// A commit is back from the device, with `head`. Returns the lanes whose changes are now durable.
-    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) -> LaneSet {
-        let (at, mut lanes) = (commit.head.commit - self.durable_commit - 1, LaneSet::default());
-        self.running[at as usize] = Some((commit, head));
-        while let Some(Some((commit, head))) = self.running.pop_front_if(|it| it.is_some()) {
-            self.durable_commit += 1;
-            self.heads[self.durable_commit as usize % RING] = head;
-            (self.durable_pages, self.durable_end) = (commit.pages(), commit.head.end.offset);
-            (self.sealed_commit, self.allowed) = (commit.seals, commit.head.in_flight.into());
-            lanes.add(commit.lanes);
-            self.spare.push_back(commit);
-        }
-        lanes
+    /// The commit at the device is durable, with `head`.
+    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) {
+        self.durable_commit += 1;
+        assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
+        self.heads[self.durable_commit as usize % RING] = head;
+        self.durable_pages = commit.pages();
+        self.spare = Some(commit);
     }
 }

@@ -114,10 +114,7 @@ impl Shared {
     /// The writer's next job, or `None` once the store is dropped. It polls for `poll` first, as a
     /// sleeper would start late.
     pub fn wait_for_job(&self, poll: Duration) -> Option<Job> {
-        let take = || self.has_job.get().then(|| self.with(State::take_job))?;
-        if let Some(job) = spin::until(poll, take) {
-            return Some(job);
-        }
+        spin::until(poll, || self.has_job.get().then_some(()));
         let mut state = self.lock();
         while !state.is_dropped {
             if let Some(job) = state.take_job() {

@@ -181,7 +181,7 @@ impl State {
         if self.check.is_none() {
             self.check = self.scrub.begin(now, &self.journal);
         }
-        self.space.release(self.journal.sealed_commit() + 1);
+        self.space.release(self.journal.durable_commit());
         self.compaction.begin_if_due(&self.facts, &mut self.journal, &mut self.space);
         if self.journal.change_bytes() > 0 {
             self.requested = self.journal.open_commit();
@@ -238,9 +238,9 @@ impl State {
         self.wakes_sleepers |= mem::take(&mut self.is_awaited);
         let mut lanes = LaneSet::default();
         match done {
-            Done::Commit(Ok(_), _) if self.failure.is_some() => {}
             Done::Commit(Ok(head), commit) => {
-                (lanes, self.last_commit) = (self.journal.committed(commit, head), None);
+                (lanes, self.last_commit) = (commit.lanes, None);
+                self.journal.committed(commit, head);
                 self.scrub.note_commit(&self.journal);
             }
             Done::Commit(Err(cause), _) => self.fail(cause.to_string()),
@@ -265,13 +265,13 @@ impl State {
 
     /// A writer begins the next commit at once. A lane leaves that to those who wait for it.
     fn go_on(&mut self) {
-        if self.failure.is_some() {
+        if self.failure.is_some() || self.journal.is_committing() {
             return;
         }
         if self.is_memory {
             return self.to_wake.add(self.journal.next_lanes());
         }
-        if self.journal.is_ready() && self.requested == self.journal.open_commit() {
+        if self.journal.is_caught_up() && self.requested == self.journal.open_commit() {
             self.close_group();
         }
         self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
@@ -296,18 +296,18 @@ impl State {
 
     fn deadline(&self) -> Option<Time> {
         let can_work = self.journal.can_commit(self.space.capacity())
-            || self.space.can_release(self.journal.sealed_commit() + 1);
+            || self.space.can_release(self.journal.durable_commit());
         let (work, resize) = (can_work.then_some(Time::ZERO), self.growth.deadline(&self.space));
         [work, self.close_deadline(), resize, self.scrub.deadline()].into_iter().flatten().min()
     }
 
     /// The open group gathers changes for as long as the device is busy with another.
     fn close_deadline(&self) -> Option<Time> {
-        if self.journal.is_ready() && self.journal.change_bytes() > 0 {
-            return Some(Time::ZERO);
-        }
         if !self.journal.is_caught_up() {
             return None;
+        }
+        if self.journal.change_bytes() > 0 {
+            return Some(Time::ZERO);
         }
         let is_useful = self.journal.is_unsealed()
             || self.space.retired_count() > 0

@@ -49,8 +49,6 @@ pub struct StoreOptions {
     pub poll: Duration,
     /// Every head and journal page is read at least this often. Zero is never.
     pub scrub_period: Duration,
-    /// How many commits may be at the device together, up to six.
-    pub commits_at_once: usize,
     /// Replaces the label that it has.
     pub label: Option<Label>,
 }
@@ -58,7 +56,7 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         let [read_latency, poll, scrub_period] = [Duration::ZERO; 3];
-        Self { read_latency, queue_depth: 128, poll, scrub_period, commits_at_once: 1, label: None }
+        Self { read_latency, queue_depth: 128, poll, scrub_period, label: None }
     }
 }
 
@@ -131,15 +129,13 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { mut catalog, mut journal, space, mended } =
+        let Opened { mut catalog, journal, space, mended } =
             recovery::open(&*device, options.label)?;
-        journal.at_once = options.commits_at_once.clamp(1, RING - 2);
-        let writers = journal.at_once;
         let scrub = Scrub::new(options.scrub_period, mended);
         let state =
             State::new(journal, space, scrub, mem::take(&mut catalog.facts), device.is_memory());
         let shared = Arc::new(Shared::new(device, path, state));
-        let workers = Arc::new(Workers::start(&shared, options.poll, writers)?);
+        let workers = Arc::new(Workers::start(&shared, options.poll)?);
         let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
         let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
         let torn = store.catalog.repeat_torn();
@@ -209,9 +205,8 @@ impl Store {
     /// Makes all that is staged durable. Blocks.
     pub fn close(mut self) -> Result<(), StoreError> {
         self.release_replaced();
-        self.shared.with(|state| state.growth.retry_at = Time::ZERO);
-        self.flush();
         self.shared.with(|state| {
+            state.close_group();
             if state.journal.is_unsealed() {
                 state.close_group();
             }

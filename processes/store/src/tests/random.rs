@@ -16,7 +16,6 @@ fn behaves_as_a_map(dir: &TempDir) {
     // Short, so that some waits end while polling and others asleep.
     let poll = Duration::from_micros(50);
     let options = StoreOptions {
-        commits_at_once: 6,
         label: None,
         read_latency: Duration::from_millis(6),
         queue_depth: 3,
