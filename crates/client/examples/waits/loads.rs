@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use onecopy_client::{BLOCK_SIZE, Block, EngineVolume, Eviction, Request, Source, Volume};
+use onecopy_client::{BLOCK_SIZE, Block, EngineVolume, Eviction, Grant, Request, Source, Volume};
 use onecopy_wire::block::mix;
+use rustc_hash::FxHashSet;
 
 use crate::{BLOCKS, Scratch};
 
@@ -15,6 +16,8 @@ const DEPTH: usize = 32;
 pub struct Reads<'a> {
     pub scratch: &'a Scratch,
     pub dice: u64,
+    /// Its number, and how many threads there are.
+    pub thread: (u64, u64),
     pub end: Instant,
     /// Of the reads that left the node, and how many of them flash answered.
     pub waits: Vec<Duration>,
@@ -73,15 +76,36 @@ impl Reads<'_> {
         Ok(())
     }
 
-    /// Each thread has `buffers` of its own, and reuses them in turn.
+    /// Each thread has blocks and `buffers` of its own, and reuses those in turn.
     pub fn taken(&mut self, engine: &EngineVolume, buffers: usize) -> Result<()> {
-        let mut ring = VecDeque::from(vec![(None, Box::new([0; BLOCK_SIZE])); buffers]);
-        while let Some((read, (grant, mut buffer))) = self.next().zip(ring.pop_front()) {
-            grant.map(|grant| engine.evict(grant, &buffer, Eviction::Normal));
-            let answer = engine.take(read.0, &mut buffer)?;
-            self.note(read, &buffer, answer.page.context("no page")?.source())?;
-            ring.push_back((answer.grant, buffer));
+        let (mut ring, mut held) = (VecDeque::<(u64, _, Box<Block>)>::new(), FxHashSet::default());
+        let (thread, threads) = self.thread;
+        while let Some((block, began)) = self.next() {
+            let block = (block / threads * threads + thread) % BLOCKS;
+            if !held.insert(block) {
+                continue;
+            }
+            let mut buffer = match ring.len() < buffers {
+                true => Box::new([0; BLOCK_SIZE]),
+                false => evict(engine, &mut ring, &mut held).context("it has no buffer")?,
+            };
+            let answer = engine.take(block, &mut buffer)?;
+            self.note((block, began), &buffer, answer.page.context("no page")?.source())?;
+            ring.push_back((block, answer.grant, buffer));
         }
+        while evict(engine, &mut ring, &mut held).is_some() {}
         Ok(())
     }
+}
+
+/// Frees the oldest buffer.
+fn evict(
+    engine: &EngineVolume,
+    ring: &mut VecDeque<(u64, Option<Grant>, Box<Block>)>,
+    held: &mut FxHashSet<u64>,
+) -> Option<Box<Block>> {
+    let (block, grant, buffer) = ring.pop_front()?;
+    held.remove(&block);
+    grant.inspect(|&grant| _ = engine.evict(grant, &buffer, Eviction::Normal));
+    Some(buffer)
 }

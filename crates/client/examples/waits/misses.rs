@@ -11,7 +11,7 @@ use onecopy_os::random;
 use crate::loads::Reads;
 use crate::{BLOCKS, Scratch};
 
-const WARM_UP: Duration = Duration::from_millis(600);
+const WARM_UP: Duration = Duration::from_millis(400);
 const RUN: Duration = Duration::from_secs(1);
 const USUAL_ROWS: &str = "blocking:1 blocking:4 blocking:16 blocking:64 queue:1 queue:4 queue:16 \
     async:1 async:16 engine:1 engine:64 idle:1";
@@ -103,13 +103,13 @@ fn run(
     load: Load<'_>,
 ) -> Result<(Vec<Duration>, usize)> {
     let end = Instant::now() + time;
-    let work = || {
-        let dice = random::number() >> 1;
-        let mut reads = Reads { scratch, dice, end, waits: Vec::new(), from_flash: 0 };
+    let work = |index| {
+        let (dice, thread) = (random::number() >> 1, (index as u64, threads as u64));
+        let mut reads = Reads { scratch, dice, thread, end, waits: Vec::new(), from_flash: 0 };
         load(&mut reads).map(|()| (reads.waits, reads.from_flash))
     };
     thread::scope(|scope| {
-        let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+        let workers = Vec::from_iter((0..threads).map(|index| scope.spawn(move || work(index))));
         let (mut waits, mut from_flash) = (Vec::new(), 0);
         for worker in workers {
             let of_worker = worker.join().expect("no panic")?;

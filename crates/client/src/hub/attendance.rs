@@ -85,6 +85,10 @@ impl Attendance {
         count.attendants < POLLERS_IN_A_CROWD || count.attendants + count.dependants < self.crowd
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.roll.count().dependants > self.crowd
+    }
+
     /// Takes the sockets from the background thread. A caller that will be `back_soon` keeps them
     /// for a nap after it leaves, unless others depend on them.
     pub fn attend(&self, back_soon: bool) -> Attendant<'_> {

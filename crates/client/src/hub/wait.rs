@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use onecopy_os::{clock, spin};
 use onecopy_wire::Time;
@@ -92,17 +93,17 @@ impl<'a> Waiter<'a> {
 
     fn await_signal(&mut self, deadline: Time) -> bool {
         let mut now = clock::now();
-        let may_attend = self.attendant.is_none() && self.hub.driver == Driver::Caller;
-        if may_attend && !self.hub.attendance.wants_poller() {
+        if self.hub.driver != Driver::Caller {
+            return self.await_others(deadline - now) || self.park(deadline);
+        } else if self.attendant.is_none() && !self.hub.attendance.wants_poller() {
             // The busier the node, the more of its callers come by, so this scales with the work.
             self.hub.take_turn(now);
             return self.signal.take() || self.park(deadline);
         }
         let poll_until = now + self.hub.poll;
         loop {
-            if self.attend() {
-                self.hub.take_turn(now);
-            }
+            self.attend();
+            self.hub.take_turn(now);
             if self.signal.take() {
                 return true;
             }
@@ -114,6 +115,14 @@ impl<'a> Waiter<'a> {
             }
             now = spin::give_way(now);
         }
+    }
+
+    /// Polls the signal for a while, unless so many wait that they would take each other's cores.
+    fn await_others(&self, limit: Duration) -> bool {
+        let _dependant = self.hub.attendance.depend();
+        let is_raised = || self.signal.take().then_some(());
+        !self.hub.attendance.is_crowded()
+            && spin::until(limit.min(self.hub.poll), is_raised).is_some()
     }
 
     fn sleep(&mut self, deadline: Time) -> bool {
