@@ -37,3 +37,20 @@ fn the_scrub_reads_each_block_once_a_period() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_read_that_a_repair_overtakes_does_not_have_the_block_repaired_again() -> Verdict {
+    for_each_timing(100, |mut config| {
+        let steps = config.seed % 10;
+        config.server.scrub_period = ms(1000);
+        let mut sim = Sim::healthy(config)?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Damage(0, BLOCK)])?;
+        sim.run_to(|sim| sim.counters(0).failed_reads > 0)?;
+        sim.run_steps(steps)?;
+        sim.read(1, BLOCK)?;
+        sim.run_for(ms(500))?;
+        assert_eq!(sim.counters(0).repairs, 1);
+        sim.finish()
+    })
+}
