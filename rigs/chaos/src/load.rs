@@ -65,18 +65,17 @@ impl Load {
         volume.peek(self.hot_block())
     }
 
-    /// Reads from each shard in turn, which shows when reads resume.
-    pub fn probe_reads(&self, volume: &RecordedVolume, step: u64) -> Result<()> {
-        volume.scan(self.landmark(step) + UNWRITTEN, Via::Storage)
+    /// Shows when a shard's reads resume.
+    pub fn probe_reads(&self, volume: &RecordedVolume, shard: u64) -> Result<()> {
+        volume.scan(self.landmarks[shard as usize] + UNWRITTEN, Via::Storage)
     }
 
-    /// Writes to each shard in turn, which shows when writes resume.
-    pub fn probe_writes(&self, volume: &RecordedVolume, step: u64) -> Result<()> {
-        volume.write(self.landmark(step) + random_range(1..UNWRITTEN), Placement::Keep.into())
-    }
-
-    fn landmark(&self, step: u64) -> u64 {
-        self.landmarks[(step % self.shards()) as usize]
+    /// Shows when its writes resume.
+    pub fn probe_writes(&self, volume: &RecordedVolume, shard: u64) -> Result<()> {
+        volume.write(
+            self.landmarks[shard as usize] + random_range(1..UNWRITTEN),
+            Placement::Keep.into(),
+        )
     }
 
     fn hot_block(&self) -> u64 {

@@ -21,6 +21,8 @@ use crate::recorded_volume::RecordedVolume;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(2);
 const SETTLE_PERIOD: Duration = Duration::from_millis(500);
+/// The most threads that probe writes. One alone would add a commit for each shard to a failover.
+const WRITE_PROBES: u64 = 32;
 const FINAL_PASS_THREADS: u64 = 16;
 
 /// What a node is started to do.
@@ -53,31 +55,62 @@ pub fn run(task: &Task) -> Result<()> {
     volume.finish()
 }
 
+/// Uses some of the shards in turn.
+struct Probe {
+    step: fn(&Load, &RecordedVolume, u64) -> Result<()>,
+    shards: Vec<u64>,
+    period: Duration,
+    /// How many steps it has begun.
+    begun: AtomicU64,
+}
+
+impl Probe {
+    /// `count` probes that share the shards, and together take a step in each [`PROBE_PERIOD`].
+    fn team(
+        step: fn(&Load, &RecordedVolume, u64) -> Result<()>,
+        count: u64,
+        load: &Load,
+    ) -> impl Iterator<Item = Self> {
+        let count = count.min(load.shards());
+        (0..count).map(move |first| Self {
+            step,
+            shards: (first..load.shards()).step_by(count as usize).collect(),
+            period: PROBE_PERIOD * count as u32,
+            begun: 0.into(),
+        })
+    }
+
+    fn take_step(&self, load: &Load, volume: &RecordedVolume) -> Result<()> {
+        let turn = self.begun.fetch_add(1, Relaxed) as usize % self.shards.len();
+        (self.step)(load, volume, self.shards[turn])
+    }
+}
+
 fn apply(load: &Load, options: LoadOptions, volume: &RecordedVolume) -> io::Result<()> {
     let period = (Duration::from_secs(1) * options.threads).checked_div(options.rate);
-    let (stop, probes) = (AtomicBool::new(false), [const { AtomicU64::new(0) }; 2]);
-    let probe = |steps: &AtomicU64, step: fn(&Load, &RecordedVolume, u64) -> Result<()>| {
-        repeat(&stop, PROBE_PERIOD, || step(load, volume, steps.fetch_add(1, Relaxed)));
-    };
+    let (stop, writers) =
+        (AtomicBool::new(false), Probe::team(Load::probe_writes, WRITE_PROBES, load));
+    let probes = Vec::from_iter(Probe::team(Load::probe_reads, 1, load).chain(writers));
     thread::scope(|scope| {
         for _ in 0..options.threads {
             scope.spawn(|| repeat(&stop, period.unwrap_or_default(), || load.call(volume)));
         }
         scope.spawn(|| repeat(&stop, PROBE_PERIOD, || load.peek(volume)));
         scope.spawn(|| repeat(&stop, SETTLE_PERIOD, || volume.settle()));
-        scope.spawn(|| probe(&probes[0], Load::probe_reads));
-        scope.spawn(|| probe(&probes[1], Load::probe_writes));
-        let answered = answer_parent(&probes, load.shards());
+        for probe in &probes {
+            scope.spawn(|| repeat(&stop, probe.period, || probe.take_step(load, volume)));
+        }
+        let answered = answer_parent(&probes);
         stop.store(true, Relaxed);
         answered
     })
 }
 
-/// `probes` count the steps that each probe has begun.
-fn answer_parent(probes: &[AtomicU64; 2], shards: u64) -> io::Result<()> {
+fn answer_parent(probes: &[Probe]) -> io::Result<()> {
     for question in io::stdin().lock().bytes() {
-        for (steps, then) in probes.each_ref().map(|steps| (steps, steps.load(Relaxed))) {
-            while steps.load(Relaxed) <= then + shards {
+        let begun = Vec::from_iter(probes.iter().map(|probe| probe.begun.load(Relaxed)));
+        for (probe, then) in probes.iter().zip(begun) {
+            while probe.begun.load(Relaxed) <= then + probe.shards.len() as u64 {
                 thread::sleep(PROBE_PERIOD);
             }
         }
