@@ -208,6 +208,7 @@ fn send_late_write(node: &mut RawNode, id: u64, addr: BlockAddr) {
         retry_after: None,
         heard: Default::default(),
         if_version: None,
+        sequence: Default::default(),
         placement: Placement::Uncached,
         content: Some(Content::of(&ZERO_BLOCK)),
     };

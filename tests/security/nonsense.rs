@@ -36,6 +36,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         retry_after: Some(version),
         heard: LogicalTime(3),
         if_version: None,
+        sequence: Default::default(),
         placement: Placement::Keep,
         content,
     };

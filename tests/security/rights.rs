@@ -25,6 +25,7 @@ fn write_zeros() -> Action<'static> {
         retry_after: None,
         heard: LogicalTime::default(),
         if_version: None,
+        sequence: Default::default(),
         placement: Placement::Uncached,
         content: Some(Content::of(&ZERO_BLOCK)),
     })

@@ -54,4 +54,4 @@ pub use options::{Driver, Options};
 pub use queue::Queue;
 pub use recording::Recording;
 pub use request::{Completion, Page, Request, Response, WriteOptions};
-pub use volume::Volume;
+pub use volume::{Change, Updated, Volume};

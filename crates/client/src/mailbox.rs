@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
 use onecopy_os::sync::Mutex;
+use onecopy_protocol::node::Update;
 
 use crate::{Completion, Grant};
 
@@ -35,6 +36,8 @@ impl From<Completion> for Delivery {
 struct Contents {
     completions: VecDeque<Delivery>,
     waker: Option<Waker>,
+    /// The update whose turn the last completion gave.
+    update: Option<Update>,
 }
 
 #[derive(Default)]
@@ -78,6 +81,15 @@ impl Mailbox {
         let mut contents = self.0.contents.lock();
         contents.completions.push_back(delivery);
         contents.waker.take()
+    }
+
+    /// Call it before the turn is delivered.
+    pub fn leave_update(&self, update: Update) {
+        self.0.contents.lock().update = Some(update);
+    }
+
+    pub fn take_update(&self) -> Option<Update> {
+        self.0.contents.lock().update.take()
     }
 
     /// The next completion, if there is one. Nobody is woken for later ones.

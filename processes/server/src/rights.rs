@@ -47,7 +47,9 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Request(request) => {
             let failure = match request.action {
                 _ if is_foreign(request.addr.volume()) => Failure::Forbidden,
-                Action::Write(_) | Action::Claim if access.read_only => Failure::ReadOnly,
+                Action::Write(_) | Action::Claim | Action::Turn { .. } if access.read_only => {
+                    Failure::ReadOnly
+                }
                 _ => return Decision::Pass,
             };
             let (id, addr, reply) = (request.id, request.addr, Reply::Failed(failure));
@@ -72,6 +74,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Attend(_)
         | ToServer::Answer { .. }
         | ToServer::Present(_)
+        | ToServer::Pass(_)
         | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
         | ToServer::Witness { .. }

@@ -1,6 +1,7 @@
 //! The programs that use the nodes. They call, and the answers are judged as they come.
 
 mod orphans;
+mod updates;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,9 +10,12 @@ use onecopy_pool::Page;
 use onecopy_protocol::node::{OpId, Operation, Outcome};
 use onecopy_wire::session::{Failure, Placement, Reason, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
+pub use updates::{Ending, Function};
 
+use self::updates::Run;
 use crate::Sim;
 use crate::check::late::{LateWrites, Reliance};
+use crate::check::order::Order;
 use crate::check::{Promise, Verdict, ensure};
 use crate::config::Load;
 use crate::stamp::Stamp;
@@ -37,6 +41,8 @@ pub enum Op {
     WriteIf(Version),
     /// Makes the block zeros.
     Discard,
+    /// Runs a function on the block's bytes. Not for an engine.
+    Update(Function),
 }
 
 /// How a call ended.
@@ -48,7 +54,10 @@ pub enum Done {
     Settled(Version),
     Written(Version),
     Conflict(Version),
+    Unchanged(Version),
     Failed(Failure),
+    /// An update's function has panicked.
+    GivenUp,
 }
 
 #[derive(Debug)]
@@ -63,6 +72,10 @@ struct Call {
     /// The newest attachment that had started by then.
     started: Option<u64>,
     reliance: Reliance,
+    /// On its node's clock.
+    deadline: Time,
+    run: Option<Run>,
+    has_left: bool,
 }
 
 #[derive(Default)]
@@ -76,11 +89,20 @@ pub struct Callers {
     excused: Vec<Failure>,
     pub longest_wait: Duration,
     pub late: LateWrites,
+    pub order: Order,
+    function_runs: u64,
+    update_stamps: u64,
+    /// The deadline that each node was last to be woken for.
+    alarms: BTreeMap<usize, Time>,
 }
 
 impl Callers {
     pub fn calls(&self) -> u64 {
         self.ends.len() as u64
+    }
+
+    pub fn blocks_called(&self) -> impl Iterator<Item = BlockAddr> {
+        self.open.values().map(|call| call.addr)
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -93,7 +115,9 @@ impl Sim {
     pub fn call(&mut self, node: usize, addr: BlockAddr, op: Op) -> Verdict<OpId> {
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
-            Op::Read | Op::Scan | Op::Claim | Op::Settle => (None, None, Placement::Keep),
+            Op::Read | Op::Scan | Op::Claim | Op::Settle | Op::Update(_) => {
+                (None, None, Placement::Keep)
+            }
             Op::Write(placement) => (Some(Stamp(id.0 + 1)), None, placement),
             Op::WriteIf(version) => (Some(Stamp(id.0 + 1)), Some(version), Placement::Keep),
             Op::Discard => (Some(Stamp::ZEROS), None, Placement::Uncached),
@@ -112,6 +136,9 @@ impl Sim {
                 began: self.now(),
                 started: self.last_started,
                 reliance,
+                deadline: self.world.clock(Host::Node(node)) + self.world.config.node.timeout,
+                run: None,
+                has_left: false,
             },
         );
         if let Some(engine) = self.nodes[node].engine_mut() {
@@ -126,6 +153,7 @@ impl Sim {
                 (Op::Scan, _) => Operation::Scan,
                 (Op::Claim, _) => Operation::Claim,
                 (Op::Settle, _) => Operation::Settle,
+                (Op::Update(_), _) => Operation::Turn { last_try: None },
                 (_, None) => Operation::Read,
                 (_, Some(stamp)) => {
                     let page = (op != Op::Discard).then(|| node.page(&stamp.block()));
@@ -133,7 +161,11 @@ impl Sim {
                 }
             };
             // The library's callers try the pool themselves before they ask the machine.
-            match node.frames().hit(addr, io.now).filter(|_| stamp.is_none() && op != Op::Settle) {
+            match node
+                .frames()
+                .hit(addr, io.now)
+                .filter(|_| matches!(op, Op::Read | Op::Scan | Op::Claim))
+            {
                 Some((version, page)) => {
                     io.net.complete(id, Outcome::Read { page, version, source: Source::Local });
                 }
@@ -215,13 +247,18 @@ impl Sim {
         if load.settles > 0.0 && dice.chance(load.settles) && !is_engine {
             return self.call(node, addr, Op::Settle).map(drop);
         }
-        let op = match dice.weighted(&load.mix) {
+        let (mix, repeated_notices) = (load.mix, load.repeated_notices);
+        if self.contend_at_random(node, addr)? {
+            return Ok(());
+        }
+        let dice = &mut self.world.dice;
+        let op = match dice.weighted(&mix) {
             0 => Op::Read,
             1 => Op::Scan,
             2 => Op::Write(dice.pick(&[Placement::Keep, Placement::Evict, Placement::Uncached])),
             3 => Op::WriteIf(self.world.history.latest(addr)),
             4 => Op::Discard,
-            _ if dice.chance(load.repeated_notices) => {
+            _ if dice.chance(repeated_notices) => {
                 self.nodes[node].repeat_notice(&mut self.world);
                 return Ok(());
             }
@@ -240,6 +277,7 @@ impl Sim {
     }
 
     pub(crate) fn judge(&mut self, node: usize, id: OpId, outcome: Outcome<Page>) -> Verdict {
+        let Some(outcome) = self.continue_update((node, id), outcome)? else { return Ok(()) };
         let call = self.callers.open.remove(&(node, id));
         let call = call.ok_or_else(|| Promise::Contract.broken(format!("{id:?} ends twice")))?;
         let done = match outcome {
@@ -248,7 +286,11 @@ impl Sim {
             Outcome::Settled(version) => Done::Settled(version),
             Outcome::Written(version) => Done::Written(version),
             Outcome::Conflict(version) => Done::Conflict(version),
+            Outcome::Unchanged(version) => Done::Unchanged(version),
             Outcome::Failed(failure) => Done::Failed(failure),
+            Outcome::Turn { .. } => {
+                return Err(Promise::Contract.broken(format!("{id:?} has a turn")));
+            }
         };
         self.world.trace(Host::Node(node), format_args!("ends {} {:?} {done:?}", id.0, call.addr));
         self.callers.ends[id.0 as usize] = Some(done);
@@ -262,6 +304,13 @@ impl Sim {
         }
         let lateness = self.check_lateness((node, id), &call, &outcome);
         self.record(&call, outcome).and(lateness)?;
+        match done {
+            Done::Written(version) => {
+                self.callers.order.written((node, id), call.addr, version, call.run.is_some())?;
+            }
+            Done::Conflict(_) => self.note_loss(node, call.addr),
+            _ => {}
+        }
 
         let (waited, excused) = (self.now() - call.began, &self.callers.excused);
         let acceptable = match done {
@@ -288,6 +337,9 @@ impl Sim {
             }
             (Outcome::Claimed(version) | Outcome::Settled(version), None) => {
                 history.seen(addr, floor, version, None)
+            }
+            (Outcome::Unchanged(version), None) => {
+                history.seen(addr, floor, version, call.run.map(|run| run.read))
             }
             (Outcome::Written(version), stamp @ Some(_)) => {
                 history.seen(addr, floor, version, stamp)

@@ -175,6 +175,12 @@ pub struct Load {
     pub repeated_notices: f64,
     /// The chance that an operation is a settle instead.
     pub settles: f64,
+    /// The chance that it is an update.
+    pub updates: f64,
+    /// The chance that it is several writes of its block at once.
+    pub pipelines: f64,
+    /// The chance that a conditional write which has lost is tried again.
+    pub retries: f64,
     /// The most operations that one node has outstanding.
     pub callers: usize,
     /// Operations in a burst.
@@ -194,6 +200,9 @@ impl Default for Load {
             mix: [10, 2, 4, 2, 1, 4],
             repeated_notices: 0.0,
             settles: 0.0,
+            updates: 0.0,
+            pipelines: 0.0,
+            retries: 0.0,
             callers: 8,
             burst: 12,
             burst_time: ms(2),
@@ -217,10 +226,23 @@ impl Load {
             mix,
             repeated_notices: dice.pick(&[0.0, 0.3]),
             settles: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            updates: 0.0,
+            pipelines: 0.0,
+            retries: 0.0,
             callers: dice.pick(&[1, 2, 4, 16]),
             burst,
             burst_time: dice.any_scale(step / 8..=step * 4) * burst as u32,
             burst_gap: dice.any_scale(ms(5)..=ms(50)) * burst as u32,
+        }
+    }
+
+    /// Adds callers who contend for a block.
+    pub(crate) fn with_contenders(self, dice: &mut Dice) -> Self {
+        Self {
+            updates: dice.pick(&[0.0, 0.05, 0.3, 0.8]),
+            pipelines: dice.pick(&[0.0, 0.0, 0.05, 0.2]),
+            retries: dice.pick(&[0.0, 0.5, 0.8]),
+            ..self
         }
     }
 

@@ -20,7 +20,7 @@ mod timeline;
 mod trace;
 mod world;
 
-pub use callers::{Done, Op};
+pub use callers::{Done, Ending, Function, Op};
 pub use check::{Promise, Verdict, Violation, ensure};
 pub use config::{Config, Load};
 pub use damage::Wear;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use onecopy_protocol::map_rules::{Action, LossReport};
+use onecopy_protocol::node::OpId;
 use onecopy_server_rules::disk::Torn;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
@@ -79,6 +80,10 @@ impl Sim {
         let is_at_risk = |addr| shards.contains(&map.locate(addr).shard);
         let keep = |addr| is_at_risk(addr).then(|| kept.get(&addr).copied().unwrap_or_default());
         self.world.history.roll_back(keep);
+        let next = OpId(self.callers.calls());
+        let blocks = self.callers.blocks_called().chain(self.world.history.blocks());
+        let blocks = Vec::from_iter(blocks.filter(|&addr| is_at_risk(addr)));
+        self.callers.order.excuse(blocks.into_iter(), next);
         self.callers.late.excuse(is_at_risk);
         self.ruined.retain(|shard| !shards.contains(shard));
     }

@@ -163,6 +163,11 @@ impl Sim {
             }
             (Host::Clone, input) => self.on_clone_input(input),
             (Host::Node(node), Input::Call) => return self.call_at_random(node),
+            (Host::Node(node), Input::Retry(addr)) => return self.retry(node, addr),
+            (Host::Node(node), Input::Updater(id)) => return self.wake_updater(node, id),
+            (Host::Node(node), Input::Alarm) => {
+                self.nodes[node].drive(&mut self.world, |node, io| node.expire(io));
+            }
             (Host::Node(node), Input::Map(update)) => {
                 self.nodes[node].drive(&mut self.world, |it, io| it.on_map(io, (*update).clone()));
             }
@@ -199,6 +204,7 @@ impl Sim {
                 for (id, outcome) in self.nodes[node].take_completed() {
                     self.judge(node, id, outcome)?;
                 }
+                self.set_alarm(node);
             }
             Host::Clone => return self.after_clone_step(),
             Host::Coordinators => return Ok(()),

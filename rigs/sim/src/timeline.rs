@@ -6,8 +6,10 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_protocol::node::OpId;
 use onecopy_server_rules::LaneMessage;
 use onecopy_server_rules::disk::Ticket;
+use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::map::{MapUpdate, Proposal};
 use onecopy_wire::{LaneId, ServerId, Time};
@@ -61,6 +63,12 @@ pub enum Input {
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
+    /// A caller who lost a conditional write tries again.
+    Retry(BlockAddr),
+    /// An update's caller goes on.
+    Updater(OpId),
+    /// A node's deadline has come.
+    Alarm,
 }
 
 /// What wakes one lane of a server.

@@ -218,6 +218,18 @@ pub enum Guard {
     LanesKeepOnePartner,
     /// 59: every lane rereads its blocks once the disk has shown damage to any of them.
     LanesRereadTogether,
+    /// 61: a write is ordered only after the one that it names.
+    WriteAwaitsPredecessor,
+    /// 61: a grant that crosses a later write of its block is given back.
+    CrossedGrantIsReleased,
+    /// 62: an update's write is ordered only directly after what it read.
+    UpdateFollowsWhatItRead,
+    /// 62: its receipt leaves out that condition, which a retry may state in another way.
+    UpdateReceiptHasNoCondition,
+    /// 62: an update that may have been ordered is not tried anew until the primary has said no.
+    UpdateAsksBeforeNewTry,
+    /// 62: an update that writes nothing ends only once the primary confirms what it read.
+    DeclinedUpdateIsConfirmed,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -64,7 +64,10 @@ impl Shards {
 
     fn disconnect(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
         cx.host.nodes.disconnect(conn);
-        self.primaries().for_each(|primary| primary.drop_writes_of(cx, conn));
+        for primary in self.primaries() {
+            primary.drop_turns_of(cx, conn);
+            primary.drop_writes_of(cx, conn);
+        }
     }
 
     fn on_node_message(&mut self, cx: &mut Cx<'_>, sender: Sender, message: ToServer<'_>) {
@@ -82,6 +85,11 @@ impl Shards {
             ToServer::Answer { id, addr, is_wanted } => {
                 if let Some(primary) = self.primary_of(addr) {
                     primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
+                }
+            }
+            ToServer::Pass(addr) => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.end_turn(cx, sender.conn, addr);
                 }
             }
             ToServer::Renew { asked, volumes_revision } => {

@@ -18,6 +18,7 @@ pub mod lanes;
 pub mod map;
 pub mod peer;
 pub mod receipts;
+pub mod sequence;
 pub mod session;
 pub mod time;
 

@@ -139,16 +139,19 @@ impl Receipts {
         self.writers.values().map(|writer| writer.unconfirmed.len()).sum()
     }
 
+    /// The version of a write whose receipt is still kept.
+    pub fn version_of(&self, node: NodeId, number: u64, it: Fingerprint) -> Option<Version> {
+        let is_its = |receipt: &&Receipt| (receipt.number, receipt.fingerprint) == (number, it);
+        Some(self.writers.get(&node)?.unconfirmed.iter().rfind(is_its)?.version)
+    }
+
     /// Looks for an earlier attempt at a write, which must have followed the version `after`.
     pub fn find(&self, id: WriteId, after: Version) -> Attempt {
-        if let Some(writer) = self.writers.get(&id.node) {
-            let is_its = |it: &&Receipt| (it.number, it.fingerprint) == (id.number, id.fingerprint);
-            if let Some(receipt) = writer.unconfirmed.iter().rfind(is_its) {
-                return Attempt::Ordered(receipt.version);
-            }
-            if id.number < writer.confirmed_below {
-                return Attempt::Unknown;
-            }
+        if let Some(version) = self.version_of(id.node, id.number, id.fingerprint) {
+            return Attempt::Ordered(version);
+        }
+        if self.writers.get(&id.node).is_some_and(|writer| id.number < writer.confirmed_below) {
+            return Attempt::Unknown;
         }
         if after < self.forgotten { Attempt::Unknown } else { Attempt::None }
     }

@@ -8,6 +8,7 @@ use crate::attachment::{Attend, Attended};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::{ShardEntry, Volumes};
+use crate::sequence::{Predecessor, Sequence};
 use crate::{
     BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
     Token, Version,
@@ -69,6 +70,8 @@ pub enum ToServer<'a> {
     },
     /// Answers [`ToNode::LastHeard`].
     LastHeard(u64, Option<Duration>),
+    /// The node gives this block's turn back, if it has it.
+    Pass(BlockAddr),
     /// Answers [`ToNode::SiblingCall`]: the dial is this node's own.
     Sibling(u64),
 }
@@ -83,7 +86,8 @@ impl ToServer<'_> {
     }
 }
 
-/// A read, write, reclaim or settle. A node has at most one in flight for a block, besides checks.
+/// A read, write, reclaim or settle. A node has one in flight for a block, or else only writes.
+/// Checks and a request for the turn do not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// The block.
@@ -124,6 +128,13 @@ pub enum Action<'a> {
     /// An answer once every write that has reached the block's shard has ended. Those that were
     /// sent before and are still on their way will be challenged.
     Settle,
+    /// The block's turn, and with it its last ordered version, which may not have committed.
+    Turn {
+        /// For how long.
+        millis: u16,
+    },
+    /// For an update that writes nothing. Answered like a conditional write that fails.
+    Confirm(Option<Predecessor>),
 }
 
 /// A write, or a retry of one.
@@ -142,6 +153,8 @@ pub struct Write<'a> {
     pub heard: LogicalTime,
     /// Write only if the block is at this version.
     pub if_version: Option<Version>,
+    /// Its place among the block's writes.
+    pub sequence: Sequence,
     /// Where the new copy should be.
     pub placement: Placement,
     /// `None` discards the block.
@@ -153,7 +166,7 @@ impl Write<'_> {
     /// The same write, with its bytes elsewhere.
     pub fn with_content(self, content: Option<Content<'_>>) -> Write<'_> {
         let Self { number, confirmed_below, moment, retry_after, .. } = self;
-        let Self { heard, if_version, placement, .. } = self;
+        let Self { heard, if_version, sequence, placement, .. } = self;
         Write {
             number,
             confirmed_below,
@@ -161,6 +174,7 @@ impl Write<'_> {
             retry_after,
             heard,
             if_version,
+            sequence,
             placement,
             content,
         }
@@ -298,7 +312,7 @@ pub struct LeasedGrant {
 /// The result of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply<'a> {
-    /// A committed version of the block.
+    /// A version of the block. It has committed, unless it comes with a turn.
     Block {
         /// Which.
         version: Version,
@@ -326,6 +340,9 @@ pub enum Reply<'a> {
     Checked(Option<Version>),
     /// The shard's earlier writes have ended, and the block is at this version.
     Settled(Version),
+    /// The write was not ordered, as its predecessor was not, or its turn has only now come. Send it
+    /// again once the block's other requests have ended.
+    Again,
 }
 
 /// The tier that answered a read.

@@ -33,6 +33,8 @@ pub(crate) fn convert<A, B>(operation: Operation<A>, bytes: impl FnOnce(A) -> B)
         Operation::Scan => Operation::Scan,
         Operation::Claim => Operation::Claim,
         Operation::Settle => Operation::Settle,
+        Operation::Turn { last_try } => Operation::Turn { last_try },
+        Operation::Confirm => Operation::Confirm,
         Operation::Write { page, if_version, placement } => {
             Operation::Write { page: page.map(bytes), if_version, placement }
         }

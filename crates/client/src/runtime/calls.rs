@@ -4,6 +4,7 @@ use std::mem;
 use std::task::Waker;
 
 use onecopy_protocol::node::{Grant, OpId, Outcome};
+use onecopy_wire::Version;
 use onecopy_wire::session::{Failure, Source};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -11,7 +12,7 @@ use smallvec::SmallVec;
 use super::Common;
 use crate::admission::Places;
 use crate::queue::has_hung_up;
-use crate::recipient::Recipient;
+use crate::recipient::{Destination, Recipient};
 use crate::{Counters, Error, Page, Response, Result};
 
 /// The callers of ended operations, to be woken once the lane is unlocked.
@@ -54,6 +55,10 @@ impl Calls {
         self.open[op.0 as usize].recipient.tied_to.as_deref().is_some_and(has_hung_up)
     }
 
+    pub fn is_unwanted(&self, op: OpId) -> bool {
+        self.open[op.0 as usize].recipient.is_unwanted()
+    }
+
     pub fn end(
         &mut self,
         op: OpId,
@@ -64,6 +69,11 @@ impl Calls {
         self.failed_writes += u64::from(is_write && matches!(outcome, Outcome::Failed(_)));
         if has_place {
             self.freed.add(&recipient);
+        }
+        if let (Outcome::Turn { update, .. }, Destination::Mailbox(mailbox)) =
+            (&outcome, &recipient.to)
+        {
+            mailbox.leave_update(*update);
         }
         let result = result_of(outcome, block, closed).map_err(|error| explain(error, common));
         self.wakers.extend(recipient.deliver(result, grant));
@@ -94,9 +104,14 @@ fn result_of(outcome: Outcome<onecopy_pool::Page>, block: u64, closed: bool) -> 
         Outcome::Read { page, version, source } => {
             Ok(Response::Read(Page { bytes: page, version, source }))
         }
-        Outcome::Written(version) | Outcome::Claimed(version) | Outcome::Settled(version) => {
-            Ok(Response::Written(version))
+        Outcome::Turn { page, update } => {
+            let version = update.version().unwrap_or(Version::UNKNOWN);
+            Ok(Response::Read(Page { bytes: page, version, source: Source::Local }))
         }
+        Outcome::Written(version)
+        | Outcome::Claimed(version)
+        | Outcome::Settled(version)
+        | Outcome::Unchanged(version) => Ok(Response::Written(version)),
         Outcome::Conflict(current) => Err(Error::Conflict { current }),
         Outcome::Failed(Failure::Unavailable) if closed => Err(Error::Closed),
         Outcome::Failed(cause) => Err(Error::Failed { block, cause }),
@@ -109,7 +124,10 @@ pub(super) fn count<P>(counters: &mut Counters, outcome: &Outcome<P>) {
         Outcome::Read { source: Source::Ram, .. } => &mut counters.ram_hits,
         Outcome::Read { source: Source::Peer, .. } => &mut counters.peer_hits,
         Outcome::Read { source: Source::Flash, .. } => &mut counters.flash_reads,
-        Outcome::Claimed(_) | Outcome::Settled(_) => return,
+        Outcome::Claimed(_)
+        | Outcome::Settled(_)
+        | Outcome::Turn { .. }
+        | Outcome::Unchanged(_) => return,
         Outcome::Written(_) => &mut counters.writes,
         Outcome::Conflict(_) => &mut counters.conflicts,
         Outcome::Failed(_) => &mut counters.failures,

@@ -16,7 +16,9 @@ use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_pool::Page;
-use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, NodeNet, Operation, Outcome};
+use onecopy_protocol::node::{
+    AttachmentState, Frames, Node, NodeIo, NodeNet, Operation, Outcome, Update,
+};
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::{Failure, ToServer};
 use onecopy_wire::{Block, BlockAddr, Time};
@@ -116,6 +118,22 @@ impl Runtime {
         }
         let operation = convert(operation, |bytes| self.node.page(&bytes));
         self.node.submit_by(&mut self.world.io(), op, addr, operation, deadline);
+    }
+
+    /// Hands in what an update's function has left. It needs no place, as others wait for it.
+    pub fn finish_update(
+        &mut self,
+        (addr, update): (BlockAddr, Update),
+        bytes: Option<&Block>,
+        recipient: Recipient,
+    ) {
+        let deadline = recipient.deadline.expect("all of an update's tries have one deadline");
+        let op = self.world.calls.begin((addr.block(), bytes.is_some()), recipient, false);
+        if self.world.closed {
+            return self.world.complete(op, Outcome::Failed(Failure::Unavailable));
+        }
+        let page = bytes.map(|bytes| self.node.page(bytes));
+        self.node.finish_update(&mut self.world.io(), (op, deadline), (addr, update), page);
     }
 
     /// Gives the node an event, unless it is closed.

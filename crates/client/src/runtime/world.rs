@@ -140,6 +140,10 @@ impl NodeNet<Page> for World {
         self.calls.has_hung_up(op)
     }
 
+    fn is_unwanted(&self, op: OpId) -> bool {
+        self.calls.is_unwanted(op)
+    }
+
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
         calls::count(&mut self.counters, &outcome);
         self.calls.end(op, outcome, (&self.common, self.closed));

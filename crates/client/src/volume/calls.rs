@@ -27,22 +27,28 @@ pub(super) enum Excess {
 }
 
 /// A call's results to come. If it is dropped first, operations that still wait never start.
-struct Outstanding<'a> {
+pub(super) struct Outstanding<'a> {
     hub: &'a Hub,
     mailbox: Option<Mailbox>,
     count: usize,
 }
 
 impl<'a> Outstanding<'a> {
-    fn new(hub: &'a Hub) -> Self {
+    pub fn new(hub: &'a Hub) -> Self {
         Self { hub, mailbox: Some(Mailbox::spare()), count: 0 }
     }
 
-    fn mailbox(&self) -> &Mailbox {
+    pub fn mailbox(&self) -> &Mailbox {
         self.mailbox.as_ref().expect("only its drop takes it")
     }
 
-    async fn next(&mut self) -> Delivery {
+    /// For one more result.
+    pub fn expect(&mut self) -> Recipient {
+        self.count += 1;
+        Recipient::of(self.mailbox(), 0)
+    }
+
+    pub async fn next(&mut self) -> Delivery {
         let delivery = poll_fn(|context| match self.hub.check_origin() {
             Ok(()) => self.mailbox().poll(context.waker()),
             Err(error) => Poll::Ready(Completion { tag: 0, result: Err(error) }.into()),

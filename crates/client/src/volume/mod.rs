@@ -4,6 +4,7 @@ mod asynchronous;
 mod blocking;
 mod calls;
 mod settle;
+mod update;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use onecopy_protocol::node::Operation;
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::{Block, BlockAddr, Time, VolumeId};
+pub use update::{Change, Updated};
 
 use crate::catalog::Watch;
 use crate::hub::{Hub, LaneSet};

@@ -18,9 +18,10 @@ impl Callers {
 
     fn orphan_writes(&mut self, node: usize) -> Vec<OpId> {
         let mut writes = Vec::new();
-        for (&(_, id), call) in self.open.range((node, OpId(0))..(node + 1, OpId(0))) {
+        for (&(_, id), call) in self.open.range_mut((node, OpId(0))..(node + 1, OpId(0))) {
             if let Some(stamp) = call.stamp {
                 self.late.orphan((node, id), call.addr, stamp);
+                call.has_left = true;
                 writes.push(id);
             }
         }
@@ -55,15 +56,15 @@ impl Sim {
             Outcome::Read { ref page, version, .. } => {
                 late.found(addr, reliance, (version, Stamp::of(page)))
             }
-            Outcome::Claimed(version) | Outcome::Conflict(version) => {
-                late.found(addr, reliance, (version, None))
-            }
+            Outcome::Claimed(version)
+            | Outcome::Conflict(version)
+            | Outcome::Unchanged(version) => late.found(addr, reliance, (version, None)),
             Outcome::Written(version) => late.found(addr, reliance.in_full(), (version, stamp)),
             Outcome::Settled(version) => {
                 late.note_settled(shard, reliance);
                 late.found(addr, reliance.in_full(), (version, None))
             }
-            Outcome::Failed(_) => Ok(()),
+            Outcome::Failed(_) | Outcome::Turn { .. } => Ok(()),
         }
     }
 }

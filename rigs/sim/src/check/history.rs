@@ -21,6 +21,10 @@ struct Write {
     floor: Version,
     if_version: Option<Version>,
     fate: Fate,
+    /// The bytes that an update's function was given, and their version if they had one.
+    read: Option<(Stamp, Option<Version>)>,
+    /// The version of an update that has read its bytes, and been seen before it.
+    successor: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,15 +75,25 @@ impl History {
         if stamp == Stamp::ZEROS {
             self.blocks.entry(addr).or_default().open_discards += 1;
         } else {
-            let write = Write { addr, floor: self.latest(addr), if_version, fate: Fate::Open };
+            let (floor, fate, read, successor) = (self.latest(addr), Fate::Open, None, None);
+            let write = Write { addr, floor, if_version, fate, read, successor };
             self.writes.insert(stamp, write);
         }
+    }
+
+    /// An update's function has made `stamp` out of what it `read`.
+    pub fn update_called(&mut self, addr: BlockAddr, stamp: Stamp, read: (Stamp, Option<Version>)) {
+        self.write_called(addr, stamp, None);
+        self.writes.entry(stamp).and_modify(|write| write.read = Some(read));
     }
 
     /// The caller was told that its write changed nothing.
     pub fn write_refused(&mut self, addr: BlockAddr, stamp: Stamp) -> Verdict {
         let Some(write) = self.writes.get_mut(&stamp) else { return self.spend_discard(addr) };
         let fate = std::mem::replace(&mut write.fate, Fate::Refused);
+        ensure(write.successor.is_none(), Promise::Fresh, || {
+            format!("{stamp:?} failed, but the update of {:?} rests on it", write.successor)
+        })?;
         ensure(fate == Fate::Open, Promise::Once, || format!("{stamp:?} failed but was {fate:?}"))
     }
 
@@ -139,7 +153,7 @@ impl History {
         let write = write.ok_or_else(|| {
             Promise::Fresh.broken(format!("{addr:?} holds {stamp:?}, which nobody wrote to it"))
         })?;
-        let Write { floor, if_version, fate, .. } = *write;
+        let Write { floor, if_version, fate, read, successor, .. } = *write;
         write.fate = Fate::Applied(version);
         ensure(fate == Fate::Open, Promise::Once, || {
             format!("{addr:?} holds {stamp:?} at {version:?}, but that write was {fate:?}")
@@ -147,7 +161,31 @@ impl History {
         ensure(version > floor, Promise::Fresh, || {
             format!("{addr:?} was at {floor:?} before the write that made {version:?}")
         })?;
-        if_version.map_or(Ok(()), |base| self.follows(addr, base, version))
+        if_version.map_or(Ok(()), |base| self.follows(addr, base, version))?;
+        successor.map_or(Ok(()), |next| self.follows(addr, version, next))?;
+        read.map_or(Ok(()), |read| self.follows_read(addr, read, version))
+    }
+
+    /// An update made `version`, so what it read has committed directly before.
+    fn follows_read(
+        &mut self,
+        addr: BlockAddr,
+        (read, known): (Stamp, Option<Version>),
+        version: Version,
+    ) -> Verdict {
+        let base = match (known, self.writes.get_mut(&read)) {
+            (Some(base), _) | (_, Some(&mut Write { fate: Fate::Applied(base), .. })) => base,
+            (_, Some(Write { fate: Fate::Open, successor: successor @ None, .. })) => {
+                *successor = Some(version);
+                return Ok(());
+            }
+            (_, write) => {
+                let detail = format!("{addr:?} {version:?} was made from {read:?}: {write:?}");
+                return Err(Promise::Fresh.broken(detail));
+            }
+        };
+        self.seen(addr, Version::ZERO, base, Some(read))?;
+        self.follows(addr, base, version)
     }
 
     /// Discards all leave the same bytes, so they are matched by number.

@@ -8,6 +8,7 @@ pub mod durability;
 pub mod good_copies;
 pub mod history;
 pub mod late;
+pub mod order;
 
 /// What a check defends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub enum Promise {
     Fresh,
     /// A write applies once at most.
     Once,
+    /// A node's writes of a block take effect in the order called.
+    InOrder,
     /// A write that nobody waits for lands on no later write, nor after a read that relied on that.
     NotLate,
     /// A block has one readable copy at most.

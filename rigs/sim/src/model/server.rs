@@ -166,7 +166,9 @@ impl ServerHost {
             }
             Input::Map(update) => self.tell_lanes(world, &LaneInput::Map(update)),
             Input::Tick => self.tell_lanes(world, &LaneInput::Tick),
-            Input::Call => unreachable!("only nodes have callers"),
+            Input::Call | Input::Retry(_) | Input::Updater(_) | Input::Alarm => {
+                unreachable!("only nodes have callers")
+            }
         }
         Vec::new()
     }

@@ -113,15 +113,25 @@ impl Add for Totals {
 
 /// Runs one seed. With `trace` it prints every step.
 pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
-    run(seed, trace, |config| config.with_lanes(&mut Dice::new(!seed)))
+    run(
+        seed,
+        trace,
+        |config| config.with_lanes(&mut Dice::new(!seed)),
+        |load| load.with_contenders(&mut Dice::new(seed ^ 1 << 63)),
+    )
 }
 
-/// The same, with one lane in every server and no shards added for more.
+/// The same, with one lane in every server, no shards added for more, and no contenders.
 pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
-    run(seed, trace, |config| config)
+    run(seed, trace, |config| config, |load| load)
 }
 
-fn run(seed: u64, trace: bool, adjust: impl FnOnce(Config) -> Config) -> Verdict<Totals> {
+fn run(
+    seed: u64,
+    trace: bool,
+    adjust: impl FnOnce(Config) -> Config,
+    add_load: impl FnOnce(Load) -> Load,
+) -> Verdict<Totals> {
     let dice = &mut Dice::new(seed);
     let mut config = adjust(Config { trace, ..Config::draw(dice) });
     if Plan::of(seed) == Plan::Attachments {
@@ -134,7 +144,7 @@ fn run(seed: u64, trace: bool, adjust: impl FnOnce(Config) -> Config) -> Verdict
     if (seed / 20) % 4 == 3 {
         config.first_version = LAST_TERM_OF_FORMAT_1;
     }
-    let load = Load::draw(dice, &config);
+    let load = add_load(Load::draw(dice, &config));
     if trace {
         println!("{:?}\n{config:?}\n{load:?}", Plan::of(seed));
     }

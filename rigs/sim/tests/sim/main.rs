@@ -16,6 +16,8 @@ mod fast_fence;
 mod files;
 mod guards;
 #[cfg(debug_assertions)]
+mod hot_rows;
+#[cfg(debug_assertions)]
 mod lanes;
 #[cfg(debug_assertions)]
 mod late_writes;

@@ -17,8 +17,8 @@ impl<F: Frames + ?Sized> Node<F> {
         (id, addr): (u64, BlockAddr),
     ) {
         let waiter = self.queues.get(&addr).and_then(|queue| {
-            let request = queue.in_flight.filter(|it| (it.server, it.id) == (server, id))?;
-            queue.waiters[..request.covers].first()
+            queue.requests().find(|it| (it.server, it.id) == (server, id))?;
+            queue.waiters.iter().find(|waiter| waiter.attempt == Some(id))
         });
         // A node that wakes may read the challenge before it sees that the write's time is up.
         let is_wanted = waiter.is_some_and(|it| io.now < it.deadline && !is_abandoned(io, it))
@@ -37,15 +37,12 @@ impl<F: Frames + ?Sized> Node<F> {
         while Guard::SendOnlyForWaitingCaller.holds()
             && queue.waiters.first().is_some_and(|waiter| is_abandoned(io, waiter))
         {
-            let waiter = queue.pop_first();
-            if let Some(write) = waiter.write {
-                self.shard(self.shard_of(addr)).confirm(write.number);
-            }
+            let waiter = self.pop_waiter(addr, queue);
             io.net.complete(waiter.op, Outcome::Failed(waiter.failure(Failure::Unavailable)));
         }
     }
 }
 
-fn is_abandoned<P>(io: &super::NodeIo<'_, P>, waiter: &Waiter<P>) -> bool {
+pub(super) fn is_abandoned<P>(io: &super::NodeIo<'_, P>, waiter: &Waiter<P>) -> bool {
     matches!(waiter.operation, Operation::Write { .. }) && io.net.is_abandoned(waiter.op)
 }

@@ -75,6 +75,7 @@ impl<F: Frames + ?Sized> Node<F> {
         if queue.in_flight.is_none() && !queue.awaits_checks() {
             let queue = self.queues.remove(&addr).expect("it was just used");
             self.advance(io, addr, queue);
+            self.tend_row(io, addr);
         }
     }
 }

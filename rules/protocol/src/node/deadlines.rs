@@ -19,33 +19,42 @@ const SOON: Duration = TICK.saturating_mul(2);
 
 /// The deadlines that are near. Their operations may have ended.
 #[derive(Default)]
-pub(super) struct Deadlines(BTreeSet<(Time, BlockAddr)>);
+pub(super) struct Deadlines {
+    near: BTreeSet<(Time, BlockAddr)>,
+    /// No update or race needs a look before this.
+    rows: Option<Time>,
+}
 
 impl Deadlines {
     pub fn note(&mut self, now: Time, deadline: Time, addr: BlockAddr) {
         if deadline <= now + SOON {
-            self.0.insert((deadline, addr));
+            self.near.insert((deadline, addr));
         }
+    }
+
+    pub fn note_row(&mut self, due: Time) {
+        self.rows = Some(self.rows.map_or(due, |it| it.min(due)));
     }
 }
 
 impl<F: Frames + ?Sized> Node<F> {
     /// When to call [`Self::expire`], unless a tick comes first.
     pub fn next_deadline(&mut self) -> Time {
-        while let Some(&(deadline, addr)) = self.deadlines.0.first() {
+        let rows = self.deadlines.rows.unwrap_or(Time::NEVER);
+        while let Some(&(deadline, addr)) = self.deadlines.near.first() {
             let mut waiters = self.queues.get(&addr).into_iter().flat_map(|it| &it.waiters);
             if waiters.any(|waiter| waiter.deadline == deadline) {
-                return deadline;
+                return deadline.min(rows);
             }
-            self.deadlines.0.pop_first();
+            self.deadlines.near.pop_first();
         }
-        Time::NEVER
+        rows
     }
 
     /// Fails the operations whose deadlines have come since the last tick.
     pub fn expire(&mut self, io: &mut Io<'_, F>) {
-        while let Some(&(_, addr)) = self.deadlines.0.first().filter(|it| it.0 <= io.now) {
-            self.deadlines.0.pop_first();
+        while let Some(&(_, addr)) = self.deadlines.near.first().filter(|it| it.0 <= io.now) {
+            self.deadlines.near.pop_first();
             let Some(mut queue) = self.queues.remove(&addr) else { continue };
             let shard = self.shard(self.shard_of(addr));
             fail_expired(io, shard, &mut queue, io.now);
@@ -54,19 +63,33 @@ impl<F: Frames + ?Sized> Node<F> {
             } else if !queue.is_idle() {
                 self.queues.insert(addr, queue);
             }
+            self.tend_row(io, addr);
+        }
+        if self.deadlines.rows.is_some_and(|due| due <= io.now) {
+            self.expire_rows(io, io.now);
         }
     }
 
     /// Fails every operation whose deadline is `by` or earlier.
     pub(super) fn fail_waiters(&mut self, io: &mut Io<'_, F>, by: Time) {
         let (shards, deadlines) = (&mut self.shards, &mut self.deadlines);
-        deadlines.0.clear();
+        deadlines.near.clear();
         self.queues.retain(|&addr, queue| {
             let shard = addr.shard(shards.len());
             fail_expired(io, &mut shards[shard.0 as usize], queue, by);
             queue.waiters.iter().for_each(|it| deadlines.note(io.now, it.deadline, addr));
             !queue.is_idle()
         });
+        self.expire_rows(io, by);
+    }
+
+    fn expire_rows(&mut self, io: &mut Io<'_, F>, by: Time) {
+        self.deadlines.rows = None;
+        for addr in self.rows() {
+            self.expire_race(io, addr, by);
+            self.expire_updates(io, addr, by);
+            self.tend_row(io, addr);
+        }
     }
 }
 

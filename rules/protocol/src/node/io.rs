@@ -6,7 +6,7 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::session::{Failure, Placement, Source, ToServer};
 use onecopy_wire::{Time, Version};
 
-use super::Grant;
+use super::{Grant, Update};
 use crate::copies::CopyEvent;
 
 /// The caller's name for an operation. Unique among those not yet completed.
@@ -25,6 +25,13 @@ pub enum Operation<P> {
     /// Waits until no write that has been given up, or whose node has died, can still change a
     /// block of its shard. It is allowed past the volume's end.
     Settle,
+    /// Begins an update, after the writes that were submitted before. Ends as [`Outcome::Turn`].
+    Turn {
+        /// If the caller has met a conflict, how long it had the bytes then.
+        last_try: Option<Duration>,
+    },
+    /// Ends an update that writes nothing. Only [`super::Node::finish_update`] submits it.
+    Confirm,
     /// Writes it.
     Write {
         /// The bytes. `None` discards the block, and is allowed past the volume's end.
@@ -56,6 +63,15 @@ pub enum Outcome<P> {
     Written(Version),
     /// The conditional write did nothing, as the block was at this version.
     Conflict(Version),
+    /// The caller is to work out the block's next bytes, and finish or give up its update.
+    Turn {
+        /// The bytes so far. They may not have committed, and may never.
+        page: P,
+        /// Names the update.
+        update: Update,
+    },
+    /// The update wrote nothing, and had read this committed version.
+    Unchanged(Version),
     /// See [`Failure`].
     Failed(Failure),
 }
@@ -82,6 +98,10 @@ pub trait NodeNet<P> {
     fn is_backed_up(&self, server: ServerLane) -> bool;
     /// Whether the caller of a write has gone. Asked before each send of it, and for each challenge.
     fn is_abandoned(&self, _op: OpId) -> bool {
+        false
+    }
+    /// Whether nobody waits for a turn any more.
+    fn is_unwanted(&self, _op: OpId) -> bool {
         false
     }
     /// Ends an operation. Called once for each, possibly while it is being submitted.

@@ -1,8 +1,8 @@
 //! A database node's rules.
 //!
 //! A frame is readable only under the live lease of the session that was granted it, and it is
-//! hidden before any message that lets another copy exist. At most one request is in flight for a
-//! block, besides checks, and it is given up only together with its session.
+//! hidden before any message that lets another copy exist. A block has one request in flight, or
+//! else a pipeline of writes, and a request is given up only together with its session.
 
 mod attachment;
 mod cache;
@@ -15,13 +15,16 @@ mod frames;
 mod io;
 mod lanes;
 mod links;
+mod pipeline;
 mod queue;
+mod races;
 mod reclaim;
 mod replies;
 mod requests;
 mod shard;
 mod shares;
 mod traffic;
+mod updates;
 mod window;
 
 use std::time::Duration;
@@ -35,14 +38,17 @@ use onecopy_wire::session::{ToNode, ToServer};
 use onecopy_wire::{Block, BlockAddr, NodeLane, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
+pub use updates::Update;
 
 use self::attachment::Attaching;
 use self::deadlines::Deadlines;
 use self::links::Link;
 use self::queue::Queue;
+use self::races::Races;
 use self::reclaim::Reclaimer;
 use self::shard::Shard;
 use self::traffic::Traffic;
+use self::updates::Updates;
 use crate::copies::CopyEvent;
 use crate::known_map::{merge_entry, merge_volumes};
 use crate::settings::Population;
@@ -82,6 +88,8 @@ pub struct Node<F: Frames + ?Sized> {
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
     /// Those that have turned a write away since their waiters were last sent.
     busy_shards: Vec<ShardId>,
+    updates: Updates<F::Page>,
+    races: Races,
     deadlines: Deadlines,
     reclaimer: Reclaimer,
     attaching: Option<Attaching>,
@@ -121,6 +129,8 @@ impl<F: Frames + ?Sized> Node<F> {
             ticks: 0,
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),
+            updates: Updates::default(),
+            races: Races::default(),
             deadlines: Deadlines::default(),
             reclaimer: Reclaimer::default(),
             attaching: None,

@@ -1,4 +1,6 @@
-//! The callers who wait for one block, and the one request that is in flight for them.
+//! The callers who wait for one block, and the requests that are in flight for them.
+
+use std::ops::Range;
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::Failure;
@@ -7,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::checks::Check;
 use super::window::Direction;
-use super::{OpId, Operation};
+use super::{OpId, Operation, Update};
 
 pub(super) struct Waiter<P> {
     pub op: OpId,
@@ -17,6 +19,12 @@ pub(super) struct Waiter<P> {
     pub write: Option<SentWrite>,
     /// Set while a reader's check is in flight.
     pub check: Option<Box<Check<P>>>,
+    /// The request that is in flight for a write or a confirmation.
+    pub attempt: Option<u64>,
+    /// Set if it finishes an update.
+    pub update: Option<Update>,
+    /// A write that was called while updates had, or had asked for, the block's turn.
+    pub awaits_updates: bool,
 }
 
 /// What every attempt at a write has in common.
@@ -32,16 +40,34 @@ pub(super) struct SentWrite {
 }
 
 impl<P> Waiter<P> {
+    pub fn new(op: OpId, operation: Operation<P>, deadline: Time) -> Self {
+        let (write, check, attempt, update, awaits_updates) = Default::default();
+        Self { op, operation, deadline, write, check, attempt, update, awaits_updates }
+    }
+
+    pub fn is_writer(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. } | Operation::Confirm)
+    }
+
+    /// The version that its caller made it conditional on.
+    pub fn condition(&self) -> Option<Version> {
+        match self.operation {
+            Operation::Write { if_version, .. } => if_version,
+            _ => None,
+        }
+    }
+
+    pub fn may_be_ordered(&self) -> bool {
+        self.write.is_some_and(|write| write.open_attempts > 0)
+    }
+
     pub fn is_reader(&self) -> bool {
         matches!(self.operation, Operation::Read | Operation::Scan)
     }
 
     /// What to tell the caller when giving up because of `cause`.
     pub fn failure(&self, cause: Failure) -> Failure {
-        match self.write {
-            Some(write) if write.open_attempts > 0 => Failure::OutcomeUnknown,
-            _ => cause,
-        }
+        if self.may_be_ordered() { Failure::OutcomeUnknown } else { cause }
     }
 }
 
@@ -51,6 +77,7 @@ pub(super) struct InFlight {
     pub server: ServerLane,
     pub sent: Time,
     /// How many of the first waiters it is for. Those behind them asked too late for its answer.
+    /// A writer does not count, as it names its request.
     pub covers: usize,
     pub is_reclaim: bool,
     pub direction: Option<Direction>,
@@ -58,14 +85,23 @@ pub(super) struct InFlight {
 
 pub(super) struct Queue<P> {
     pub waiters: SmallVec<[Waiter<P>; 1]>,
+    /// The oldest.
     pub in_flight: Option<InFlight>,
+    /// The writes that were sent behind it.
+    pub pipelined: Vec<InFlight>,
+    /// One of them has not gone through, so no more are sent until all have been answered.
+    pub is_stalled: bool,
+    /// One of them was told to wait.
+    pub is_turned_away: bool,
     /// Its request waits for room in its link's window.
     pub is_deferred: bool,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Self {
-        Self { waiters: SmallVec::new(), in_flight: None, is_deferred: false }
+        let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred]) =
+            Default::default();
+        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred }
     }
 }
 
@@ -73,6 +109,37 @@ impl<P> Queue<P> {
     /// How many waiters at the front only read.
     pub fn readers(&self) -> usize {
         self.waiters.iter().take_while(|waiter| waiter.is_reader()).count()
+    }
+
+    /// Those in flight, oldest first.
+    pub fn requests(&self) -> impl Iterator<Item = &InFlight> {
+        self.in_flight.iter().chain(&self.pipelined)
+    }
+
+    /// Takes out a request that has been answered, and gives it with the waiters that it was for.
+    pub fn take_request(&mut self, id: u64) -> Option<(InFlight, Range<usize>)> {
+        let at = self.requests().position(|request| request.id == id)?;
+        let request = match at {
+            0 if self.pipelined.is_empty() => self.in_flight.take()?,
+            0 => self.in_flight.replace(self.pipelined.remove(0))?,
+            _ => self.pipelined.remove(at - 1),
+        };
+        if request.covers > 0 {
+            return Some((request, 0..request.covers));
+        }
+        let writer =
+            self.waiters.iter_mut().position(|it| it.attempt.take_if(|it| *it == id).is_some());
+        Some((request, writer.map_or(0..0, |at| at..at + 1)))
+    }
+
+    /// Whether every write that does not wait for updates is on its way.
+    pub fn has_sent_writes(&self) -> bool {
+        let mut writers = self.waiters.iter().filter(|it| it.is_writer() && !it.awaits_updates);
+        writers.all(|writer| writer.attempt.is_some())
+    }
+
+    pub fn has_conditional(&self) -> bool {
+        self.waiters.iter().any(|waiter| waiter.condition().is_some())
     }
 
     pub fn pop_first(&mut self) -> Waiter<P> {

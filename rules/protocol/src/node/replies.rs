@@ -1,13 +1,15 @@
 //! Ends requests: answers their callers, and takes up or gives back their grants.
 
+use std::ops::Range;
+
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Failure, LeasedGrant, Reason, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version, ZERO_BLOCK};
 
 use super::cache::release;
-use super::queue::{InFlight, Queue};
+use super::queue::{InFlight, Queue, Waiter};
 use super::window::Direction;
-use super::{Frame, Frames, Io, Node, Operation, Outcome};
+use super::{Frame, Frames, Io, Node, Operation, Outcome, Update};
 use crate::guard::Guard;
 
 /// A request that has just been answered.
@@ -15,6 +17,8 @@ struct Answered<P> {
     addr: BlockAddr,
     request: InFlight,
     queue: Queue<P>,
+    /// Those of its waiters that the request was for.
+    waiters: Range<usize>,
     /// A grant that the node may use, until it does.
     grant: Option<LeasedGrant>,
     /// Whether it made a frame.
@@ -30,15 +34,34 @@ impl<F: Frames + ?Sized> Node<F> {
         grant: Option<LeasedGrant>,
         reply: Reply<'_>,
     ) {
-        let request = self.queues.get(&addr).and_then(|queue| queue.in_flight);
-        let Some(request) = request.filter(|request| request.id == id) else {
-            if let Some(grant) = grant {
-                release(io, server, addr, grant.token, Reason::Unwanted);
+        let taken = self.queues.get_mut(&addr).and_then(|queue| queue.take_request(id));
+        match taken {
+            Some(request) => self.on_answered(io, addr, request, grant, reply),
+            None if self.updates.is_answered_by(id, addr) => self.on_turn(io, addr, reply),
+            None => {
+                if let Some(grant) = grant {
+                    release(io, server, addr, grant.token, Reason::Unwanted);
+                }
+                return self.on_checked(io, (id, addr), reply);
             }
-            return self.on_checked(io, (id, addr), reply);
-        };
-        let mut queue = self.queues.remove(&addr).expect("it has a request in flight");
-        queue.in_flight = None;
+        }
+        if let Reply::NotPrimary(entry) = reply
+            && self.adopt(io, entry)
+        {
+            self.send_waiting(io, |it| it.shard == entry.shard);
+        }
+    }
+
+    fn on_answered(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        (request, waiters): (InFlight, Range<usize>),
+        grant: Option<LeasedGrant>,
+        reply: Reply<'_>,
+    ) {
+        let queue = self.queues.remove(&addr).expect("it had a request in flight");
+        let server = request.server;
         self.retire(request);
         let link = self.link(server);
         if let Reply::Block { source: Source::Ram, .. } = reply {
@@ -50,23 +73,22 @@ impl<F: Frames + ?Sized> Node<F> {
         let is_limited = link.window.is_limiting();
         let place = (server, self.shard_of(addr));
         let grant = grant.filter(|grant| self.join_session(io, place, request.sent, grant.lease));
-        let mut answered = Answered { addr, request, queue, grant, is_installed: false };
+        let mut answered = Answered { addr, request, queue, waiters, grant, is_installed: false };
 
         let settled = self.apply(io, &mut answered, reply);
-        let Answered { queue, grant, .. } = answered;
+        let Answered { mut queue, grant, .. } = answered;
         if let Some(LeasedGrant { token, .. }) = grant {
             release(io, server, addr, token, Reason::Unwanted);
         }
-        if settled && !queue.awaits_checks() || request.is_reclaim {
+        queue.is_turned_away |= !settled;
+        queue.is_stalled |= !settled;
+        let may_go_on = queue.in_flight.is_none() && !queue.is_turned_away;
+        if may_go_on && !queue.awaits_checks() || request.is_reclaim {
             self.advance(io, addr, queue);
-        } else if !queue.is_idle() {
-            self.queues.insert(addr, queue);
+        } else {
+            self.put_back(io, addr, queue);
         }
-        if let Reply::NotPrimary(entry) = reply
-            && self.adopt(io, entry)
-        {
-            self.send_waiting(io, |it| it.shard == entry.shard);
-        }
+        self.tend_row(io, addr);
         if request.is_reclaim {
             self.sweep_frames(io);
         }
@@ -94,7 +116,11 @@ impl<F: Frames + ?Sized> Node<F> {
                 self.read(io, it, version, source, content)
             }
             Reply::Written(version) => self.written(io, it, version),
-            Reply::Conflict(version) => self.finish(io, it, &Outcome::Conflict(version)),
+            Reply::Conflict(version) => self.conflict(io, it, version),
+            Reply::Again => {
+                it.not_ordered();
+                it.queue.is_stalled = true;
+            }
             Reply::Claimed(version) => {
                 let blank = self.frames.page(&ZERO_BLOCK);
                 self.take_grant(io, it, (version, UNREAD), blank);
@@ -135,7 +161,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let page = self.frames.page(content.bytes.0);
         self.take_grant(io, it, (version, content.checksum), page.clone());
         if !Guard::LoanForEarlierCallers.holds() {
-            it.request.covers = it.queue.readers();
+            it.waiters = 0..it.queue.readers();
         }
         let outcome = Outcome::Read { page, version, source };
         self.finish(io, it, &outcome);
@@ -145,7 +171,10 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn written(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, version: Version) {
-        if let Some(waiter) = it.queue.waiters[..it.request.covers].first()
+        let update = it.writer().and_then(|waiter| waiter.update);
+        // A later write that is on its way frees the grant when it arrives.
+        if (it.queue.in_flight.is_none() || !Guard::CrossedGrantIsReleased.holds())
+            && let Some(waiter) = it.writer()
             && let (Operation::Write { page: Some(page), .. }, Some(sent)) =
                 (&waiter.operation, waiter.write)
         {
@@ -153,6 +182,19 @@ impl<F: Frames + ?Sized> Node<F> {
             self.take_grant(io, it, (version, sent.checksum), page);
         }
         self.finish(io, it, &Outcome::Written(version));
+        if let Some(update) = update {
+            self.updates.note_written(it.addr, &mut it.queue, update.number, version);
+        }
+    }
+
+    fn conflict(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, version: Version) {
+        let is_confirmed = it.writer().is_some_and(|waiter| {
+            matches!(waiter.operation, Operation::Confirm)
+                && waiter.update.and_then(Update::version) == Some(version)
+        });
+        it.queue.is_stalled |= !is_confirmed;
+        let outcome = if is_confirmed { Outcome::Unchanged } else { Outcome::Conflict };
+        self.finish(io, it, &outcome(version));
     }
 
     fn failed(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, mut failure: Failure) {
@@ -165,9 +207,10 @@ impl<F: Frames + ?Sized> Node<F> {
         // These refusals cannot vouch for earlier attempts, as the others do.
         let is_blind =
             matches!(failure, Failure::DiskBehind | Failure::Forbidden | Failure::ReadOnly);
-        if is_blind && it.request.covers > 0 {
+        it.queue.is_stalled = true;
+        if is_blind && !it.waiters.is_empty() {
             it.not_ordered();
-            failure = it.queue.waiters[0].failure(failure);
+            failure = it.queue.waiters[it.waiters.start].failure(failure);
         }
         self.finish(io, it, &Outcome::Failed(failure));
     }
@@ -194,23 +237,30 @@ impl<F: Frames + ?Sized> Node<F> {
         outcome: &Outcome<F::Page>,
     ) {
         let grant = it.is_installed.then(|| self.frames.grant_of(it.addr)).flatten();
-        let shard = self.shard(self.shard_of(it.addr));
-        for waiter in it.queue.waiters.drain(..it.request.covers) {
+        for waiter in it.queue.waiters.drain(it.waiters.clone()) {
             if let Some(write) = waiter.write {
-                shard.confirm(write.number);
+                self.shard(self.shard_of(it.addr)).confirm(write.number);
             }
             if let Some(grant) = grant.filter(|_| !matches!(waiter.operation, Operation::Scan)) {
                 io.net.granted(waiter.op, grant);
             }
-            io.net.complete(waiter.op, outcome.clone());
+            match waiter.condition() {
+                Some(_) => self.end_conditional(io, it.addr, &waiter, outcome.clone()),
+                None => io.net.complete(waiter.op, outcome.clone()),
+            }
         }
     }
 }
 
 impl<P> Answered<P> {
+    /// The waiter of a write or a confirmation, unless it has given up.
+    fn writer(&self) -> Option<&Waiter<P>> {
+        self.queue.waiters[self.waiters.clone()].first()
+    }
+
     /// If the request was a write, this attempt at it had no effect.
     fn not_ordered(&mut self) {
-        let waiter = self.queue.waiters[..self.request.covers].first_mut();
+        let waiter = self.queue.waiters[self.waiters.clone()].first_mut();
         if let Some(write) = waiter.and_then(|waiter| waiter.write.as_mut()) {
             write.open_attempts -= 1;
         }

@@ -2,10 +2,10 @@
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::session::{Action, Failure, Placement, Request, Source, Write};
-use onecopy_wire::{BlockAddr, Bytes, Content, ShardId, Time, checksum};
+use onecopy_wire::session::{Action, Failure, Request, Source};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
-use super::queue::{InFlight, Queue, SentWrite, Waiter};
+use super::queue::{InFlight, Queue, Waiter};
 use super::window::Direction;
 use super::{Frames, Io, Node, OpId, Operation, Outcome};
 use crate::guard::Guard;
@@ -35,42 +35,49 @@ impl<F: Frames + ?Sized> Node<F> {
         if is_deleted(&self.volumes, addr) {
             return io.net.complete(op, Outcome::Failed(Failure::UnknownVolume));
         }
-        self.deadlines.note(io.now, deadline, addr);
-        let waiter = Waiter { op, operation, deadline, write: None, check: None };
+        let mut waiter = match operation {
+            Operation::Turn { last_try } => {
+                return self.begin_update(io, (op, deadline), addr, last_try);
+            }
+            operation => Waiter::new(op, operation, deadline),
+        };
+        if !waiter.is_writer() {
+            return self.enqueue(io, addr, waiter);
+        }
+        waiter.awaits_updates = self.updates.bars_write(addr, self.last_number, io.now);
+        self.enqueue(io, addr, waiter);
+        self.tend_row(io, addr);
+    }
+
+    pub(super) fn enqueue(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, waiter: Waiter<F::Page>) {
+        self.deadlines.note(io.now, waiter.deadline, addr);
         let mut queue = self.queues.remove(&addr).unwrap_or_default();
-        let is_next = queue.is_idle()
-            || queue.in_flight.is_none() && waiter.is_reader() && queue.awaits_checks();
-        queue.waiters.push(waiter);
+        let barred =
+            waiter.update.and_then(|_| queue.waiters.iter().position(|it| it.awaits_updates));
+        let at = barred.unwrap_or(queue.waiters.len());
+        let is_next =
+            queue.in_flight.is_none() && (at == 0 || waiter.is_reader() && queue.awaits_checks());
+        queue.waiters.insert(at, waiter);
         if is_next {
             return self.advance(io, addr, queue);
         }
         self.send_check(io, addr, &mut queue);
-        self.queues.insert(addr, queue);
+        self.put_back(io, addr, queue);
     }
 
-    /// Answers the waiters who now hit, and sends a request for the next. Puts the queue back.
+    /// Answers the waiters who need no request, and sends one for the next. Puts the queue back.
     pub(super) fn advance(
         &mut self,
         io: &mut Io<'_, F>,
         addr: BlockAddr,
         mut queue: Queue<F::Page>,
     ) {
-        assert!(queue.in_flight.is_none(), "a block has one request in flight");
-        queue.is_deferred = false;
-        let readers = queue.readers();
-        if readers > 0
-            && let Some((version, page)) = self.frames.hit(addr, io.now)
-        {
-            for waiter in queue.waiters.drain(..readers) {
-                let outcome = Outcome::Read { page: page.clone(), version, source: Source::Local };
-                io.net.complete(waiter.op, outcome);
-            }
-        }
+        assert!(queue.in_flight.is_none(), "only a pipeline has several requests in flight");
+        (queue.is_deferred, queue.is_stalled, queue.is_turned_away) = (false, false, false);
+        while self.answer_first(io, addr, &mut queue) {}
         self.drop_abandoned(io, addr, &mut queue);
-        if queue.waiters.is_empty() {
-            return;
-        }
-        if let Some(server) = self.reach_primary(io, self.shard_of(addr))
+        if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
+            && let Some(server) = self.reach_primary(io, self.shard_of(addr))
             && !self.defer(io, server, addr, &mut queue)
         {
             queue.in_flight = Some(match queue.readers() {
@@ -82,16 +89,93 @@ impl<F: Frames + ?Sized> Node<F> {
                     self.send_request(io, server, addr, Action::Settle, 1)
                 }
                 0 => {
-                    // A block's writes go one at a time, so a wait would hold up all behind it.
-                    if queue.waiters.len() > 1 {
+                    // A wait would hold up all behind it.
+                    if queue.waiters.len() > 1 || self.updates.has(addr) || self.races.has(addr) {
                         self.link(server).hurry_next_request();
                     }
-                    self.send_write(io, server, addr, &mut queue.waiters[0])
+                    self.send_in_order(io, (server, addr), &mut queue.waiters[0], None)
                 }
                 readers => self.send_read(io, server, addr, &queue.waiters[..readers]),
             });
         }
-        self.queues.insert(addr, queue);
+        self.put_back(io, addr, queue);
+    }
+
+    /// Answers the first waiters, if that needs no request. Says whether it did.
+    fn answer_first(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> bool {
+        let Some(first) = queue.waiters.first() else { return false };
+        if first.is_reader() {
+            let Some((version, page)) = self.frames.hit(addr, io.now) else { return false };
+            for waiter in queue.waiters.drain(..queue.readers()) {
+                let outcome = Outcome::Read { page: page.clone(), version, source: Source::Local };
+                io.net.complete(waiter.op, outcome);
+            }
+        } else if let Some(update) = first.update {
+            // What it read has ended without a version.
+            let must_ask = first.may_be_ordered() && Guard::UpdateAsksBeforeNewTry.holds();
+            if update.version().is_some() || must_ask {
+                return false;
+            }
+            io.net.complete(self.pop_waiter(addr, queue).op, Outcome::Conflict(Version::UNKNOWN));
+        } else if let Some(expected) = first.condition()
+            && self.races.has(addr)
+            && !first.may_be_ordered()
+            && let Some((version, _)) = self.frames.hit(addr, io.now).filter(|it| it.0 > expected)
+        {
+            let waiter = self.pop_waiter(addr, queue);
+            self.end_conditional(io, addr, &waiter, Outcome::Conflict(version));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Takes out the first waiter, which is not sent again.
+    pub(super) fn pop_waiter(
+        &mut self,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) -> Waiter<F::Page> {
+        let waiter = queue.pop_first();
+        if let Some(write) = waiter.write {
+            self.shard(self.shard_of(addr)).confirm(write.number);
+        }
+        waiter
+    }
+
+    /// Sends the writes that may follow those in flight, and keeps the queue unless it is idle.
+    pub(super) fn put_back(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        mut queue: Queue<F::Page>,
+    ) {
+        if queue.waiters.len() > 1 {
+            self.extend_pipeline(io, addr, &mut queue);
+        }
+        if !queue.is_idle() {
+            self.queues.insert(addr, queue);
+        }
+    }
+
+    /// The blocks that have a race or updates.
+    pub(super) fn rows(&self) -> Vec<BlockAddr> {
+        let raced = self.races.blocks().filter(|&addr| !self.updates.has(addr));
+        self.updates.blocks().chain(raced).collect()
+    }
+
+    /// Lets a block's race and updates go on, after its queue has changed.
+    #[inline]
+    pub(super) fn tend_row(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        if self.races.has(addr) || self.updates.has(addr) {
+            self.tend_race(io, addr);
+            self.tend_updates(io, addr);
+        }
     }
 
     /// The shard's primary, if it is connected.
@@ -120,6 +204,11 @@ impl<F: Frames + ?Sized> Node<F> {
         waiting.sort_by_key(|(_, queue)| queue.waiters.first().map(|waiter| waiter.deadline));
         for (addr, queue) in waiting {
             self.advance(io, addr, queue);
+        }
+        for addr in self.rows() {
+            if chosen(&self.shard(self.shard_of(addr)).entry) {
+                self.tend_row(io, addr);
+            }
         }
     }
 
@@ -172,12 +261,14 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     pub(super) fn abandon_requests(&mut self, shards: &[ShardId]) {
-        let mut abandoned = Vec::new();
-        self.queues.retain(|addr, queue| {
-            if shards.contains(&addr.shard(self.shards.len())) {
+        let is_chosen = |addr: BlockAddr| shards.contains(&addr.shard(self.shards.len()));
+        let mut abandoned = self.updates.abandon(is_chosen);
+        self.queues.retain(|&addr, queue| {
+            if is_chosen(addr) {
                 abandoned.extend(queue.in_flight.take());
+                abandoned.append(&mut queue.pipelined);
                 queue.is_deferred = false;
-                queue.waiters.iter_mut().for_each(|waiter| waiter.check = None);
+                queue.waiters.iter_mut().for_each(|it| (it.check, it.attempt) = (None, None));
             }
             !queue.is_idle()
         });
@@ -206,52 +297,5 @@ impl<F: Frames + ?Sized> Node<F> {
             && readers.iter().any(|waiter| matches!(waiter.operation, Operation::Read));
         let action = if caches { Action::Read } else { Action::Scan };
         self.send_request(io, server, addr, action, readers.len())
-    }
-
-    fn send_write(
-        &mut self,
-        io: &mut Io<'_, F>,
-        server: ServerLane,
-        addr: BlockAddr,
-        waiter: &mut Waiter<F::Page>,
-    ) -> InFlight {
-        let Operation::Write { ref page, if_version, placement } = waiter.operation else {
-            unreachable!("the first waiter is no reader")
-        };
-        if Guard::WriterHidesFrame.holds() {
-            self.remove_frame(io, addr);
-        }
-        let shard = self.shard_of(addr);
-        let sent = waiter.write.get_or_insert_with(|| {
-            let number = self.next_number();
-            let shard = self.shard(shard);
-            assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
-            shard.unconfirmed.push_back(number);
-            let checksum = page.as_deref().map(|bytes| checksum(bytes)).unwrap_or_default();
-            SentWrite {
-                number,
-                moment: io.now.0 as u32,
-                checksum,
-                after: shard.seen.max(shard.entry.floor),
-                open_attempts: 0,
-            }
-        });
-        let write = Write {
-            number: sent.number,
-            confirmed_below: self.shard(shard).unconfirmed[0],
-            moment: sent.moment,
-            retry_after: (sent.open_attempts > 0).then_some(sent.after),
-            heard: self.link(server).time,
-            if_version,
-            placement: match placement {
-                Placement::Keep if self.frames.capacity() == 0 => Placement::Evict,
-                placement => placement,
-            },
-            content: page
-                .as_deref()
-                .map(|it| Content { checksum: sent.checksum, bytes: Bytes(it) }),
-        };
-        sent.open_attempts += 1;
-        self.send_request(io, server, addr, Action::Write(write), 1)
     }
 }

@@ -44,7 +44,9 @@ impl Direction {
         match operation {
             Operation::Read | Operation::Scan => Some(Self::In),
             Operation::Write { page, .. } => page.as_ref().map(|_| Self::Out),
-            Operation::Claim | Operation::Settle => None,
+            Operation::Claim | Operation::Settle | Operation::Turn { .. } | Operation::Confirm => {
+                None
+            }
         }
     }
 }
@@ -59,7 +61,7 @@ struct Flow {
 pub(super) struct Window {
     size: usize,
     flows: [Flow; 2],
-    /// The block whose turn has just come.
+    /// The block that is next in line.
     next: Option<BlockAddr>,
     quickest: Duration,
     shrunk: Time,
@@ -141,6 +143,20 @@ impl<F: Frames + ?Sized> Node<F> {
         true
     }
 
+    /// Whether a write may be sent behind its block's earlier ones. It gets no place in line.
+    pub(super) fn has_room_to_follow(
+        &mut self,
+        io: &Io<'_, F>,
+        server: ServerLane,
+        addr: BlockAddr,
+    ) -> bool {
+        let is_busy = self.busy_shards.contains(&self.shard_of(addr));
+        let window = &self.link(server).window;
+        !is_busy
+            && window.flows[Direction::Out as usize].deferred.is_empty()
+            && window.has_room(Direction::Out, || io.net.is_backed_up(server))
+    }
+
     /// Sends deferred requests while there is room.
     pub(super) fn send_deferred(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         for direction in [Direction::In, Direction::Out] {
@@ -149,19 +165,13 @@ impl<F: Frames + ?Sized> Node<F> {
                 && let Some((addr, since)) = window.flows[direction as usize].deferred.pop_front()
             {
                 window.next = Some(addr);
-                self.take_turn(io, addr, direction, since);
+                self.undefer(io, addr, direction, since);
                 self.link(server).window.next = None;
             }
         }
     }
 
-    fn take_turn(
-        &mut self,
-        io: &mut Io<'_, F>,
-        addr: BlockAddr,
-        direction: Direction,
-        since: Time,
-    ) {
+    fn undefer(&mut self, io: &mut Io<'_, F>, addr: BlockAddr, direction: Direction, since: Time) {
         let shard = self.shard_of(addr);
         let Some(queue) = self.queues.get_mut(&addr).filter(|it| it.is_deferred) else { return };
         queue.is_deferred = false;
@@ -174,15 +184,13 @@ impl<F: Frames + ?Sized> Node<F> {
         if queue.waiters.first().is_some_and(|it| {
             it.deadline < too_soon
                 && matches!(it.operation, Operation::Write { .. })
-                && it.write.is_none_or(|write| write.open_attempts == 0)
+                && !it.may_be_ordered()
         }) {
-            let waiter = queue.pop_first();
-            if let Some(write) = waiter.write {
-                self.shard(shard).confirm(write.number);
-            }
+            let waiter = self.pop_waiter(addr, &mut queue);
             io.net.complete(waiter.op, Outcome::Failed(Failure::Unavailable));
         }
         self.advance(io, addr, queue);
+        self.tend_row(io, addr);
     }
 }
 

@@ -37,7 +37,7 @@ impl Primary {
             Action::Read => self.may_grant_now(cx, sender.node, addr),
             Action::Write(_) => self.may_cache(cx.now),
             Action::Scan | Action::Check | Action::Claim | Action::Settle => true,
-            Action::Reclaim { .. } => true,
+            Action::Reclaim { .. } | Action::Turn { .. } | Action::Confirm(_) => true,
         };
         (!is_ready && Guard::AttachedNeverBorrows.holds()).then_some(Reply::Busy)
     }
@@ -51,7 +51,7 @@ impl Primary {
         let concerns = |addr: BlockAddr| addr.volume() == volume;
         if !self.may_cache(cx.now)
             || self.is_writing(concerns)
-            || self.transits.readers().any(|reader| concerns(reader.addr))
+            || self.transits.readers().chain(self.turns.callers()).any(|it| concerns(it.addr))
         {
             return None;
         }

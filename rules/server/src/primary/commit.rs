@@ -101,7 +101,10 @@ impl Primary {
             && self.transits.writes(addr).is_empty()
             && !self.held.has(addr)
         {
-            let readership = old_copy.and_then(|(_, resident)| resident.readership);
+            // The node whose turn is next would have to fetch it from this one, and recall it.
+            let readership = old_copy
+                .and_then(|(_, resident)| resident.readership)
+                .or_else(|| self.turns.bars(caller.sender.conn, addr).then(Default::default));
             if write.placement == Placement::Evict {
                 cx.host.ram.policy.note_eviction(addr, 0);
             }

@@ -16,6 +16,7 @@ mod hand_over;
 mod holdings;
 mod log;
 mod notices;
+mod predecessors;
 mod reads;
 mod requests;
 mod resync;
@@ -24,6 +25,7 @@ mod sessions;
 mod settles;
 mod sharing;
 mod transits;
+mod turns;
 mod witness;
 mod writes;
 
@@ -48,6 +50,7 @@ use self::sessions::Session;
 use self::settles::Settles;
 pub use self::sharing::{Contention, Readership};
 use self::transits::Transits;
+use self::turns::Turns;
 use self::witness::Witnessing;
 use super::fence::{PreviousTerm, Witnesses};
 use super::host::Cx;
@@ -95,6 +98,7 @@ pub(super) struct Primary {
     transits: Transits,
     arrivals: Arrivals,
     held: HeldWrites,
+    turns: Turns,
     log: Log,
     settles: Settles,
     hand_over: HandOver,
@@ -138,6 +142,7 @@ impl Primary {
             log: Log::after(start),
             arrivals: Arrivals::default(),
             held: HeldWrites::default(),
+            turns: Turns::default(),
             settles: Settles::default(),
             hand_over: HandOver::default(),
             check: Check::new(entry),
@@ -178,6 +183,7 @@ impl Primary {
         self.lease_itself(cx);
         self.expire_sessions(cx);
         self.expire_challenges(cx);
+        self.expire_turns(cx);
         self.note_ended_writes(cx);
         self.holdings.sweep();
         self.tend_witnesses(cx);
@@ -243,7 +249,7 @@ impl Primary {
             let token = cx.host.next_token();
             cx.host.ram.void_shard(self.shard, token);
         }
-        let mut callers: Vec<_> = self.transits.readers().collect();
+        let mut callers: Vec<_> = self.transits.readers().chain(self.turns.callers()).collect();
         callers.extend(self.held.all().map(|(caller, _)| caller).chain(self.settles.callers()));
         for write in self.log.into_pending() {
             // A resync undoes it, unless the new primary holds it too.

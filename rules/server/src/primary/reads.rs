@@ -8,7 +8,7 @@ use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version};
 
 use super::Primary;
 use super::sharing::Readership;
-use super::transits::Reader;
+use super::transits::{Reader, Use};
 use crate::device::ZEROS;
 use crate::host::Cx;
 use crate::nodes::Caller;
@@ -45,14 +45,14 @@ pub(super) fn check(cx: &mut Cx<'_>, caller: Caller) {
 }
 
 impl Primary {
-    pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wants_grant: bool) {
-        let addr = caller.addr;
+    pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wanted_for: Use) {
+        let (addr, wants_grant) = (caller.addr, wanted_for == Use::Cache);
         let found = cx.host.ram.find(addr);
         if wants_grant {
             cx.host.ram.note_read(addr, found.is_some());
         }
         if let Some((slot, resident)) = found {
-            return self.read_ram(cx, caller, wants_grant, slot, resident);
+            return self.read_ram(cx, caller, wanted_for, slot, resident);
         }
         let version = cx.disk.version(self.shard, addr);
         if !self.may_show(cx.now, version) {
@@ -65,11 +65,14 @@ impl Primary {
         let since = if Guard::JoinOnlyCurrentLoad.holds() { version } else { Version::ZERO };
         let readers = &mut self.transits.begin(addr).readers;
         // A node waits for a block once, so asking again and again takes no memory.
-        if let Some(at) = readers.iter().position(|it| it.caller.sender.conn == caller.sender.conn)
-        {
+        let is_same = |it: &Reader| {
+            it.caller.sender.conn == caller.sender.conn
+                && (it.wanted_for == Use::Update) == (wanted_for == Use::Update)
+        };
+        if let Some(at) = readers.iter().position(is_same) {
             cx.reply(readers.remove(at).caller, None, Reply::Busy);
         }
-        readers.push(Reader { caller, since, wants_grant });
+        readers.push(Reader { caller, since, wanted_for });
         let sharing = cx.host.settings.sharing;
         let demand = self.holdings.get_mut(addr).and_then(|holding| match wants_grant {
             true => holding.contention.contest(sharing, caller.sender.node),
@@ -88,16 +91,17 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
-        wants_grant: bool,
+        wanted_for: Use,
         slot: u32,
         it: Resident,
     ) {
         let mut grant = None;
-        if wants_grant {
+        if wanted_for != Use::Scan {
             let sharing = cx.host.settings.sharing;
             let readership =
                 it.readership.and_then(|votes| votes.vote(sharing, caller.sender.node));
-            if readership.is_none() && self.transits.writes(it.addr).is_empty() {
+            let may_have = readership.is_none() && wanted_for == Use::Cache;
+            if may_have && self.transits.writes(it.addr).is_empty() {
                 grant = self.grant(cx, caller, (it.version, it.checksum));
             }
             match grant {
@@ -201,7 +205,7 @@ impl Primary {
     ) -> bool {
         let Found { addr, version, content } = found;
         let readers = self.transits.take_readers(addr, version);
-        let is_contended = readers.iter().filter(|reader| reader.wants_grant).count() > 1;
+        let is_contended = readers.iter().filter(|it| it.wanted_for == Use::Cache).count() > 1;
         let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
             _ if !cx.host.caches(addr) => Landing::Reader,
             _ if source == Source::Flash && !cx.host.reloads(addr) => Landing::Reader,
@@ -209,8 +213,9 @@ impl Primary {
             landing => landing,
         });
         let mut landed = false;
-        for Reader { caller, wants_grant, .. } in readers {
-            let may_have = wants_grant && landing.is_some_and(|it| it != Landing::Shared);
+        for Reader { caller, wanted_for, .. } in readers {
+            let may_have =
+                wanted_for == Use::Cache && landing.is_some_and(|it| it != Landing::Shared);
             if may_have && Guard::all_hold() {
                 assert!(self.holdings.get(addr).is_none(), "{addr:?} is granted twice");
             }

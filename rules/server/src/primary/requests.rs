@@ -1,10 +1,13 @@
 //! Admits a node's request: refuses it, turns it away for now, or passes it to its handler.
 
+use std::time::Duration;
+
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::LogicalTime;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
 
 use super::holdings::Holding;
+use super::transits::Use;
 use super::{Phase, Primary, reads};
 use crate::host::Cx;
 use crate::nodes::Caller;
@@ -14,8 +17,9 @@ impl Primary {
         // A node never asks for a block whose grant it still uses. But a check may cross a grant.
         let is_holder = |it: &Holding| it.node == caller.sender.node;
         let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
-        let is_settle = matches!(request.action, Action::Settle);
-        if !is_check && !is_settle && self.holdings.get(caller.addr).is_some_and(is_holder) {
+        let keeps_frame =
+            matches!(request.action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
+        if !is_check && !keeps_frame && self.holdings.get(caller.addr).is_some_and(is_holder) {
             self.release(cx, caller.addr);
         }
         self.admit(cx, caller, request, None);
@@ -44,13 +48,17 @@ impl Primary {
             }
             (_, Some(refusal)) => cx.reply(caller, None, refusal),
             (Action::Settle, None) => self.settle(cx, caller),
+            (Action::Turn { millis }, None) => {
+                self.request_turn(cx, caller, Duration::from_millis(millis.into()))
+            }
+            (Action::Confirm(follows), None) => self.confirm(cx, caller, follows),
             (Action::Read | Action::Scan | Action::Claim, None)
                 if self.awaits_old_write(caller) =>
             {
                 cx.turn_away(caller, Reply::Busy);
             }
-            (Action::Read, None) => self.read(cx, caller, true),
-            (Action::Scan, None) => self.read(cx, caller, false),
+            (Action::Read, None) => self.read(cx, caller, Use::Cache),
+            (Action::Scan, None) => self.read(cx, caller, Use::Scan),
             (Action::Check, None) => reads::check(cx, caller),
             (Action::Claim, None) => self.claim(cx, caller),
             (Action::Reclaim { version, checksum }, None) => {

@@ -64,6 +64,7 @@ impl Primary {
             cx.resume(self.shard);
         }
         self.answer_settles(cx);
+        self.give_turn(cx, addr);
     }
 
     /// Spares the reads of all but the newest connections a look at the writes under way.

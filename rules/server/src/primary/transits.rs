@@ -13,7 +13,15 @@ pub(super) struct Reader {
     pub caller: Caller,
     /// The committed version when it arrived. Nothing older answers it.
     pub since: Version,
-    pub wants_grant: bool,
+    pub wanted_for: Use,
+}
+
+/// What a reader wants the bytes for. Only the first gets a grant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Use {
+    Cache,
+    Scan,
+    Update,
 }
 
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
 use onecopy_wire::receipts::{Attempt, Fingerprint, WriteId};
+use onecopy_wire::sequence::WriteKind;
 use onecopy_wire::session::{Demand, Failure, Reply, Request, Write};
 use onecopy_wire::{BlockAddr, LogicalTime, Version};
 
@@ -15,6 +16,9 @@ use crate::nodes::Caller;
 fn id_of(caller: Caller, write: &Write<'_>) -> WriteId {
     let Write { number, confirmed_below, content, if_version, .. } = *write;
     let moment = if Guard::ReceiptNamesMoment.holds() { write.moment } else { 0 };
+    let is_update = write.sequence.kind == WriteKind::Update;
+    let if_version =
+        if_version.filter(|_| !is_update || !Guard::UpdateReceiptHasNoCondition.holds());
     let fingerprint = match Guard::ReceiptNamesWrite.holds() {
         true => Fingerprint::of(caller.addr, content.map(|it| it.checksum), if_version, moment),
         false => Fingerprint::default(),
@@ -37,10 +41,9 @@ impl Primary {
         }
         let id = id_of(caller, &write);
         let reply = match self.earlier_attempt(cx, id, write.retry_after) {
-            Attempt::None => refusal.or_else(|| {
-                let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
-                self.order(cx, caller, (id, arrival), write)
-            }),
+            Attempt::None => {
+                refusal.or_else(|| self.take_in(cx, caller, (request, write), (id, held)))
+            }
             Attempt::Unknown => Some(Reply::Failed(Failure::OutcomeUnknown)),
             Attempt::Ordered(version) => match self.log.get_mut(version) {
                 Some(pending) if pending.caller.addr == caller.addr => {
@@ -65,22 +68,45 @@ impl Primary {
         }
     }
 
-    /// Returns the reply, unless that must wait for a commit.
+    /// Takes a write that has not been ordered before. Returns its reply, if that is due now.
+    fn take_in(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        (request, write): (&Request<'_>, Write<'_>),
+        (id, held): (WriteId, Option<LogicalTime>),
+    ) -> Option<Reply<'static>> {
+        let Caller { sender, addr, .. } = caller;
+        let Some(write) = self.after_predecessor(cx, caller, write) else {
+            // Its predecessor may be among the held writes, and then it joins them.
+            if held.is_none() && self.held.has(addr) && !self.turns.bars(sender.conn, addr) {
+                self.screen_write(cx, caller, request, write)?;
+            }
+            return Some(Reply::Again);
+        };
+        if held.is_none() && self.awaits_turn(cx, caller, &write) {
+            return None;
+        }
+        let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
+        let last = self.last_version(cx, addr);
+        if write.if_version.is_some_and(|expected| expected != last) {
+            self.tell_last_version(cx, caller);
+            return None;
+        }
+        let reply = self.order(cx, caller, (id, arrival), (write, last));
+        self.end_turn_with(cx, caller, write.sequence.kind);
+        reply
+    }
+
+    /// Returns the reply, unless that must wait for a commit. `last` is the block's version.
     fn order(
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
         (id, arrival): (WriteId, LogicalTime),
-        write: Write<'_>,
+        (write, last): (Write<'_>, Version),
     ) -> Option<Reply<'static>> {
         let addr = caller.addr;
-        let last = self.last_version(cx, addr);
-        if write.if_version.is_some_and(|expected| expected != last) {
-            let Some(winner) = self.log.get_mut(last) else { return Some(Reply::Conflict(last)) };
-            winner.conflicts.retain(|other| other.sender.node != caller.sender.node);
-            winner.conflicts.push(caller);
-            return None;
-        }
         match write.content {
             // Trimming a thin volume must not fill it with tombstones.
             None if last == Version::ZERO => return Some(Reply::Written(last)),

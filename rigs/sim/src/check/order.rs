@@ -1,0 +1,48 @@
+//! A node's writes of a block take effect in the order that they were called.
+
+use std::collections::BTreeMap;
+
+use onecopy_protocol::node::OpId;
+use onecopy_wire::{BlockAddr, Version};
+
+use super::{Promise, Verdict, ensure};
+
+/// The versions that each node's writes were answered with.
+#[derive(Default)]
+pub struct Order {
+    written: BTreeMap<(usize, BlockAddr), BTreeMap<OpId, Version>>,
+    /// The earlier calls for these blocks may have been lost with a disk.
+    excused: BTreeMap<BlockAddr, OpId>,
+}
+
+impl Order {
+    /// An update comes after the writes that were called before it. Later ones may pass it.
+    pub fn written(
+        &mut self,
+        (node, call): (usize, OpId),
+        addr: BlockAddr,
+        version: Version,
+        is_update: bool,
+    ) -> Verdict {
+        if self.excused.get(&addr).is_some_and(|&first| call < first) {
+            return Ok(());
+        }
+        let written = self.written.entry((node, addr)).or_default();
+        let earlier = written.range(..call).next_back().filter(|(_, it)| **it > version);
+        let later = written.range(call..).next().filter(|(_, it)| **it < version && !is_update);
+        let passed = earlier.or(later);
+        ensure(passed.is_none(), Promise::InOrder, || {
+            format!("n{node}'s {call:?} made {version:?} of {addr:?}, and another made {passed:?}")
+        })?;
+        written.extend((!is_update).then_some((call, version)));
+        Ok(())
+    }
+
+    /// An operator has accepted a loss of these blocks' writes. `next` is the next call.
+    pub fn excuse(&mut self, blocks: impl Iterator<Item = BlockAddr>, next: OpId) {
+        for addr in blocks {
+            self.excused.insert(addr, next);
+            self.written.retain(|&(_, of), _| of != addr);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Pipelined writes, updates and turns.
+
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::node::OpId;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::{self, *};
+use onecopy_sim::{Config, Done, Ending, Function, Host, Op, Sim, Verdict, ms, run_seed};
+use onecopy_wire::sequence::TURN;
+use onecopy_wire::session::Placement::Keep;
+
+use crate::guards::needs;
+use crate::script::*;
+
+const QUICK: Op = update(Duration::from_micros(5), Ending::Write);
+/// A turn, and the tick that ends it.
+const LOST_TURN: Duration = TURN.saturating_add(ms(40));
+
+const fn update(time: Duration, ending: Ending) -> Op {
+    Op::Update(Function { time, ending })
+}
+
+/// A cluster whose nodes are all connected, and have heard that of each other.
+fn calm(config: Config) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config)?;
+    sim.run_for(ms(2000)).map(|()| sim)
+}
+
+/// Makes the calls at once, and tells how long it takes until all have written.
+fn time_writes(sim: &mut Sim, calls: impl IntoIterator<Item = (usize, Op)>) -> Verdict<Duration> {
+    let began = sim.now();
+    let calls = calls.into_iter().map(|(node, op)| sim.call(node, BLOCK, op));
+    for call in calls.collect::<Verdict<Vec<_>>>()? {
+        assert!(matches!(sim.wait(call)?, Done::Written(_)));
+    }
+    Ok(sim.now() - began)
+}
+
+fn seeds_need(guard: Guard, promise: Promise) {
+    let breaks = |&seed: &u64| run_seed(seed, false).is_err_and(|it| it.promise == promise);
+    let seed = guard.without(|| (0..3000).find(breaks)).expect("no check missed the guard");
+    run_seed(seed, false).unwrap();
+}
+
+#[test]
+fn a_nodes_writes_and_updates_of_a_block_share_commits() {
+    let slow_disks = Config { sync_delay: ms(10), ..config() };
+    for op in [Op::Write(Keep), QUICK] {
+        let mut sim = calm(slow_disks.clone()).unwrap();
+        let one_by_one: Duration = (0..32).map(|_| time_writes(&mut sim, [(0, op)]).unwrap()).sum();
+        assert!(time_writes(&mut sim, [(0, op); 32]).unwrap() < one_by_one / 5);
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn updates_from_several_nodes_each_run_once() {
+    for_each_timing(20, |config| {
+        let mut sim = calm(config)?;
+        time_writes(&mut sim, (0..30).map(|call| (call % 3, QUICK)))?;
+        assert_eq!(sim.function_runs(), 30);
+        sim.finish()
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_write_never_passes_one_that_was_turned_away() {
+    seeds_need(Guard::WriteAwaitsPredecessor, InOrder);
+}
+
+#[test]
+fn a_grant_that_crosses_a_later_write_is_given_back() {
+    seeds_need(Guard::CrossedGrantIsReleased, Fresh);
+}
+
+#[test]
+fn an_update_that_has_lost_its_turn_overwrites_nothing() {
+    needs(Guard::UpdateFollowsWhatItRead, Fresh, || {
+        let mut sim = calm(config())?;
+        let slow = sim.call(0, BLOCK, update(ms(300), Ending::Write))?;
+        sim.run_to(|sim| sim.function_runs() == 1)?;
+        time_writes(&mut sim, [(1, QUICK)])?;
+        sim.wait(slow)?;
+        assert_eq!(sim.function_runs(), 3);
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_retried_update_applies_once_however_it_names_what_it_read() {
+    needs(Guard::UpdateReceiptHasNoCondition, Once, || {
+        for_each_timing(20, |config| {
+            let mut sim = calm(config)?;
+            let first = sim.call(0, BLOCK, QUICK)?;
+            let second = sim.call(0, BLOCK, update(Duration::from_micros(200), Ending::Write))?;
+            sim.wait(first)?;
+            sim.inject(&[Isolate(Host::Node(0))])?;
+            sim.run_for(ms(50))?;
+            sim.read(1, BLOCK)?;
+            sim.inject(&[Reset(Host::Node(0)), Rejoin(Host::Node(0))])?;
+            sim.wait(second).map(drop)
+        })
+    });
+}
+
+#[test]
+fn an_update_whose_predecessor_timed_out_asks_before_it_runs_again() {
+    needs(Guard::UpdateAsksBeforeNewTry, Once, || {
+        let mut config = Config { sync_delay: ms(10), ..config() };
+        config.node.timeout = ms(6000);
+        let mut sim = calm(config)?;
+        sim.excuse(&OUTAGE);
+        // The first has used much of its time when the two are sent.
+        sim.inject(&[Isolate(Host::Node(0))])?;
+        let first = sim.call(0, BLOCK, QUICK)?;
+        sim.run_for(ms(1900))?;
+        let second = sim.call(0, BLOCK, QUICK)?;
+        sim.inject(&[Rejoin(Host::Node(0))])?;
+        sim.run_to(|sim| sim.function_runs() == 2)?;
+        sim.run_for(ms(1))?;
+        sim.inject(&[Isolate(Host::Node(0))])?;
+        assert!(matches!(sim.wait(first)?, Done::Failed(_)));
+        sim.read(1, BLOCK)?;
+        sim.inject(&[Rejoin(Host::Node(0))])?;
+        assert!(matches!(sim.wait(second)?, Done::Written(_)));
+        sim.finish()
+    });
+}
+
+#[test]
+fn an_update_that_declines_has_read_a_current_version() {
+    seeds_need(Guard::DeclinedUpdateIsConfirmed, Fresh);
+}
+
+#[test]
+fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
+    for fault in [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))] {
+        let mut sim = calm(config()).unwrap();
+        sim.call(0, BLOCK, update(ms(900), Ending::Write)).unwrap();
+        sim.run_to(|sim| sim.function_runs() == 1).unwrap();
+        sim.inject(fault.as_slice()).unwrap();
+        let (began, nodes) = (sim.now(), if fault.is_some() { 1..3 } else { 0..3 });
+        let waiting = Vec::from_iter(nodes.clone().map(|it| sim.call(it, BLOCK, QUICK).unwrap()));
+        for node in nodes {
+            sim.perform(node, BLOCK, Op::Scan).unwrap();
+        }
+        assert!(sim.now() - began < ms(10));
+        time_writes(&mut sim, [(2, Op::Write(Keep))]).unwrap();
+        assert!(waiting.into_iter().all(|call| matches!(sim.wait(call), Ok(Done::Written(_)))));
+        assert!(sim.now() - began < LOST_TURN);
+    }
+}
+
+#[test]
+fn a_function_that_panics_holds_up_nobody() {
+    let mut sim = calm(config()).unwrap();
+    sim.call(0, BLOCK, update(ms(1), Ending::Panic)).unwrap();
+    assert!(time_writes(&mut sim, [(0, QUICK), (1, QUICK)]).unwrap() < ms(20));
+}
+
+/// Each of `nodes` has a caller who writes the block in a loop. Gives each one's successes, and the
+/// calls that all made.
+fn contend(sim: &mut Sim, nodes: &[usize], updaters: usize) -> Verdict<(Vec<u32>, u64)> {
+    let first = |caller| if caller < updaters { QUICK } else { Op::Read };
+    let calls = nodes.iter().enumerate().map(|(at, &node)| sim.call(node, BLOCK, first(at)));
+    let mut calls: Vec<OpId> = calls.collect::<Verdict<_>>()?;
+    let (mut wins, mut losses) = (vec![0; nodes.len()], 0);
+    while wins.iter().sum::<u32>() < 100 * nodes.len() as u32 {
+        sim.run_to(|sim| calls.iter().any(|&call| sim.result(call).is_some()))?;
+        for (caller, call) in calls.iter_mut().enumerate() {
+            let Some(done) = sim.result(*call) else { continue };
+            wins[caller] += u32::from(matches!(done, Done::Written(_)));
+            losses += u64::from(matches!(done, Done::Conflict(_)));
+            let op = if let Done::Read(at, _) = done { Op::WriteIf(at) } else { first(caller) };
+            *call = sim.call(nodes[caller], BLOCK, op)?;
+        }
+    }
+    Ok((wins, losses))
+}
+
+#[test]
+fn contenders_get_their_share_with_few_conflicts() {
+    let (alone, apart, both) = ([0; 8], [0, 1, 2, 3, 4, 5], [0, 1, 2, 0, 1, 2, 0, 1, 2]);
+    for nodes in [&alone[..], &apart, &both] {
+        for updaters in [0, nodes.len()] {
+            let mut sim = calm(Config { nodes: 6, ..config() }).unwrap();
+            let (wins, losses) = contend(&mut sim, nodes, updaters).unwrap();
+            assert!(wins.iter().all(|&wins| wins > 80), "{nodes:?} won {wins:?}");
+            assert!(losses < 300 * nodes.len() as u64, "{nodes:?} lost {losses} times");
+        }
+    }
+}
+
+#[test]
+fn updates_and_conditional_writes_starve_each_other_nowhere() {
+    for nodes in [&[0; 6], &[0, 1, 2, 3, 4, 5], &[0, 1, 2, 0, 1, 2]] {
+        let mut sim = calm(Config { nodes: 6, ..config() }).unwrap();
+        let began = sim.now();
+        let (wins, _) = contend(&mut sim, nodes, 3).unwrap();
+        assert!(wins.iter().all(|&wins| wins > 15), "{nodes:?} won {wins:?}");
+        assert!(sim.now() - began < ms(2000), "turns have run out: {:?}", sim.now() - began);
+    }
+}

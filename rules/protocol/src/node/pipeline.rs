@@ -1,0 +1,146 @@
+//! Sends a block's writes without waiting for each to be answered.
+//!
+//! Each names its predecessor, and the primary orders none before that one. Once one has not gone
+//! through, no more are sent until all have been answered. The rest then go again, in order.
+
+use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::receipts::Fingerprint;
+use onecopy_wire::sequence::{MAX_PIPELINED, Predecessor, Sequence, WriteKind};
+use onecopy_wire::session::{Action, Placement, Write};
+use onecopy_wire::{BlockAddr, Bytes, Content, checksum};
+
+use super::challenges::is_abandoned;
+use super::queue::{InFlight, Queue, SentWrite, Waiter};
+use super::updates::{Base, Update};
+use super::{Frames, Io, Node, Operation};
+use crate::guard::Guard;
+
+impl<P> Waiter<P> {
+    fn as_predecessor(&self, addr: BlockAddr) -> Option<Predecessor> {
+        let (Operation::Write { page, if_version, .. }, Some(sent)) = (&self.operation, self.write)
+        else {
+            return None;
+        };
+        let content = page.as_ref().map(|_| sent.checksum);
+        let read = self.update.filter(|_| !Guard::UpdateReceiptHasNoCondition.holds());
+        let if_version = if_version.or(read.and_then(Update::version));
+        let fingerprint = Fingerprint::of(addr, content, if_version, sent.moment);
+        Some(Predecessor { number: sent.number, fingerprint })
+    }
+
+    /// Whether it may be sent while `before`, the last write ahead of it, is unanswered.
+    fn may_follow(&self, before: Option<&Self>) -> bool {
+        let before = before.and_then(|it| it.update).map(|it| Base::Update(it.number));
+        match (&self.operation, self.update) {
+            _ if self.awaits_updates => false,
+            (_, Some(update)) => update.version().is_some() || Some(update.base) == before,
+            // A caller's condition cannot hold if that write goes through.
+            (Operation::Write { if_version, .. }, None) => if_version.is_none(),
+            _ => false,
+        }
+    }
+}
+
+impl<F: Frames + ?Sized> Node<F> {
+    /// Sends the writes that wait directly behind those in flight, as far as there is room.
+    pub(super) fn extend_pipeline(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        queue: &mut Queue<F::Page>,
+    ) {
+        while let Some(&InFlight { id, server, .. }) = queue.pipelined.last().or(queue.in_flight.as_ref())
+            && let sent = 1 + queue.pipelined.len()
+            && sent < queue.waiters.len().min(MAX_PIPELINED)
+            && !queue.is_stalled
+            // A write that was given up has no waiter to be named by.
+            && queue.waiters[sent - 1].attempt == Some(id)
+            && let (ahead, [next, ..]) = queue.waiters.split_at_mut(sent)
+            && let before = ahead.iter().rfind(|waiter| waiter.write.is_some())
+            && next.may_follow(before)
+            && self.has_room_to_follow(io, server, addr)
+            && !is_abandoned(io, next)
+        {
+            let follows = before.and_then(|waiter| waiter.as_predecessor(addr));
+            self.link(server).hurry_next_request();
+            let request = self.send_in_order(io, (server, addr), next, follows);
+            queue.pipelined.push(request);
+        }
+    }
+
+    /// Sends a write, or the confirmation of an update that wrote nothing.
+    pub(super) fn send_in_order(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (server, addr): (ServerLane, BlockAddr),
+        waiter: &mut Waiter<F::Page>,
+        follows: Option<Predecessor>,
+    ) -> InFlight {
+        let request = match waiter.operation {
+            Operation::Confirm => self.send_request(io, server, addr, Action::Confirm(follows), 0),
+            _ => self.send_write(io, (server, addr), waiter, follows),
+        };
+        waiter.attempt = Some(request.id);
+        request
+    }
+
+    fn send_write(
+        &mut self,
+        io: &mut Io<'_, F>,
+        (server, addr): (ServerLane, BlockAddr),
+        waiter: &mut Waiter<F::Page>,
+        follows: Option<Predecessor>,
+    ) -> InFlight {
+        let Operation::Write { ref page, if_version, placement } = waiter.operation else {
+            unreachable!("the waiter is a writer")
+        };
+        if Guard::WriterHidesFrame.holds() {
+            self.remove_frame(io, addr);
+        }
+        let sent = waiter.write.get_or_insert_with(|| self.number_write(io, addr, page.as_ref()));
+        let (kind, if_version) = match waiter.update {
+            Some(update) => (WriteKind::Update, update.version()),
+            None if if_version.is_some() && self.races.is_on(addr) => {
+                (WriteKind::Contender, if_version)
+            }
+            None => (WriteKind::Plain, if_version),
+        };
+        let write = Write {
+            number: sent.number,
+            confirmed_below: self.shard(self.shard_of(addr)).unconfirmed[0],
+            moment: sent.moment,
+            retry_after: (sent.open_attempts > 0).then_some(sent.after),
+            heard: self.link(server).time,
+            if_version,
+            sequence: Sequence { follows, kind },
+            placement: match placement {
+                Placement::Keep if self.frames.capacity() == 0 => Placement::Evict,
+                placement => placement,
+            },
+            content: page
+                .as_deref()
+                .map(|it| Content { checksum: sent.checksum, bytes: Bytes(it) }),
+        };
+        sent.open_attempts += 1;
+        self.send_request(io, server, addr, Action::Write(write), 0)
+    }
+
+    fn number_write(
+        &mut self,
+        io: &Io<'_, F>,
+        addr: BlockAddr,
+        page: Option<&F::Page>,
+    ) -> SentWrite {
+        let number = self.next_number();
+        let shard = self.shard(self.shard_of(addr));
+        assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
+        shard.unconfirmed.push_back(number);
+        SentWrite {
+            number,
+            moment: io.now.0 as u32,
+            checksum: page.map(|page| checksum(&**page)).unwrap_or_default(),
+            after: shard.seen.max(shard.entry.floor),
+            open_attempts: 0,
+        }
+    }
+}

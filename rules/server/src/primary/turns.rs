@@ -1,0 +1,208 @@
+//! Lets the nodes that contend for a block write it one after another, in the order that they came.
+//!
+//! A turn only spares its holder a conflict. Each write is still checked against its condition, so
+//! no promise rests on a turn, and one that lasts too long is simply taken away. Reads ignore turns.
+
+use std::collections::VecDeque;
+use std::mem::discriminant;
+use std::time::Duration;
+
+use onecopy_protocol::known_map::is_deleted;
+use onecopy_wire::sequence::{LONGEST_TURN, TURN, WriteKind};
+use onecopy_wire::session::{Reply, Source, Write};
+use onecopy_wire::{BlockAddr, Time, Version};
+use rustc_hash::FxHashMap;
+
+use super::transits::Use;
+use super::{Phase, Primary};
+use crate::ConnId;
+use crate::device::ZEROS;
+use crate::host::Cx;
+use crate::nodes::Caller;
+
+/// Past this many blocks with a turn, those who would start another are pushed back.
+const MAX_TURNS: usize = 4096;
+
+/// What a request waits in line for. A write's bytes are not kept.
+#[derive(Clone, Copy)]
+enum Want {
+    /// The block's bytes, and this long to write it.
+    Bytes(Duration),
+    /// To be sent again, unless its condition has failed by then.
+    Write(Option<Version>, WriteKind),
+}
+
+#[derive(Default)]
+struct Turn {
+    /// Who has it, and until when.
+    holder: Option<(ConnId, Time)>,
+    is_for_update: bool,
+    line: VecDeque<(Caller, Want)>,
+}
+
+/// The blocks whose turn a node has or waits for.
+#[derive(Default)]
+pub(super) struct Turns(FxHashMap<BlockAddr, Turn>);
+
+impl Turns {
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.0.values().flat_map(|turn| &turn.line).map(|&(caller, _)| caller)
+    }
+
+    /// Whether the block's next write is to be another connection's.
+    pub fn bars(&self, conn: ConnId, addr: BlockAddr) -> bool {
+        self.0.get(&addr).is_some_and(|turn| !turn.is_held_by(conn))
+    }
+}
+
+impl Turn {
+    fn is_held_by(&self, conn: ConnId) -> bool {
+        self.holder.is_some_and(|(holder, _)| holder == conn)
+    }
+
+    /// Whether the connection waits for the same kind of thing already.
+    fn has_in_line(&self, conn: ConnId, want: Want) -> bool {
+        let is_same = |other: &Want| discriminant(other) == discriminant(&want);
+        self.line.iter().any(|(caller, other)| caller.sender.conn == conn && is_same(other))
+    }
+}
+
+impl Primary {
+    /// A node asks for the turn, to update the block.
+    pub(super) fn request_turn(&mut self, cx: &mut Cx<'_>, caller: Caller, length: Duration) {
+        if self.phase != Phase::Open {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let (want, conn) = (Want::Bytes(length.min(LONGEST_TURN)), caller.sender.conn);
+        // A turn that it got for a write serves, and one that it had for updates is over.
+        let turn = self.turns.0.get_mut(&caller.addr).filter(|turn| turn.is_held_by(conn));
+        if let Some(turn) = turn.filter(|it| !it.is_for_update && !it.has_in_line(conn, want)) {
+            turn.line.push_front((caller, want));
+            return self.end_turn(cx, conn, caller.addr);
+        }
+        self.end_turn(cx, conn, caller.addr);
+        self.join_line(cx, caller, want);
+    }
+
+    /// Whether a write that has not been ordered before is kept from that for now. If so, this sees
+    /// to its reply.
+    pub(super) fn awaits_turn(
+        &mut self,
+        cx: &mut Cx<'_>,
+        caller: Caller,
+        write: &Write<'_>,
+    ) -> bool {
+        let (addr, kind) = (caller.addr, write.sequence.kind);
+        let turn = self.turns.0.get(&addr);
+        if turn.map_or(kind != WriteKind::Contender, |it| it.is_held_by(caller.sender.conn)) {
+            return false;
+        }
+        let is_taken = turn.is_some();
+        let has_lost = write.if_version.is_some_and(|it| it != self.last_version(cx, addr));
+        match kind {
+            WriteKind::Update => self.tell_last_version(cx, caller),
+            WriteKind::Plain if has_lost => return false,
+            WriteKind::Contender if !has_lost && !is_taken => return false,
+            _ => self.join_line(cx, caller, Want::Write(write.if_version, kind)),
+        }
+        true
+    }
+
+    /// A write has been ordered, or has failed for another reason than its condition.
+    pub(super) fn end_turn_with(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
+        if kind != WriteKind::Update {
+            self.end_turn(cx, caller.sender.conn, caller.addr);
+        }
+    }
+
+    /// Gives the turn to the next in line, if this connection has it.
+    pub fn end_turn(&mut self, cx: &mut Cx<'_>, conn: ConnId, addr: BlockAddr) {
+        if let Some(turn) = self.turns.0.get_mut(&addr).filter(|turn| turn.is_held_by(conn)) {
+            turn.holder = None;
+            self.give_turn(cx, addr);
+        }
+    }
+
+    /// A node that is frozen or cut off costs each line one turn.
+    pub(super) fn expire_turns(&mut self, cx: &mut Cx<'_>) {
+        let now = cx.now;
+        self.change_turns(cx, |turn| turn.holder.take_if(|(_, until)| *until <= now).is_some());
+    }
+
+    pub fn drop_turns_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
+        self.change_turns(cx, |turn| {
+            turn.line.retain(|(caller, _)| caller.sender.conn != conn);
+            turn.holder.take_if(|(holder, _)| *holder == conn);
+            turn.holder.is_none()
+        });
+    }
+
+    /// `change` says whether the turn may now be given.
+    fn change_turns(&mut self, cx: &mut Cx<'_>, change: impl Fn(&mut Turn) -> bool) {
+        let free = self.turns.0.iter_mut().filter_map(|(&addr, it)| change(it).then_some(addr));
+        for addr in free.collect::<Vec<_>>() {
+            self.give_turn(cx, addr);
+        }
+    }
+
+    fn join_line(&mut self, cx: &mut Cx<'_>, caller: Caller, want: Want) {
+        if self.turns.0.len() >= MAX_TURNS && !self.turns.0.contains_key(&caller.addr) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        let turn = self.turns.0.entry(caller.addr).or_default();
+        // So asking again and again takes no memory.
+        if turn.has_in_line(caller.sender.conn, want) {
+            return cx.turn_away(caller, Reply::Busy);
+        }
+        turn.line.push_back((caller, want));
+        self.give_turn(cx, caller.addr);
+    }
+
+    /// Serves the line until someone has the turn, or must wait for a write under way.
+    pub(super) fn give_turn(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        while let Some(turn) = self.turns.0.get(&addr).filter(|turn| turn.holder.is_none()) {
+            let Some(&(caller, want)) = turn.line.front() else {
+                self.turns.0.remove(&addr);
+                return;
+            };
+            let last = self.last_version(cx, addr);
+            let has_lost = matches!(want, Want::Write(Some(expected), _) if expected != last);
+            // A held write would spoil the turn, and a loser can read only what has committed.
+            if self.held.has(addr) || has_lost && !self.transits.writes(addr).is_empty() {
+                return;
+            }
+            let may_serve = self.phase == Phase::Open
+                && self.may_answer(cx.now, caller.sender)
+                && !is_deleted(&cx.host.volumes, addr);
+            // Its node lets the loser try again only after its updates.
+            let has_updates = turn.has_in_line(caller.sender.conn, Want::Bytes(TURN));
+            let length = match want {
+                _ if !may_serve => None,
+                Want::Bytes(length) => Some(length),
+                Want::Write(_, kind) if has_lost && (kind == WriteKind::Plain || has_updates) => {
+                    None
+                }
+                Want::Write(..) => Some(TURN),
+            };
+            let turn = self.turns.0.get_mut(&addr).expect("it was just found");
+            turn.line.pop_front();
+            turn.is_for_update = matches!(want, Want::Bytes(_));
+            turn.holder = length.map(|length| (caller.sender.conn, cx.now + length));
+            match want {
+                _ if !may_serve => cx.turn_away(caller, Reply::Busy),
+                Want::Bytes(_) => self.lend_last_version(cx, caller, last),
+                Want::Write(..) if has_lost => cx.reply(caller, None, Reply::Conflict(last)),
+                Want::Write(..) => cx.reply(caller, None, Reply::Again),
+            }
+        }
+    }
+
+    /// It need not have committed, since an update counts only once what it read has.
+    fn lend_last_version(&mut self, cx: &mut Cx<'_>, caller: Caller, version: Version) {
+        let Some(pending) = self.log.get(version) else {
+            return self.read(cx, caller, Use::Update);
+        };
+        let content = pending.content().unwrap_or(*ZEROS);
+        cx.reply(caller, None, Reply::Block { version, source: Source::Ram, content });
+    }
+}
