@@ -75,11 +75,14 @@ fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [3, 4, 5]);
 }
 
-/// Every credential and its contents, without the notes that running processes keep beside them.
+/// Every credential and its contents, and which processes keep notes beside them. Those change.
 fn credentials(file: &ClusterFile) -> BTreeMap<PathBuf, Vec<u8>> {
     let notes = file.credentials.join("state");
-    let paths = common::files(&file.credentials).into_iter().filter(|it| !it.starts_with(&notes));
-    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    let row = |path: PathBuf| match path.starts_with(&notes) {
+        true => (notes.join(path.file_prefix().unwrap()), Vec::new()),
+        false => (path.clone(), fs::read(path).unwrap()),
+    };
+    common::files(&file.credentials).into_iter().map(row).collect()
 }
 
 #[test]
