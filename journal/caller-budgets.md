@@ -38,3 +38,18 @@ time runs from its first byte, or one byte a second would keep it for ever.
 A fixed share for each credential would waste most places in the usual cluster, which has one. So anyone takes what is
 free, and at the limit the largest holder gives up its newest connection, if it keeps at least as many as the newcomer.
 Without that condition two holders would displace each other for ever.
+
+## With several lanes
+
+3,900 unfinished frames grew a server by 152 to 174 MiB under a budget of 128, and once by 219. Two things could add to the
+budget, and we did not measure them apart. A lane under its share goes on growing until a larger one runs and cuts back. And each
+thread has its own heap, which keeps what that thread has freed.
+
+| option | why, or why not |
+|---|---|
+| a lower budget | Nodes that fall behind need 96 MiB for their replies. |
+| a fixed threshold for `mmap` | It would also change what large outboxes cost under load. Not tried. |
+| 32 MiB for unfinished frames of over 16 KiB | Chosen. A node sends such a frame only for a tool, so the lane that passes the limit can close that link without asking the others. |
+| `malloc_trim` once a lane has freed 8 MiB of a throttled holder's | Chosen too, as it covers replies. An unthrottled holder never causes it. |
+
+The same frames now grow it by about 60 MiB, on two busy cores too, and unread replies by about 42.

@@ -59,3 +59,13 @@ cannot show that. The check stays as strict as it was. To pass it, nodes must lo
   zero byte. It showed as a fault that was missing from the timeline. Each entry now ends with a seal.
 - A full disk excused every error, so failing reads would have passed. It now excuses only writes.
 - A fault's excuse lasted 5 s past its end, which covered the next fault too. It now ends when the next begins.
+
+## The probe that made failovers look slow
+
+With syncs of up to 60 ms and stalls of 1.5 s, one failover was reported as 5.72 s, though no call had waited over 3.88 s. Adding a
+server, which stops nothing, was reported as 2.3 s. Each node's write probe visited the 24 shards in turn, so the figure had up to 24
+commits in it. Now each shard has a probe, up to 32, at the same total rate. On that disk, writes resumed 0.8 to 1.8 s after reads
+before, and 0.05 to 0.1 s after.
+
+A wrong guess on the way: with the data on tmpfs, the stalls made partners drop each other every 7 s. There a lane syncs on its own
+thread, as memory never stalls, so the injected stall froze the whole server. Slow syncs must be injected on a real file system.
