@@ -10,6 +10,8 @@ mod moves;
 mod recover;
 mod replaced;
 mod rereading;
+#[cfg(debug_assertions)]
+mod undone;
 mod upgrade;
 
 use std::fs::{self, File};

@@ -1,0 +1,233 @@
+//! Writes of many shards that only one disk has, as primary or as mirror, while the other's copies
+//! of the versions before are bad. Every start has another number of lanes.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use onecopy_client::{Client, Options, Placement};
+use onecopy_cluster::Control;
+use onecopy_launch::{Role, Spec};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr};
+
+use crate::common::{StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::failing_reads::inject;
+use crate::{BLOCKS, add, assert_whole, start};
+
+/// Its disk gets the writes that are undone.
+const KEEPER: u32 = 0;
+/// Its disk hangs before them.
+const HEIR: u32 = 1;
+/// Callers keep these busy, which reuses every free slot, and turns a flash cache over.
+const OTHERS: Range<u64> = 512..768;
+const TIERS: [Option<u64>; 2] = [None, Some(1 << 20)];
+
+fn written() -> impl Iterator<Item = u64> {
+    BLOCKS.step_by(11)
+}
+
+fn pair(flash_cache: Option<u64>) -> TestCluster {
+    let spec = Spec { servers: Some(2), ram: Some(16 << 20), flash_cache, ..Spec::default() };
+    let mut cluster = TestCluster::with(&spec);
+    cluster.onecopy("volume create db --size 8MiB").ok();
+    fill(&cluster.client(0).volume("db").unwrap(), BLOCKS, 0, Placement::Uncached);
+    cluster.settle();
+    cluster
+}
+
+/// Each slot of either tier that has one of the written blocks in that round.
+fn slots(cluster: &TestCluster, id: u32, round: u32) -> Vec<(u64, PathBuf, u64)> {
+    let pages = Vec::from_iter(written().map(|block| (block, pattern(block, round))));
+    let mut found = Vec::new();
+    for path in ["blocks", "disk/blocks"].map(|it| cluster.data_dir(server(id)).join(it)) {
+        let disk = fs::read(&path).unwrap_or_default();
+        for (at, slot) in (0..).step_by(BLOCK_SIZE).zip(disk.chunks(BLOCK_SIZE)) {
+            let page = pages.iter().find(|(_, page)| page == slot);
+            found.extend(page.map(|&(block, _)| (block, path.clone(), at)));
+        }
+    }
+    found
+}
+
+/// Leaves those slots as if their writes had never reached the medium.
+fn erase(cluster: &TestCluster, id: u32, round: u32) {
+    let slots = slots(cluster, id, round);
+    assert!(written().all(|block| slots.iter().any(|it| it.0 == block)));
+    for (_, path, at) in slots {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0; BLOCK_SIZE], at).and_then(|()| file.sync_all()).unwrap();
+    }
+}
+
+fn restart_in_lanes(cluster: &mut TestCluster, id: u32, lanes: u32) {
+    let mut file = cluster.file().clone();
+    file.servers[id as usize].threads = Some(lanes);
+    cluster.set_file(file).unwrap();
+    cluster.restart(server(id)).unwrap();
+}
+
+/// Leaves round 1 on the keeper's disk alone, and both servers dead.
+fn write_to_one_disk(cluster: &mut TestCluster) {
+    let map = Control::new(cluster.file()).map().unwrap();
+    let volume = map.volumes.named("db").unwrap().id;
+    let leader = |block| map.locate(BlockAddr::new(volume, block)).home[0].0;
+    assert!([KEEPER, HEIR].iter().all(|&id| written().any(|block| leader(block) == id)));
+    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+    let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    eventually("the writer is connected", || writer.read_many(written()).is_ok());
+
+    // With no coordinators, the keeper cannot go on alone.
+    let mut coordinators = cluster.processes();
+    coordinators.retain(|it| !matches!(it, Role::Server(_)));
+    coordinators.iter().for_each(|&role| cluster.kill(role));
+    inject(cluster, HEIR, "hang");
+    let pages = Vec::from_iter(written().map(|block| pattern(block, 1)));
+    let writes = written().zip(pages.iter().map(Vec::as_slice));
+    writer.write_many(writes, Placement::Uncached).unwrap_err();
+    drop(writer);
+    eventually("one disk has them", || slots(cluster, KEEPER, 1).len() >= pages.len());
+    cluster.kill(server(HEIR));
+    // A clean stop seals the last commit.
+    cluster.terminate(server(KEEPER)).unwrap();
+    inject(cluster, HEIR, "");
+    assert_eq!(slots(cluster, HEIR, 1), []);
+    coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
+}
+
+/// The heir goes on without the writes, and cannot read what they replaced.
+fn undo_over_damage(cluster: &mut TestCluster) {
+    write_to_one_disk(cluster);
+    restart_in_lanes(cluster, HEIR, 4);
+    eventually("the heir serves alone", || {
+        cluster.onecopy(&format!("declare-lost {KEEPER} --yes")).output();
+        cluster.onecopy("status").json()["verdict"] == "degraded"
+    });
+    assert_whole(cluster);
+    cluster.freeze(server(HEIR)).unwrap();
+    erase(cluster, HEIR, 0);
+    cluster.thaw(server(HEIR)).unwrap();
+    restart_in_lanes(cluster, HEIR, 3);
+}
+
+/// Runs `faults` while a caller writes other blocks, and reads each round back.
+fn under_load(cluster: &mut TestCluster, faults: impl FnOnce(&mut TestCluster)) {
+    let options = Options { cache: 0, timeout: crate::common::PATIENCE, ..Options::default() };
+    let volume = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    let is_over = AtomicBool::new(false);
+    let churn = |round| {
+        fill(&volume, OTHERS, round, Placement::Uncached);
+        assert_holds(&volume, OTHERS, round);
+    };
+    churn(0);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&is_over);
+        scope.spawn(|| (1..).take_while(|_| !is_over.load(Ordering::SeqCst)).for_each(churn));
+        faults(cluster);
+    });
+    churn(0);
+}
+
+fn await_repairs(cluster: &mut TestCluster) {
+    cluster.settle();
+    assert_whole(cluster);
+    eventually("no copy is damaged", || {
+        onecopy_inspect::status(cluster.file()).damage.damaged_copies == 0
+    });
+}
+
+#[test]
+fn a_primary_and_a_mirror_supply_what_their_writes_replaced_through_kills_under_load() {
+    for flash_cache in TIERS {
+        let mut cluster = pair(flash_cache);
+        undo_over_damage(&mut cluster);
+        under_load(&mut cluster, |cluster| {
+            for lanes in [1, 5, 2] {
+                let repairs = |cluster: &TestCluster| {
+                    cluster.onecopy("status").json()["servers"][KEEPER as usize]["pid"].is_u64()
+                };
+                restart_in_lanes(cluster, KEEPER, lanes);
+                eventually("it is up", || repairs(cluster));
+            }
+            await_repairs(cluster);
+        });
+        cluster.kill(server(KEEPER));
+        assert_whole(&cluster);
+    }
+}
+
+#[test]
+fn the_replaced_versions_outlast_a_full_disk_and_failing_reads() {
+    for (flash_cache, fault) in TIERS.into_iter().flat_map(|it| [(it, "full"), (it, "fail-reads 100")]) {
+        let mut cluster = pair(flash_cache);
+        undo_over_damage(&mut cluster);
+        inject(&cluster, KEEPER, fault);
+        restart_in_lanes(&mut cluster, KEEPER, 2);
+        eventually("the fault shows", || {
+            let shown = cluster.onecopy("status").json()["servers"][KEEPER as usize].take();
+            let is_full = cluster.onecopy("status").output().stdout.windows(9).any(|it| it == b"disk-full");
+            is_full || shown["damaged_copies"].as_u64() > Some(0)
+        });
+        under_load(&mut cluster, |cluster| restart_in_lanes(cluster, KEEPER, 4));
+        inject(&cluster, KEEPER, "");
+        await_repairs(&mut cluster);
+        cluster.kill(server(HEIR));
+        assert_whole(&cluster);
+    }
+}
+
+#[test]
+fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
+    for flash_cache in TIERS {
+        let mut cluster = pair(flash_cache);
+        undo_over_damage(&mut cluster);
+        let (id, _port) = add(&cluster, &format!("--replaces {KEEPER}"));
+        let _added = start(&cluster, id);
+        under_load(&mut cluster, |cluster| {
+            eventually("the newcomer has holes", || {
+                let status = onecopy_inspect::status(cluster.file());
+                status.shards.unprotected.is_empty() && status.damage.damaged_copies > 0
+            });
+            restart_in_lanes(cluster, KEEPER, 2);
+            let drain = format!("drain {KEEPER} --wait");
+            eventually("it may go", || cluster.onecopy(&drain).output().status.success());
+        });
+        cluster.kill(server(KEEPER));
+        cluster.kill(server(HEIR));
+        assert_whole(&cluster);
+    }
+}
+
+/// Here the writes take effect, as nothing shows that nobody was told of them.
+#[test]
+fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost() {
+    for flash_cache in TIERS {
+        let mut cluster = pair(flash_cache);
+        write_to_one_disk(&mut cluster);
+        erase(&cluster, KEEPER, 1);
+        restart_in_lanes(&mut cluster, KEEPER, 2);
+        eventually("the keeper serves alone", || {
+            cluster.onecopy(&format!("declare-lost {HEIR} --yes")).output();
+            cluster.onecopy("status").json()["verdict"] == "degraded"
+        });
+        under_load(&mut cluster, |cluster| {
+            restart_in_lanes(cluster, HEIR, 4);
+            eventually("they are lost", || {
+                let status = onecopy_inspect::status(cluster.file());
+                status.shards.unprotected.is_empty()
+                    && status.damage.lost_blocks == written().count() as u64
+            });
+        });
+        restart_in_lanes(&mut cluster, HEIR, 1);
+        under_load(&mut cluster, |_| {});
+        let restore = format!("recover db --restore-from {HEIR} --yes");
+        eventually("they are restored", || {
+            cluster.onecopy(&restore).output();
+            cluster.client(0).volume("db").unwrap().read_many(written()).is_ok()
+        });
+        await_repairs(&mut cluster);
+    }
+}
