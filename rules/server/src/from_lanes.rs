@@ -41,6 +41,7 @@ impl Shards {
             made: cx.now,
             was_dialled: host.was_dialled,
             nodes_heard: host.nodes.heard_lately,
+            nodes_heard_until: host.nodes.heard_until,
             partners: host.own_hearing().collect(),
             disk: host.device.health(),
             rereading: host.device.rereading.progress(),

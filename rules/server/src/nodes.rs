@@ -104,6 +104,8 @@ pub(crate) struct Nodes {
     pub revision: u64,
     /// How many nodes spoke lately, as of the last tick.
     pub heard_lately: u32,
+    /// When the last of them ceases to count, unless it speaks again.
+    pub heard_until: Time,
     recent: FxHashSet<NodeId>,
     probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
@@ -116,6 +118,8 @@ impl Nodes {
         self.recent.clear();
         self.recent.extend(recent.map(|it| it.sender.node));
         self.heard_lately = self.recent.len() as u32;
+        let last = self.connections.values().map(|it| it.heard + LATELY).max();
+        self.heard_until = last.unwrap_or_default();
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
     }
 

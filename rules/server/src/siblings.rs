@@ -20,6 +20,8 @@ pub struct LaneReport {
     pub(crate) made: Time,
     pub(crate) was_dialled: bool,
     pub(crate) nodes_heard: u32,
+    /// From then on none of them has spoken lately, as far as this report knows.
+    pub(crate) nodes_heard_until: Time,
     pub(crate) partners: Vec<Hearing>,
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
@@ -106,6 +108,12 @@ impl Siblings {
     /// The reports of those that run.
     pub fn fresh(&self) -> impl Iterator<Item = &LaneReport> {
         self.last().flatten().filter(|report| self.now - report.made < FRESH)
+    }
+
+    /// How many nodes a report shows by now. A deaf server must know that it is before it gives a
+    /// partner up, which leaves no time for a report to be late.
+    pub fn nodes_heard(&self, report: &LaneReport) -> u32 {
+        if self.now < report.nodes_heard_until { report.nodes_heard } else { 0 }
     }
 
     pub fn all_run(&self) -> bool {

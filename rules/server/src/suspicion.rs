@@ -29,7 +29,8 @@ impl Host {
 
     /// How many nodes spoke lately to the lane that heard the most.
     pub fn nodes_heard(&self) -> u32 {
-        self.listeners().map(|report| report.nodes_heard).fold(self.nodes.heard_lately, u32::max)
+        let elsewhere = self.listeners().map(|report| self.siblings.nodes_heard(report));
+        elsewhere.fold(self.nodes.heard_lately, u32::max)
     }
 
     pub fn own_hearing(&self) -> impl Iterator<Item = Hearing> {

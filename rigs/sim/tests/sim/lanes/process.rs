@@ -25,6 +25,20 @@ fn a_deaf_server_takes_nothing_over_though_each_lane_misses_only_one_partner() {
 }
 
 #[test]
+fn a_deaf_server_keeps_no_shard_for_a_node_that_only_an_old_report_still_hears() -> Verdict {
+    for_each_timing(20, |config| {
+        let mut sim = pair(Config { nodes: 1, ..config })?;
+        sim.read(0, block_of(&sim, 1))?;
+        sim.inject(&[Cut(S1, S0), Cut(N0, S0)])?;
+        sim.run_for(ms(570))?;
+        sim.inject(&[PauseLane(0, 1)])?;
+        sim.run_for(ms(4000))?;
+        ensure(in_sync(&sim, 0) == [S1], Progress, || "the deaf server has kept it".into())?;
+        sim.finish()
+    })
+}
+
+#[test]
 fn a_lane_that_had_no_work_for_a_hung_disk_leaves_with_the_others() {
     needs(Guard::LanesShareDiskHealth, Progress, || {
         let mut sim = pair(config())?;
