@@ -26,8 +26,9 @@ const HEIR: u32 = 1;
 const OTHERS: Range<u64> = 512..768;
 const TIERS: [Option<u64>; 2] = [None, Some(1 << 20)];
 
+/// More than the flash cache holds.
 fn written() -> impl Iterator<Item = u64> {
-    BLOCKS.step_by(11)
+    BLOCKS.step_by(3)
 }
 
 fn pair(flash_cache: Option<u64>) -> TestCluster {
@@ -68,6 +69,16 @@ fn restart_in_lanes(cluster: &mut TestCluster, id: u32, lanes: u32) {
     file.servers[id as usize].threads = Some(lanes);
     cluster.set_file(file).unwrap();
     cluster.restart(server(id)).unwrap();
+}
+
+/// Restarts it, and waits until its store is open.
+fn start_keeper(cluster: &mut TestCluster, lanes: u32) {
+    cluster.kill(server(KEEPER));
+    let log = cluster.log_path(server(KEEPER)).to_owned();
+    let starts = || fs::read_to_string(&log).unwrap().matches("listens on").count();
+    let before = starts();
+    restart_in_lanes(cluster, KEEPER, lanes);
+    eventually("it listens", || starts() > before);
 }
 
 /// Leaves round 1 on the keeper's disk alone, and both servers dead.
@@ -145,13 +156,7 @@ fn a_primary_and_a_mirror_supply_what_their_writes_replaced_through_kills_under_
         let mut cluster = pair(flash_cache);
         undo_over_damage(&mut cluster);
         under_load(&mut cluster, |cluster| {
-            for lanes in [1, 5, 2] {
-                let repairs = |cluster: &TestCluster| {
-                    cluster.onecopy("status").json()["servers"][KEEPER as usize]["pid"].is_u64()
-                };
-                restart_in_lanes(cluster, KEEPER, lanes);
-                eventually("it is up", || repairs(cluster));
-            }
+            [1, 5, 2].into_iter().for_each(|lanes| start_keeper(cluster, lanes));
             await_repairs(cluster);
         });
         cluster.kill(server(KEEPER));
@@ -161,18 +166,23 @@ fn a_primary_and_a_mirror_supply_what_their_writes_replaced_through_kills_under_
 
 #[test]
 fn the_replaced_versions_outlast_a_full_disk_and_failing_reads() {
-    for (flash_cache, fault) in TIERS.into_iter().flat_map(|it| [(it, "full"), (it, "fail-reads 100")]) {
+    for (flash_cache, fault) in
+        TIERS.into_iter().flat_map(|it| [(it, "full"), (it, "fail-reads 100")])
+    {
         let mut cluster = pair(flash_cache);
         undo_over_damage(&mut cluster);
+        // A store does not open while its reads fail.
+        cluster.freeze(server(HEIR)).unwrap();
+        start_keeper(&mut cluster, 2);
         inject(&cluster, KEEPER, fault);
-        restart_in_lanes(&mut cluster, KEEPER, 2);
+        cluster.thaw(server(HEIR)).unwrap();
         eventually("the fault shows", || {
             let shown = cluster.onecopy("status").json()["servers"][KEEPER as usize].take();
-            let is_full = cluster.onecopy("status").output().stdout.windows(9).any(|it| it == b"disk-full");
-            is_full || shown["damaged_copies"].as_u64() > Some(0)
+            shown["state"] == "disk-full" || shown["damaged_copies"].as_u64() > Some(0)
         });
-        under_load(&mut cluster, |cluster| restart_in_lanes(cluster, KEEPER, 4));
+        under_load(&mut cluster, |cluster| cluster.kill(server(KEEPER)));
         inject(&cluster, KEEPER, "");
+        start_keeper(&mut cluster, 4);
         await_repairs(&mut cluster);
         cluster.kill(server(HEIR));
         assert_whole(&cluster);
