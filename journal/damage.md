@@ -128,6 +128,9 @@ The store never overwrites in place, so keeping a version only delays the freein
 - At first a repair kept the bytes that it replaced, too. Nothing ever asked for them, as the block still had that version. In seed 67,895 they were good,
   the disk lost the repair, and the partner lost its index before they were freed. A repair now frees them at once, as it always had, so that seed's faults take
   the last copy. Only reading each repair back would save it. Seed 23,945 had the same unused second copy after a hole was filled, and that is freed too.
+- A review called that no fix of seed 67,895, but a rule that holds: another disk has just read the version when a repair frees the old bytes. It did not hold
+  for a disk that filled its hole from its own kept copy. If it then lost that write, it had freed the only copy itself, in 15 of 20 timings. The checks
+  could not see it, as they blame the fault that came last. Now a disk's own copy serves reads and the partner, and only the partner's fills the hole.
 
 Under `write-heavy` on tmpfs, the list's B-tree took about 2% of the two servers' samples, and the files grew from 558 to 559 MiB. Six pairs of runs on a
 busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 after, lower in five. That is too noisy for a figure, and may hide more than the 2%.
@@ -152,6 +155,9 @@ busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 a
 - A write that only the primary has, and that rots after its commit was sealed, is not undone, and `recover` offers the version before. The journal now
   has the committed position, but up to 100 ms late. Undoing on that evidence would stretch, from 10 ms to over 100, the window in which a mirror that was set back
   makes an acknowledged write vanish silently. A loss that is reported, and that an operator can mend, is the lesser harm.
+- The same needs only one crash: a mirror loses a write that the primary never stored, and takes over (10 of 20 timings). The primary's return shows that it did not
+  acknowledge the write, but not that the new term never did, nor showed it. An undo would need a durable note of each inherited write that has not yet been read back,
+  and no answer from it until then.
 - A repair is not read back. One that follows a passing error, and that the disk then loses, leaves a bad copy in place of a good one until the next read or scrub.
 - A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.

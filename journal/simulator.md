@@ -40,6 +40,7 @@ No seed has shown a lost write, a second copy or a stale read of a volume that e
 | 6 | A scenario: `status` said "catching up" while the primary was dead. | The duty ignored the partner. | It says "waiting". |
 | 7 | Many seeds, such as 10549, once bits were changed in transit. | A newcomer stored a resync copy that failed its checksum and joined the in-sync set. The block then had one good copy, and nobody knew. | The newcomer refuses it, and the resync starts again. |
 | 8 | Not by the simulator, but on separate machines at 100 Mbit/s: a returning server threw out healthy primaries. | All its partners resynced it at once, 32 copies a shard, and heartbeats queued behind them. The model had limited each connection, not the host, so it could not show this. | Copies back off while heartbeats take over 25 ms. A server that misses several partners defers. The model's connections share a queue. |
+| 9 | Seed 5001771, with lanes: calls failed for one server's fault. | As in 1. A deaf server has about 50 ms between ceasing to hear its nodes and giving its partner up, and another lane's report was later than that. | A report says when its nodes cease to count. |
 
 Wrong guesses on the way:
 

@@ -179,7 +179,9 @@ impl Repairs {
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
             let is_owed =
                 is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
-            if is_owed && cx.disk.has_room() {
+            // A repair frees the kept version, which may be the only copy, and the disk may lose it.
+            let is_elsewhere = sender != cx.host.me.server;
+            if is_owed && is_elsewhere && cx.disk.has_room() {
                 let doubt = match supply {
                     Supply::Unconfirmed(_) => " from a copy that only its old CRC vouches for",
                     _ => "",

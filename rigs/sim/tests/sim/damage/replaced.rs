@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::{self, *};
-use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
@@ -139,6 +139,21 @@ fn the_version_stays_under_a_hole_while_its_disk_fails_reads() -> Verdict {
     sim.run_for(ms(1000))?;
     sim.inject(&[PowerCut(S0)])?;
     finish_at(sim, version)
+}
+
+#[test]
+fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() -> Verdict {
+    for_each_timing(20, |config| {
+        let (mut sim, version, _) = after_a_takeover(config)?;
+        sim.inject(&[Crash(WRITER), Wear(1, Rot(100)), Wear(0, FailReads(100))])?;
+        resync(&mut sim)?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[Wear(0, LoseWrites(100)), Wear(0, FailReads(0))])?;
+        sim.run_for(ms(15_000))?;
+        ensure(sim.good_holders(BLOCK).contains(&1), Promise::Saved, || "it is lost".into())?;
+        assert_eq!(sim.read(1, BLOCK)?.0, version);
+        sim.finish()
+    })
 }
 
 #[test]
