@@ -12,19 +12,19 @@ const LANES_IN_CLUSTER: usize = 256;
 const LEAST_LANE_RAM: u64 = 4 << 20;
 
 impl ClusterFile {
-    /// The lanes of a server whose process may use so many `cores`.
-    pub fn threads_of(&self, server: &ServerEntry, cores: usize) -> usize {
-        server
-            .threads
-            .or(self.threads)
-            .map_or_else(|| self.default_threads(server, cores), |it| it as usize)
+    /// The lanes of a server whose process may use so many `cores`. Unless the file says otherwise,
+    /// they are at `most` so many.
+    pub fn threads_of(&self, server: &ServerEntry, cores: usize, most: usize) -> usize {
+        let given = server.threads.or(self.threads);
+        given.map_or_else(|| self.default_threads(server, cores, most), |it| it as usize)
     }
 
-    fn default_threads(&self, server: &ServerEntry, cores: usize) -> usize {
+    fn default_threads(&self, server: &ServerEntry, cores: usize, most: usize) -> usize {
         // Only this machine can reach a loopback address, so the database nodes run here too.
         let cores = if server.address.is_loopback() { cores / 2 } else { cores };
         let on_host = self.servers.iter().filter(|it| it.address.shares_host(&server.address));
-        let most = (cores / on_host.count().max(1))
+        let most = most
+            .min(cores / on_host.count().max(1))
             .min(LANES_IN_CLUSTER / self.servers.len().max(1))
             .min((self.ram / LEAST_LANE_RAM) as usize);
         // Further lanes would leave the busiest with as many shards.
@@ -42,7 +42,7 @@ mod tests {
     }
 
     fn threads(file: &ClusterFile, cores: usize) -> usize {
-        file.threads_of(&file.servers[0], cores)
+        file.threads_of(&file.servers[0], cores, usize::MAX)
     }
 
     #[test]
@@ -63,6 +63,7 @@ mod tests {
             assert_eq!(threads(&apart(servers), cores), lanes, "{servers} with {cores} cores");
         }
         assert_eq!(threads(&file(4, |id| format!("store{}", id / 2)), 8), 4);
+        assert_eq!(apart(2).threads_of(&apart(2).servers[0], 64, 2), 2);
         assert_eq!(threads(&ClusterFile { ram: 8 << 20, ..apart(2) }, 64), 2);
     }
 
@@ -71,6 +72,6 @@ mod tests {
         let mut file = ClusterFile { threads: Some(5), ..file(2, |_| "store".into()) };
         assert_eq!(threads(&file, 1), 5);
         file.servers[0].threads = Some(3);
-        assert_eq!([threads(&file, 1), file.threads_of(&file.servers[1], 1)], [3, 5]);
+        assert_eq!([threads(&file, 1), file.threads_of(&file.servers[1], 1, 1)], [3, 5]);
     }
 }

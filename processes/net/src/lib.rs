@@ -32,6 +32,7 @@ mod links;
 mod poller;
 pub mod socket;
 mod strangers;
+mod wakefulness;
 
 pub use connection::Connection;
 pub use error::NetError;

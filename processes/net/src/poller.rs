@@ -4,7 +4,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use onecopy_wire::Time;
@@ -14,15 +14,13 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 
 use onecopy_os::{Bell, clock, spin, work};
 
+use crate::wakefulness::Wakefulness;
+
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
 /// The key of the poller's own timer and bell, which it never reports.
 const OWN_KEY: u64 = u64::MAX;
 const NO_TIME: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
-
-const AWAKE: u8 = 0;
-const ASLEEP: u8 = 1;
-const WOKEN: u8 = 2;
 
 /// A source that can make progress.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +42,7 @@ impl Ready {
 struct Shared {
     epoll: OwnedFd,
     bell: Bell,
-    state: AtomicU8,
+    state: Wakefulness,
     /// When the loop last found nothing to do.
     last_idle: AtomicU64,
 }
@@ -56,7 +54,7 @@ pub struct Waker(Arc<Shared>);
 impl Waker {
     /// Ends the current wait, or else the next. It makes a system call only if the poller sleeps.
     pub fn wake(&self) {
-        if self.0.state.swap(WOKEN, Ordering::AcqRel) == ASLEEP {
+        if self.0.state.wake() {
             self.0.bell.ring();
         }
     }
@@ -92,7 +90,12 @@ impl Poller {
         watch_edges(&epoll, &bell, OWN_KEY)?;
         watch_edges(&epoll, &timer, OWN_KEY)?;
         Ok(Self {
-            shared: Arc::new(Shared { epoll, bell, state: AWAKE.into(), last_idle: 0.into() }),
+            shared: Arc::new(Shared {
+                epoll,
+                bell,
+                state: Wakefulness::default(),
+                last_idle: 0.into(),
+            }),
             timer,
             timer_set_for: Time::ZERO,
             spin,
@@ -131,7 +134,7 @@ impl Poller {
         self.ready.clear();
         self.end_long_turn();
         self.collect(Some(&NO_TIME))?;
-        while self.ready.is_empty() && self.shared.state.load(Ordering::Relaxed) != WOKEN {
+        while self.ready.is_empty() && !self.shared.state.is_woken() {
             let now = clock::now();
             let spin_from = self.spin_from(now, exact);
             if now >= exact.min(rough) {
@@ -148,8 +151,7 @@ impl Poller {
         if !self.ready.is_empty() {
             work::found();
         }
-        // Acquires what every waker so far wrote before it called.
-        self.shared.state.swap(AWAKE, Ordering::AcqRel);
+        self.shared.state.end_wait();
         Ok(&self.ready)
     }
 
@@ -194,16 +196,12 @@ impl Poller {
             time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
             self.timer_set_for = deadline;
         }
-        if self.change_state(AWAKE, ASLEEP) {
+        if self.shared.state.begin_sleep() {
             self.collect(None)?;
-            self.change_state(ASLEEP, AWAKE);
+            self.shared.state.end_sleep();
             self.turn_began = clock::now();
         }
         Ok(())
-    }
-
-    fn change_state(&self, from: u8, to: u8) -> bool {
-        self.shared.state.compare_exchange(from, to, Ordering::AcqRel, Ordering::Acquire).is_ok()
     }
 
     fn collect(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {

@@ -118,7 +118,7 @@ pub fn start(
 
 fn count_lanes(file: &ClusterFile, id: ServerId, open_files: u64) -> Result<usize, ServerError> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let lanes = file.threads_of(file.server(id)?, cores.min(Places::ample_lanes(open_files)));
+    let lanes = file.threads_of(file.server(id)?, cores, Places::ample_lanes(open_files));
     if lanes > 1 && !Places::has_room_for(open_files, lanes) {
         return Err(ServerError::TooFewFiles { lanes, open_files });
     }

@@ -6,6 +6,8 @@ mod pool;
 mod quotas;
 mod resize;
 mod shares;
+#[cfg(test)]
+mod tests;
 
 use onecopy_policy::prefetch::prefetch;
 use onecopy_policy::{Lookup, RamPolicy, Rank};
@@ -139,7 +141,7 @@ impl Ram {
     pub fn note_read(&mut self, addr: BlockAddr, is_hit: bool) {
         let lookup = match is_hit {
             true => Lookup::Hit,
-            false if self.quotas.is_spent(addr) => Lookup::Limited,
+            false if self.quotas.is_nearly_spent(addr) => Lookup::Limited,
             false => Lookup::Miss,
         };
         self.policy.note_read(addr, lookup);

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use onecopy_policy::RamPolicy;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 
 use super::shares::{Claim, by_weight, divide};
@@ -15,8 +16,8 @@ use crate::{Arena, Server, ServerIo};
 
 /// Each lane's even share comes to between this many pieces and twice as many.
 const PIECES_PER_LANE: usize = 32;
-/// A lane keeps so small a part of its share of a volume's limit free, for the blocks to come.
-const QUOTA_SLACK: usize = 64;
+/// A lane that lends keeps so small a part of an even share free, for the blocks to come.
+const SLACK: usize = 32;
 
 /// What a lane last said.
 #[derive(Clone, Default)]
@@ -61,9 +62,18 @@ impl RamPool {
         &mut self.spare
     }
 
+    pub(super) fn note_leads(&mut self, lane: usize, shards: usize) {
+        self.accounts[lane].leads = shards;
+    }
+
     fn weights(&self) -> Vec<usize> {
         let leads_none = self.accounts.iter().all(|it| it.leads == 0);
         self.accounts.iter().map(|it| it.leads + usize::from(leads_none)).collect()
+    }
+
+    fn slack(&self, total: usize) -> usize {
+        let leading = self.weights().iter().filter(|&&weight| weight > 0).count();
+        (total / leading).div_ceil(SLACK)
     }
 
     /// A lane's new part of a volume's `limit`. It gets only what the others have given up.
@@ -73,7 +83,7 @@ impl RamPool {
             let unheard = Claim { held: by_weight(limit, &weights, lane), used: 0 };
             self.accounts[lane].quotas.get(&volume).copied().unwrap_or(unheard)
         };
-        let slack = (limit / weights.len()).div_ceil(QUOTA_SLACK);
+        let slack = self.slack(limit);
         let wants = Vec::from_iter((0..weights.len()).map(|lane| claim(lane).want(slack)));
         let others = (0..weights.len()).filter(|&other| other != lane).map(claim);
         let free = limit.saturating_sub(others.map(|it| it.held.max(it.used)).sum());
@@ -88,16 +98,13 @@ impl Server {
         let me = self.host.me;
         let entries = self.shards.by_id.values().map(|shard| &shard.entry);
         let led = entries.filter(|it| it.primary == Some(me) || it.home[0] == me.server);
-        pool.accounts[usize::from(self.host.lane.0)].leads = led.count();
+        pool.note_leads(self.host.lane.0.into(), led.count());
     }
 
     /// Gives a lane that has yet to serve the use of all that it is due.
     pub fn take_first_ram(&mut self, io: &mut ServerIo<'_>, pool: &mut RamPool) {
-        if pool.accounts.len() > 1 {
-            let Host { ram, volumes, lane, .. } = &mut self.host;
-            ram.take_first(io.net, pool, lane.0.into());
-            ram.set_limits(volumes);
-        }
+        let Host { ram, volumes, lane, .. } = &mut self.host;
+        ram.take_first(io.net, pool, lane.0.into(), volumes);
     }
 
     /// Takes pieces from the pool and gives some back. Call it after each tick. It only keeps
@@ -111,9 +118,10 @@ impl Server {
 }
 
 impl Ram {
-    fn share(&mut self, pool: &mut RamPool, lane: usize) {
+    pub(super) fn share(&mut self, pool: &mut RamPool, lane: usize) {
         let claim = Claim { held: self.memory.slots(), used: self.occupied() };
-        let beyond_base = claim.want(pool.piece_slots).saturating_sub(self.memory.slots_with(0));
+        let beyond_base =
+            claim.want(pool.slack(pool.slots)).saturating_sub(self.memory.slots_with(0));
         pool.accounts[lane].want = beyond_base.div_ceil(pool.piece_slots);
         let wants = Vec::from_iter(pool.accounts.iter().map(|it| it.want));
         let due = divide(pool.pieces, &pool.weights(), &wants)[lane];
@@ -133,8 +141,19 @@ impl Ram {
         self.sweep_excess();
     }
 
-    fn take_first(&mut self, net: &mut dyn ServerNet, pool: &mut RamPool, lane: usize) {
+    pub(super) fn take_first(
+        &mut self,
+        net: &mut dyn ServerNet,
+        pool: &mut RamPool,
+        lane: usize,
+        volumes: &Volumes,
+    ) {
+        if pool.accounts.len() == 1 {
+            return;
+        }
         assert_eq!(self.high_water(), 0, "it has yet to serve");
+        self.quotas.set_share(pool.slots, pool.weights(), lane);
+        self.set_limits(volumes);
         self.share(pool, lane);
         let even_share = pool.slots / pool.accounts.len();
         // The history keeps its size, so it gets at least that of an even share.

@@ -73,6 +73,11 @@ impl Quotas {
         self.by_volume.get(&addr.volume()).is_none_or(|quota| quota.taken >= quota.limit)
     }
 
+    /// Hits free slots that wait for the next evictions, so a limit that binds is often not quite met.
+    pub fn is_nearly_spent(&self, addr: BlockAddr) -> bool {
+        self.by_volume.get(&addr.volume()).is_none_or(|it| it.taken >= it.limit - it.limit / 16)
+    }
+
     pub fn is_exceeded(&self, addr: BlockAddr) -> bool {
         self.by_volume.get(&addr.volume()).is_some_and(|quota| quota.taken > quota.limit)
     }
