@@ -204,6 +204,8 @@ pub enum Guard {
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
     NewcomerKeepsReplaced,
+    /// 54: a disk does not fill a hole from its own kept copy, which that would free.
+    HoleFilledFromElsewhere,
     /// 55: a server lets in only callers who go by its own table of lanes.
     CallerKnowsLanes,
     /// 56: a lane judges who is deaf by what all the lanes of its process hear.

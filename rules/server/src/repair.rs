@@ -180,7 +180,8 @@ impl Repairs {
             let is_owed =
                 is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
             // A repair frees the kept version, which may be the only copy, and the disk may lose it.
-            let is_elsewhere = sender != cx.host.me.server;
+            let is_elsewhere =
+                sender != cx.host.me.server || !Guard::HoleFilledFromElsewhere.holds();
             if is_owed && is_elsewhere && cx.disk.has_room() {
                 let doubt = match supply {
                     Supply::Unconfirmed(_) => " from a copy that only its old CRC vouches for",

@@ -142,8 +142,8 @@ fn the_version_stays_under_a_hole_while_its_disk_fails_reads() -> Verdict {
 }
 
 #[test]
-fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() -> Verdict {
-    for_each_timing(20, |config| {
+fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() {
+    let scenario = |config| {
         let (mut sim, version, _) = after_a_takeover(config)?;
         sim.inject(&[Crash(WRITER), Wear(1, Rot(100)), Wear(0, FailReads(100))])?;
         resync(&mut sim)?;
@@ -153,7 +153,8 @@ fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() -> Verdict {
         ensure(sim.good_holders(BLOCK).contains(&1), Promise::Saved, || "it is lost".into())?;
         assert_eq!(sim.read(1, BLOCK)?.0, version);
         sim.finish()
-    })
+    };
+    needs(Guard::HoleFilledFromElsewhere, Promise::Saved, || for_each_timing(20, scenario));
 }
 
 #[test]
