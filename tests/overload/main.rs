@@ -1,0 +1,152 @@
+//! More work than a link can carry costs time, and never an error or the link.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod narrow;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use common::{PATIENCE, StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
+use narrow::Narrow;
+use onecopy_client::{
+    Client, ClusterFile, Error, Options, Placement, Queue, Request, Response, Volume, WriteOptions,
+};
+use onecopy_cluster::Control;
+use onecopy_launch::Spec;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, Version};
+
+const DEPTH: usize = 16_384;
+const FIRST: ServerId = ServerId(0);
+
+/// A volume on a node with no cache, whose calls do not run out of time on a slow machine.
+fn open(file: &ClusterFile) -> Volume {
+    let options = Options { cache: 0, timeout: 3 * PATIENCE, ..Options::default() };
+    Client::connect(file, options).unwrap().volume("data").unwrap()
+}
+
+/// Makes the volume, and gives `count` of its blocks whose primary is [`FIRST`].
+fn blocks_of_first(cluster: &TestCluster, count: usize) -> Vec<u64> {
+    let control = Control::new(cluster.file());
+    control.create_volume("data", 1 << 20).unwrap();
+    let (id, shards) = (open(cluster.file()).id(), control.map().unwrap().shards);
+    let shard = |block| shards[BlockAddr::new(id, block).shard(shards.len()).0 as usize];
+    (0..).filter(|&block| shard(block).home[0] == FIRST).take(count).collect()
+}
+
+/// Submits one request for each block before it collects any, and gives each block's result.
+fn flood(
+    volume: &Volume,
+    blocks: &[u64],
+    submit: impl Fn(&mut Queue, u64) -> Result<(), Error>,
+) -> Vec<(u64, Result<Response, Error>)> {
+    let queues = blocks.chunks(DEPTH).map(|share| {
+        let mut queue = volume.client().queue(DEPTH).unwrap();
+        share.iter().for_each(|&block| submit(&mut queue, block).unwrap());
+        queue
+    });
+    let mut results = Vec::new();
+    for mut queue in Vec::from_iter(queues) {
+        while queue.in_flight() > 0 {
+            let completion = queue.wait(PATIENCE).expect("the calls go on ending");
+            results.push((completion.tag, completion.result));
+        }
+    }
+    results
+}
+
+#[test]
+fn queues_full_of_writes_cross_a_narrow_link_once() {
+    let cluster = TestCluster::start(2);
+    let blocks = blocks_of_first(&cluster, 4 * DEPTH);
+    let narrow = Narrow::new(cluster.file(), None, 100_000_000);
+    let volume = open(&narrow.file);
+    volume.settle().unwrap();
+    // The others carry their bytes and then fail their condition, which spares the disks.
+    let is_stored = |block: u64| block.is_multiple_of(64);
+    let filler = pattern(0, 0);
+    let results = flood(&volume, &blocks, |queue, block| {
+        let own = is_stored(block).then(|| pattern(block, 1));
+        let request = match &own {
+            Some(bytes) => Request::Write(block, bytes, Placement::Evict.into()),
+            None => Request::Write(block, &filler, WriteOptions::only_at(Version(1))),
+        };
+        queue.submit(&volume, block, request)
+    });
+    for (block, result) in results {
+        match result {
+            Ok(_) if is_stored(block) => assert_holds(&volume, block..block + 1, 1),
+            Err(Error::Conflict { .. }) if !is_stored(block) => {}
+            other => panic!("block {block}: {other:?}"),
+        }
+    }
+    assert_eq!(volume.client().counters().disconnections, 0);
+    let (carried, once) = (narrow.carried(), (blocks.len() * BLOCK_SIZE) as u64);
+    assert!(carried < once * 3 / 2, "{carried} bytes were carried for {once}");
+}
+
+#[test]
+fn a_queue_full_of_reads_from_slow_flash_crosses_a_narrow_link() {
+    let latency = Some(Duration::from_millis(20));
+    let spec =
+        Spec { servers: Some(2), ram: Some(1 << 20), flash_latency: latency, ..Spec::default() };
+    let cluster = TestCluster::with(&spec);
+    let blocks = blocks_of_first(&cluster, 7000);
+    let direct = open(cluster.file());
+    for run in blocks.chunk_by(|a, b| a + 1 == *b) {
+        fill(&direct, run[0]..run[0] + run.len() as u64, 1, Placement::Evict);
+    }
+    let volume = open(&Narrow::new(cluster.file(), None, 10_000_000).file);
+    let scan = |queue: &mut Queue, block| queue.submit(&volume, block, Request::Scan(block));
+    for (block, result) in flood(&volume, &blocks, scan) {
+        assert!(result.unwrap().into_page().unwrap()[..] == pattern(block, 1), "block {block}");
+    }
+    assert_eq!(volume.client().counters().disconnections, 0);
+}
+
+#[test]
+fn writes_that_outrun_the_link_to_the_mirror_leave_room_for_heartbeats() {
+    let mut cluster = TestCluster::start(2);
+    let narrow = Narrow::new(cluster.file(), Some(FIRST), 4_000_000);
+    let path = cluster.dir().join("narrow.toml");
+    narrow.file.save(&path).unwrap();
+    cluster.set_cluster_file(server(FIRST.0), path);
+    cluster.terminate(server(FIRST.0)).unwrap();
+    cluster.restart(server(FIRST.0)).unwrap();
+    cluster.settle();
+    let (blocks, done) = (blocks_of_first(&cluster, 3072), AtomicBool::new(false));
+    let revisions = || {
+        let shards = Control::new(cluster.file()).map().unwrap().shards;
+        Vec::from_iter(shards.iter().map(|it| it.revision))
+    };
+    let (before, file) = (revisions(), cluster.file());
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&done);
+        for share in blocks.chunks(256) {
+            scope.spawn(|| keep_writing(&open(file), share, &done));
+        }
+        eventually("the link is busy", || narrow.carried() > 4 << 20);
+        // A new node is answered only once a heartbeat has told the mirror of it.
+        eventually("a heartbeat waits behind under a third of the 24 MiB of writes", || {
+            let (newcomer, start) = (open(file), narrow.carried());
+            newcomer.scan(blocks[0]).unwrap();
+            narrow.carried() - start < 8 << 20
+        });
+    });
+    assert_eq!(revisions(), before);
+}
+
+/// Writes the blocks again and again, and at the end checks them.
+fn keep_writing(volume: &Volume, blocks: &[u64], done: &AtomicBool) {
+    for round in 1.. {
+        let results = flood(volume, blocks, |queue, block| {
+            let (bytes, options) = (pattern(block, round), Placement::Evict.into());
+            queue.submit(volume, block, Request::Write(block, &bytes, options))
+        });
+        results.into_iter().for_each(|(_, result)| drop(result.unwrap()));
+        if done.load(Ordering::SeqCst) {
+            return blocks.iter().for_each(|&it| assert_holds(volume, it..it + 1, round));
+        }
+    }
+}
