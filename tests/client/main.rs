@@ -15,6 +15,7 @@ mod detour;
 mod faults;
 mod forks;
 mod futures;
+mod lanes;
 mod order;
 mod order_under_load;
 mod queue;
@@ -48,7 +49,9 @@ impl Setup {
         self.node_with(Options { cache: frames * BLOCK_SIZE as u64, ..Options::default() })
     }
 
+    /// It has several lanes on any machine, unless `options` says how many.
     fn node_with(&self, options: Options) -> Volume {
+        let options = Options { lanes: options.lanes.or(Some(3)), ..options };
         Client::connect(self.cluster.file(), options).unwrap().volume(NAME).unwrap()
     }
 

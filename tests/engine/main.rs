@@ -10,7 +10,7 @@ mod sealed_pages;
 
 use common::{TestCluster, eventually, pattern};
 use onecopy_client::{
-    Access, BLOCK_SIZE, Block, EngineOptions, EngineVolume, Grant, Result, Source, Volume,
+    Access, BLOCK_SIZE, Block, EngineOptions, EngineVolume, Grant, Options, Result, Source, Volume,
 };
 use onecopy_cluster::Control;
 use onecopy_inspect::Tier;
@@ -33,7 +33,9 @@ impl Setup {
     }
 
     fn open(&self, access: Access) -> Result<EngineVolume> {
-        let options = EngineOptions { access, ..EngineOptions::default() };
+        // Several on any machine.
+        let node = Options { lanes: Some(3), ..Options::default() };
+        let options = EngineOptions { access, node, on_recall: None };
         EngineVolume::open(self.cluster.file(), NAME, options)
     }
 

@@ -74,6 +74,8 @@ struct Call {
     reliance: Reliance,
     /// On its node's clock.
     deadline: Time,
+    /// That is its own, and may well be missed.
+    is_hurried: bool,
     run: Option<Run>,
     has_left: bool,
 }
@@ -125,6 +127,9 @@ impl Sim {
         let floor = self.world.history.latest(addr);
         let place = (addr, self.map().locate(addr).shard);
         let reliance = self.callers.late.begin((node, id), place, stamp);
+        let short = self.short_timeout();
+        let timeout = short.unwrap_or(self.world.config.node.timeout);
+        let deadline = self.world.clock(Host::Node(node)) + timeout;
         self.callers.ends.push(None);
         self.callers.open.insert(
             (node, id),
@@ -136,7 +141,8 @@ impl Sim {
                 began: self.now(),
                 started: self.last_started,
                 reliance,
-                deadline: self.world.clock(Host::Node(node)) + self.world.config.node.timeout,
+                deadline,
+                is_hurried: short.is_some(),
                 run: None,
                 has_left: false,
             },
@@ -148,7 +154,7 @@ impl Sim {
         if let Some(stamp) = stamp {
             self.world.history.write_called(addr, stamp, if_version);
         }
-        self.nodes[node].drive(&mut self.world, |node, io| {
+        self.nodes[node].drive(&mut self.world, addr, |node, io| {
             let operation = match (op, stamp) {
                 (Op::Scan, _) => Operation::Scan,
                 (Op::Claim, _) => Operation::Claim,
@@ -169,10 +175,18 @@ impl Sim {
                 Some((version, page)) => {
                     io.net.complete(id, Outcome::Read { page, version, source: Source::Local });
                 }
-                None => node.submit(io, id, addr, operation),
+                None => node.submit_by(io, id, addr, operation, deadline),
             }
         });
         self.after_step(Host::Node(node)).map(|()| id)
+    }
+
+    /// Now and then, about as long as a call takes.
+    fn short_timeout(&mut self) -> Option<Duration> {
+        let (config, dice) = (&self.world.config, &mut self.world.dice);
+        let is_short = config.short_deadlines > 0.0 && dice.chance(config.short_deadlines);
+        (is_short && self.callers.is_loaded())
+            .then(|| dice.any_scale(config.network_delay / 2..=config.network_delay * 200))
     }
 
     /// How a call ended, if it has.
@@ -200,7 +214,7 @@ impl Sim {
         {
             return self.give_up(node, buffer, Reason::Evicted);
         }
-        self.nodes[node].drive(&mut self.world, |node, io| node.evict(io, addr));
+        self.nodes[node].drive(&mut self.world, addr, |node, io| node.evict(io, addr));
         self.after_step(Host::Node(node))
     }
 
@@ -315,6 +329,7 @@ impl Sim {
         let (waited, excused) = (self.now() - call.began, &self.callers.excused);
         let acceptable = match done {
             Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
+            Done::Failed(Failure::Unavailable | Failure::OutcomeUnknown) if call.is_hurried => true,
             Done::Failed(failure) => excused.contains(&failure),
             _ => waited <= FAILOVER || !excused.is_empty(),
         };

@@ -10,6 +10,17 @@ use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
 use crate::dice::{Dice, ms, us};
 use crate::timeline::Host;
 
+/// How nodes are cut into lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeLanes {
+    /// Not at all.
+    One,
+    /// Each shard has its own.
+    ByShard,
+    /// Each run of a node has 1 to 4, whatever the servers' lanes.
+    Any,
+}
+
 /// A cluster. The default is small, quick and free of chance faults, for scripted scenarios.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -23,6 +34,10 @@ pub struct Config {
     pub lane_delay: Duration,
     /// Database nodes.
     pub nodes: usize,
+    /// See [`NodeLanes`].
+    pub node_lanes: NodeLanes,
+    /// The chance that a call has a short deadline of its own.
+    pub short_deadlines: f64,
     /// How many of the first nodes are engines that attach the first volume.
     pub engines: usize,
     /// Each shard's two servers.
@@ -69,6 +84,8 @@ impl Default for Config {
             most_lanes: 1,
             lane_delay: us(20),
             nodes: 3,
+            node_lanes: NodeLanes::One,
+            short_deadlines: 0.0,
             engines: 0,
             homes: vec![[ServerId(0), ServerId(1)]],
             first_version: Version::ZERO,
@@ -110,6 +127,7 @@ impl Config {
         (self.most_lanes, self.lane_delay) = (4, dice.any_scale(us(5)..=ms(5)));
         let more = dice.pick(&[0, 1, 2, 4]);
         self.homes.extend((0..more).map(|_| draw_home(dice, self.servers)));
+        (self.node_lanes, self.short_deadlines) = (NodeLanes::Any, dice.pick(&[0.0, 0.0, 0.1]));
         self
     }
 
@@ -124,6 +142,8 @@ impl Config {
             most_lanes: 1,
             lane_delay: us(20),
             nodes: dice.pick(&[1, 2, 2, 3, 3, 4, 5]),
+            node_lanes: NodeLanes::One,
+            short_deadlines: 0.0,
             engines: 0,
             homes: (0..dice.pick(&[1, 1, 2, 3, 4])).map(|_| draw_home(dice, servers)).collect(),
             first_version: Version::ZERO,

@@ -301,7 +301,9 @@ impl Sim {
         let world = &mut self.world;
         match (world.thaw_behind(host), host) {
             (true, Host::Server(at)) => self.servers[at].jump_clock(world),
-            (true, Host::Node(at)) => self.nodes[at].drive(world, |it, io| it.on_clock_jump(io)),
+            (true, Host::Node(at)) => {
+                self.nodes[at].drive_all(world, |it, io| it.on_clock_jump(io))
+            }
             _ => return Ok(()),
         }
         self.after_step(host)
@@ -309,7 +311,7 @@ impl Sim {
 
     fn close(&mut self, node: usize) {
         if self.world.is_awake(Host::Node(node)) {
-            self.nodes[node].drive(&mut self.world, |node, io| node.close(io));
+            self.nodes[node].drive_all(&mut self.world, |node, io| node.close(io));
         }
         self.stop(Host::Node(node), true);
     }

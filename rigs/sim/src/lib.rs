@@ -22,7 +22,7 @@ mod world;
 
 pub use callers::{Done, Ending, Function, Op};
 pub use check::{Promise, Verdict, Violation, ensure};
-pub use config::{Config, Load};
+pub use config::{Config, Load, NodeLanes};
 pub use damage::Wear;
 pub use dice::{ms, us};
 pub use faults::Fault;

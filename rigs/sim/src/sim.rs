@@ -166,13 +166,13 @@ impl Sim {
             (Host::Node(node), Input::Retry(addr)) => return self.retry(node, addr),
             (Host::Node(node), Input::Updater(id)) => return self.wake_updater(node, id),
             (Host::Node(node), Input::Alarm) => {
-                self.nodes[node].drive(&mut self.world, |node, io| node.expire(io));
+                self.nodes[node].drive_all(&mut self.world, |node, io| node.expire(io));
             }
             (Host::Node(node), Input::Map(update)) => {
-                self.nodes[node].drive(&mut self.world, |it, io| it.on_map(io, (*update).clone()));
+                self.nodes[node].on_map(&mut self.world, &update);
             }
             (Host::Node(node), Input::Tick) => {
-                self.nodes[node].drive(&mut self.world, |node, io| node.tick(io));
+                self.nodes[node].tick(&mut self.world);
                 return self.after_step(host).and_then(|()| self.tend_engine(node));
             }
             _ => unreachable!("only servers have disks"),

@@ -96,8 +96,10 @@ pub(crate) struct Nodes {
     connections: FxHashMap<ConnId, Connection>,
     /// That of the last arrival.
     pub time: LogicalTime,
-    /// When the newest connection arrived, even if it has ended.
-    pub last_connected: LogicalTime,
+    /// When the newest connection arrived, even if it has ended, and whose it was.
+    last_connected: (LogicalTime, NodeId),
+    /// The same of any other node.
+    last_of_others: LogicalTime,
     told_at: Time,
     last_deletion: LastDeletion,
     /// Rises whenever the roster changes.
@@ -142,10 +144,19 @@ impl Nodes {
         listing.label = label.into();
         listing.lanes.insert(lane, (dial, Some(conn)));
         self.revision = self.revision.max(listed);
-        self.last_connected = self.advance_time();
+        let now_connected = (self.advance_time(), node);
+        let (before, whose) = std::mem::replace(&mut self.last_connected, now_connected);
+        if whose != node {
+            self.last_of_others = before;
+        }
         let sender = Sender { node, lane, conn, listed, connected: self.time };
         self.connections
             .insert(conn, Connection { sender, heard: now, told: self.time, told_deletion: 0 });
+    }
+
+    /// When the last hello of another node arrived. Its own lanes share no shard, so they are no rivals.
+    pub fn last_hello_besides(&self, node: NodeId) -> LogicalTime {
+        if self.last_connected.1 == node { self.last_of_others } else { self.last_connected.0 }
     }
 
     pub fn disconnect(&mut self, conn: ConnId) {

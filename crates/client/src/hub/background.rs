@@ -64,6 +64,10 @@ fn do_chore(hub: &Hub, chore: Chore) {
                 hub.common.note_copy();
             }
         }
+        Chore::TellLanes(server, table) => {
+            hub.each_lane(|it| it.drive(|node, io| node.note_lanes(io, server, &table)))
+                .for_each(drop);
+        }
         Chore::Answer(asker, question) => {
             let answer = answer(hub, question);
             hub.with_lane(asker.lane, |runtime| runtime.answer(asker, &answer));

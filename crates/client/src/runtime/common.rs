@@ -11,7 +11,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::node::{AttachmentState, Rank};
 use onecopy_wire::inspect::Scope;
-use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::lanes::{LaneTable, ServerLane};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{NodeId, ServerId, Time};
 use rustc_hash::FxHashSet;
@@ -33,6 +33,8 @@ pub(crate) enum Chore {
     FailWaiting,
     /// Another process with this node's id has the connection of this rank.
     CheckOriginal(Rank),
+    /// A server has told one lane of its own.
+    TellLanes(ServerId, LaneTable),
     Answer(Asker, Question),
 }
 

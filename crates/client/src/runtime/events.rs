@@ -82,6 +82,7 @@ fn on_event(
         }
         LinkEvent::Closed(NetError::OtherLanes(table)) => {
             world.disconnect(server);
+            world.common.add_chore(Chore::TellLanes(server.server, table.clone()));
             return node.on_lanes(&mut world.io(), server, table);
         }
         LinkEvent::Closed(error) => error,

@@ -134,17 +134,18 @@ impl Sim {
         if std::mem::replace(&mut run.is_finished, true) {
             let turn = Operation::Turn { last_try: Some(function.time) };
             self.nodes[node]
-                .drive(&mut self.world, |it, io| it.submit_by(io, id, addr, turn, deadline));
+                .drive(&mut self.world, addr, |it, io| it.submit_by(io, id, addr, turn, deadline));
         } else if function.ending == Ending::Panic {
             self.callers.open.remove(&(node, id));
             self.callers.ends[id.0 as usize] = Some(super::Done::GivenUp);
-            self.nodes[node].drive(&mut self.world, |it, io| it.give_up_update(io, addr, update));
+            self.nodes[node]
+                .drive(&mut self.world, addr, |it, io| it.give_up_update(io, addr, update));
         } else {
             let stamp = (function.ending == Ending::Write).then(|| self.stamp_run((node, id)));
             if let Some(stamp) = stamp {
                 self.world.history.update_called(addr, stamp, (read, update.version()));
             }
-            self.nodes[node].drive(&mut self.world, |node, io| {
+            self.nodes[node].drive(&mut self.world, addr, |node, io| {
                 let page = stamp.map(|stamp| node.page(&stamp.block()));
                 node.finish_update(io, (id, deadline), (addr, update), page);
             });
@@ -167,7 +168,9 @@ impl Sim {
     /// Has the node woken for a deadline that comes before its next tick.
     pub(crate) fn set_alarm(&mut self, node: usize) {
         let (mut due, mut now) = (Time::NEVER, Time::ZERO);
-        self.nodes[node].drive(&mut self.world, |it, io| (due, now) = (it.next_deadline(), io.now));
+        self.nodes[node].drive_all(&mut self.world, |it, io| {
+            (due, now) = (due.min(it.next_deadline()), io.now)
+        });
         if due - now < onecopy_protocol::timing::TICK
             && self.callers.alarms.insert(node, due) != Some(due)
         {

@@ -23,6 +23,7 @@ const WHIM: f64 = 0.008;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Buffer {
+    addr: BlockAddr,
     pub version: Version,
     stamp: Stamp,
     grant: Option<Grant>,
@@ -55,7 +56,7 @@ impl Engine {
         if let Done::Read(version, _) | Done::Written(version) | Done::Claimed(version) = done
             && matches!(op, Op::Read | Op::Claim | Op::Write(Placement::Keep) | Op::WriteIf(_))
         {
-            self.buffers.insert(addr, Buffer { version, stamp, grant });
+            self.buffers.insert(addr, Buffer { addr, version, stamp, grant });
         }
     }
 }
@@ -74,8 +75,9 @@ impl Sim {
         let map = self.map().clone();
         let attachment = map.volumes.attachment(VOLUME).expect("it was just made");
         self.engine(node).attachment = Some(attachment);
-        self.nodes[node]
-            .drive(&mut self.world, |it, io| it.attach(io, VOLUME, attachment.generation, map));
+        self.nodes[node].drive_all(&mut self.world, |it, io| {
+            it.attach(io, VOLUME, attachment.generation, map.clone())
+        });
         self.after_step(Host::Node(node))
     }
 
@@ -99,7 +101,7 @@ impl Sim {
             (self.world.dice.chance(WHIM), self.world.reaches_map(Host::Node(node)));
         match self.attachment_state(node) {
             None if has_whim => {
-                self.nodes[node].drive(&mut self.world, |it, io| it.look_at(io, VOLUME))
+                self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME))
             }
             Some(AttachmentState::Vacant) if hears_map => return self.attach(node),
             Some(AttachmentState::Looking | AttachmentState::Occupied) if has_whim && hears_map => {
@@ -157,10 +159,11 @@ impl Sim {
     }
 
     pub(crate) fn give_up(&mut self, node: usize, buffer: Buffer, reason: Reason) -> Verdict {
-        let Buffer { grant: Some(grant), stamp, .. } = buffer else { return Ok(()) };
+        let Buffer { addr, grant: Some(grant), stamp, .. } = buffer else { return Ok(()) };
         let bytes = (reason != Reason::Unwanted).then(|| stamp.block());
-        self.nodes[node]
-            .drive(&mut self.world, |it, io| _ = it.give_up(io, grant, reason, bytes.as_ref()));
+        self.nodes[node].drive(&mut self.world, addr, |it, io| {
+            _ = it.give_up(io, grant, reason, bytes.as_ref())
+        });
         self.after_step(Host::Node(node))
     }
 

@@ -10,5 +10,6 @@ pub mod lane;
 pub mod links;
 pub mod network;
 pub mod node;
+mod node_wires;
 pub mod process;
 pub mod server;

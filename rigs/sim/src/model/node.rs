@@ -1,54 +1,48 @@
-//! The process around a production [`Node`] and its buffer pool.
+//! The process around a node's lanes, each a production [`Node`] with its part of the buffer pool.
 //!
-//! It can also do what an engine or a queue might: change a page before it is shipped, and deliver
-//! a notice a second time, much later.
+//! Threads drive the lanes apart. So here one may miss a tick, hear of the map after the others, or
+//! shed a frame late.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::rc::Rc;
 
-use onecopy_pool::{Page, Pool, Register};
-use onecopy_protocol::copies::CopyEvent;
-use onecopy_protocol::node::{
-    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, OpId, Outcome,
-};
-use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_pool::{Budget, Page, Pool, Register};
+use onecopy_protocol::node::{AttachmentState, Frames, Node, NodeIo, OpId, Outcome, Shares};
+use onecopy_wire::block::mix;
+use onecopy_wire::frame::Greeting;
 use onecopy_wire::inspect::{FramePage, Scope};
-use onecopy_wire::lanes::{Route, ServerLane};
-use onecopy_wire::session::{Notice, Reason, ToServer};
-use onecopy_wire::{Bytes, NodeId, Time};
+use onecopy_wire::lanes::{KnownLanes, ServerLane};
+use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::session::{Notice, ToServer};
+use onecopy_wire::{BlockAddr, Bytes, NodeId, Time};
 
 use super::engine::Engine;
 use super::network::{End, Packet, decode};
-use crate::dice::ms;
+use super::node_wires::{Connection, NodeWires, Outputs};
+use crate::config::NodeLanes;
 use crate::stamp::Stamp;
 use crate::timeline::Host;
 use crate::world::World;
 
 type AnyFrames = dyn Frames<Page = Page>;
 
-/// Here a held message holds up those behind it, so it cannot wait as long as it may.
-const LAZIEST_SEND: Duration = ms(3);
+/// The chance that one of several lanes is busy when there is something for it.
+const BUSY: f64 = 0.15;
 
-#[derive(Clone, Copy)]
-struct Connection {
-    end: End,
-    welcomed: bool,
+struct Lane {
+    node: Node<AnyFrames>,
+    /// What it hears of at its next tick.
+    updates: Vec<Rc<MapUpdate>>,
 }
 
-#[derive(Default)]
-struct Outputs {
-    id: NodeId,
-    connections: BTreeMap<ServerLane, Connection>,
-    completed: Vec<(OpId, Outcome<Page>)>,
-    /// The writes whose callers have left.
-    abandoned: Vec<OpId>,
-    engine: Option<Engine>,
-    kept_notice: Option<(ServerLane, Notice<'static>, Option<Stamp>)>,
+struct Running {
+    lanes: Vec<Lane>,
+    shares: Shares,
+    budget: Budget,
 }
 
 pub struct NodeHost {
     host: Host,
-    node: Option<Node<AnyFrames>>,
+    running: Option<Running>,
     outputs: Outputs,
     /// Its id in its next life, if not a new one.
     pub next_id: Option<NodeId>,
@@ -62,11 +56,11 @@ impl NodeHost {
     }
 
     fn on(host: Host) -> Self {
-        Self { host, node: None, outputs: Outputs::default(), next_id: None, is_copy: false }
+        Self { host, running: None, outputs: Outputs::default(), next_id: None, is_copy: false }
     }
 
     pub fn id(&self) -> Option<NodeId> {
-        self.node.as_ref().map(|_| self.outputs.id)
+        self.running.as_ref().map(|_| self.outputs.id)
     }
 
     pub fn engine(&self) -> Option<&Engine> {
@@ -78,21 +72,28 @@ impl NodeHost {
     }
 
     pub fn attachment_state(&self) -> Option<AttachmentState> {
-        self.node.as_ref()?.attachment_state()
+        AttachmentState::of_lanes(self.lanes().iter().map(|lane| lane.node.attachment_state()))
     }
 
     pub fn start(&mut self, world: &mut World) {
         let map = world.coordinators.map().clone();
-        let (blocks, shards) = (world.config.cache_blocks, map.shards.len());
-        let frames: Box<AnyFrames> = if self.host < Host::Node(world.config.engines) {
-            self.outputs.engine = Some(Engine::default());
-            let register = Register::new(blocks.max(1), shards, 0, |_, _| {});
-            Box::new(register.expect("a small register fits"))
-        } else {
-            Box::new(Pool::new(blocks, shards).expect("a small pool fits"))
-        };
-        self.node = Some(Node::new(map, world.config.node, frames));
         self.outputs.id = self.next_id.take().unwrap_or_else(|| NodeId(world.dice.any()));
+        let shares = shares_of(self.outputs.id, world.config.node_lanes, &map);
+        let (count, blocks, shards) = (shares.count(), world.config.cache_blocks, map.shards.len());
+        let (budget, frames) = if self.host < Host::Node(world.config.engines) {
+            self.outputs.engine = Some(Engine::default());
+            let all = Register::in_lanes(count, blocks.max(1), shards, 0, |_, _| {});
+            boxed(all.expect("a small register fits"), Register::budget)
+        } else {
+            boxed(Pool::in_lanes(count, blocks, shards).expect("a small pool fits"), Pool::budget)
+        };
+        let lane = |(index, frames)| {
+            let place = (shares.clone(), index, KnownLanes::default());
+            let node = Node::in_lane(map.clone(), world.config.node, frames, place);
+            Lane { node, updates: Vec::new() }
+        };
+        let lanes = frames.into_iter().enumerate().map(lane).collect();
+        self.running = Some(Running { lanes, shares, budget });
     }
 
     pub fn stop(&mut self) {
@@ -100,7 +101,10 @@ impl NodeHost {
     }
 
     pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
-        self.node.as_ref().map(|node| node.inspect(now, scope)).unwrap_or_default()
+        let Some(Running { lanes, shares, .. }) = &self.running else {
+            return FramePage::default();
+        };
+        shares.inspect(&scope, |lane, scope| lanes[lane].node.inspect(now, scope))
     }
 
     pub fn abandon(&mut self, writes: Vec<OpId>) {
@@ -113,8 +117,8 @@ impl NodeHost {
 
     /// Sends the notice of the last eviction again.
     pub fn repeat_notice(&mut self, world: &mut World) {
-        let Some((server, notice, stamp)) = self.outputs.kept_notice else { return };
-        if let Some(Connection { end, welcomed: true }) = self.outputs.connections.get(&server) {
+        let Some((pair, notice, stamp)) = self.outputs.kept_notice else { return };
+        if let Some(Connection { end, welcomed: true, .. }) = self.outputs.connections.get(&pair) {
             let block = stamp.map(Stamp::block);
             let bytes = block.as_ref().map(Bytes);
             world.send(*end, &ToServer::Notice(Notice { bytes, ..notice }));
@@ -124,38 +128,33 @@ impl NodeHost {
     pub fn on_packet(&mut self, world: &mut World, end: End, packet: Packet) {
         let from = world.network.host_of(end.far());
         let found = self.outputs.connections.iter_mut().find(|(_, it)| it.end == end);
-        let (&server, connection) = found.expect("its end is open");
+        let (&(lane, server), connection) = found.expect("its end is open");
         match packet {
             Packet::Frame(bytes) if connection.welcomed => {
                 let message = decode(&bytes);
                 world.trace(self.host, format_args!("<- {from:?} {message:?}"));
-                self.drive(world, |node, io| node.on_message(io, server, message));
+                self.drive_lane(world, lane, |node, io| node.on_message(io, server, message));
             }
             Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Welcome(_)) => {
                 world.trace(self.host, format_args!("connected to {from:?}"));
                 connection.welcomed = true;
-                self.drive(world, |node, io| node.on_connected(io, server));
+                self.drive_lane(world, lane, |node, io| node.on_connected(io, server));
             }
             Packet::Frame(bytes) if matches!(decode(&bytes), Greeting::Copy) => {
                 world.trace(self.host, format_args!("refused as a copy by {from:?}"));
-                let mut is_copy = false;
-                self.drive(world, |node, io| {
-                    io.net.disconnect(server);
-                    let rank = node.on_refused_as_copy(io, server);
-                    is_copy = !node.has_link_below(rank);
-                });
-                self.is_copy = is_copy;
+                self.on_refused_as_copy(world, lane, server);
             }
             Packet::Frame(bytes) if let Greeting::Lanes(table) = decode(&bytes) => {
                 world.trace(self.host, format_args!("{from:?} has {table:?}"));
-                self.drive(world, |node, io| {
+                self.drive_lane(world, lane, |node, io| {
                     io.net.disconnect(server);
-                    node.on_lanes(io, server, table);
+                    node.on_lanes(io, server, table.clone());
                 });
+                self.drive_all(world, |node, io| node.note_lanes(io, server.server, &table));
             }
             _ => {
                 world.trace(self.host, format_args!("<- {from:?} closed"));
-                self.drive(world, |node, io| {
+                self.drive_lane(world, lane, |node, io| {
                     io.net.disconnect(server);
                     node.on_disconnected(io, server);
                 });
@@ -163,88 +162,97 @@ impl NodeHost {
         }
     }
 
+    pub fn on_map(&mut self, world: &mut World, update: &Rc<MapUpdate>) {
+        for lane in 0..self.lanes().len() {
+            match self.running.as_mut().filter(|it| is_busy(it, world)) {
+                Some(running) => running.lanes[lane].updates.push(Rc::clone(update)),
+                None => self.drive_lane(world, lane, |it, io| it.on_map(io, (**update).clone())),
+            }
+        }
+    }
+
+    pub fn tick(&mut self, world: &mut World) {
+        for lane in 0..self.lanes().len() {
+            let Some(running) = self.running.as_mut().filter(|it| !is_busy(it, world)) else {
+                continue;
+            };
+            let updates = std::mem::take(&mut running.lanes[lane].updates);
+            self.drive_lane(world, lane, |node, io| {
+                updates.into_iter().for_each(|update| node.on_map(io, (*update).clone()));
+                node.tick(io);
+            });
+        }
+    }
+
+    /// Gives every lane the event.
+    pub fn drive_all(
+        &mut self,
+        world: &mut World,
+        mut event: impl FnMut(&mut Node<AnyFrames>, &mut NodeIo<'_, Page>),
+    ) {
+        (0..self.lanes().len()).for_each(|lane| self.drive_lane(world, lane, &mut event));
+    }
+
+    /// Gives it to the block's lane.
     pub fn drive(
         &mut self,
         world: &mut World,
+        addr: BlockAddr,
         event: impl FnOnce(&mut Node<AnyFrames>, &mut NodeIo<'_, Page>),
     ) {
-        if let Some(node) = &mut self.node {
-            let now = world.clock(self.host);
-            let net = &mut NodeWires { host: self.host, world, outputs: &mut self.outputs };
-            event(node, &mut NodeIo { now, net });
-        }
-    }
-}
-
-/// The network and the callers, as one node sees them.
-struct NodeWires<'a> {
-    host: Host,
-    world: &'a mut World,
-    outputs: &'a mut Outputs,
-}
-
-impl NodeWires<'_> {
-    fn send_after(&mut self, hold: Duration, server: ServerLane, message: &ToServer<'_>) {
-        let connection = self.outputs.connections.get(&server).filter(|it| it.welcomed);
-        let end = connection.expect("a node sends only to connected servers").end;
-        if let ToServer::Notice(notice @ Notice { reason: Reason::Evicted, .. }) = *message {
-            let stamp = notice.bytes.and_then(|bytes| Stamp::of(bytes.0));
-            self.outputs.kept_notice = Some((server, Notice { bytes: None, ..notice }, stamp));
-            if stamp.is_some() && self.world.dice.chance(self.world.config.dirty_evictions) {
-                let dirty = Notice { bytes: Some(Bytes(&Stamp::DIRTY.block())), ..notice };
-                return self.world.send_after(hold, end, &ToServer::Notice(dirty));
-            }
-        }
-        self.world.send_after(hold, end, message);
-    }
-}
-
-impl NodeNet<Page> for NodeWires<'_> {
-    fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
-        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new(), route };
-        let end = self.world.dial(self.host, server.server.into(), caller);
-        let older = self.outputs.connections.insert(server, Connection { end, welcomed: false });
-        assert!(older.is_none(), "a node has one connection to a lane at most");
-    }
-
-    fn disconnect(&mut self, server: ServerLane) {
-        if let Some(connection) = self.outputs.connections.remove(&server) {
-            self.world.close(connection.end);
+        if let Some(running) = &self.running {
+            self.drive_lane(world, running.shares.index_of(addr), event);
         }
     }
 
-    fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
-        let hold = match patience {
-            Duration::ZERO => patience,
-            _ => self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND),
-        };
-        self.send_after(hold, server, message);
+    fn on_refused_as_copy(&mut self, world: &mut World, lane: usize, server: ServerLane) {
+        let (mut rank, mut is_original) = (None, false);
+        self.drive_lane(world, lane, |node, io| {
+            io.net.disconnect(server);
+            rank = Some(node.on_refused_as_copy(io, server));
+        });
+        self.drive_all(world, |it, _| is_original |= rank.is_some_and(|at| it.has_link_below(at)));
+        self.is_copy = !is_original;
     }
 
-    fn is_backed_up(&self, server: ServerLane) -> bool {
-        let backlog = |connection: &Connection| self.world.network.backlog(connection.end);
-        let waiting = self.outputs.connections.get(&server).map_or(0, backlog);
-        waiting >= self.world.config.backed_up_bytes
+    fn drive_lane(
+        &mut self,
+        world: &mut World,
+        lane: usize,
+        event: impl FnOnce(&mut Node<AnyFrames>, &mut NodeIo<'_, Page>),
+    ) {
+        let Some(running) = &mut self.running else { return };
+        let (host, now, outputs) = (self.host, world.clock(self.host), &mut self.outputs);
+        let io = &mut NodeIo { now, net: &mut NodeWires { host, lane, world, outputs } };
+        event(&mut running.lanes[lane].node, io);
+        while let Some(lane) = running.budget.debtor().filter(|_| !is_busy(running, world)) {
+            let io = &mut NodeIo { now, net: &mut NodeWires { host, lane, world, outputs } };
+            running.lanes[lane].node.shed(io);
+        }
     }
 
-    fn is_abandoned(&self, op: OpId) -> bool {
-        self.outputs.abandoned.contains(&op)
+    fn lanes(&self) -> &[Lane] {
+        self.running.as_ref().map_or(&[], |it| &it.lanes)
     }
+}
 
-    fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
-        self.outputs.completed.push((op, outcome));
-    }
+fn is_busy(running: &Running, world: &mut World) -> bool {
+    running.lanes.len() > 1 && world.dice.chance(BUSY)
+}
 
-    fn granted(&mut self, op: OpId, grant: Grant) {
-        self.outputs
-            .engine
-            .as_mut()
-            .expect("only an engine's frames have grants")
-            .granted
-            .insert(op, grant);
+/// They go by the id, so that a copy of a node has the same.
+fn shares_of(id: NodeId, lanes: NodeLanes, map: &ClusterMap) -> Shares {
+    let shards = 0..map.shards.len();
+    match (lanes, mix(id.0) % 4) {
+        (NodeLanes::One, _) | (NodeLanes::Any, 0) => Shares::new(shards.map(|_| 0)),
+        (NodeLanes::ByShard, _) => Shares::new(shards),
+        (NodeLanes::Any, count) => Shares::new(shards.map(|it| it % (count as usize + 1))),
     }
+}
 
-    fn observe(&mut self, event: CopyEvent) {
-        self.world.observe(self.host, event);
-    }
+fn boxed<F: Frames<Page = Page> + 'static>(
+    all: Vec<F>,
+    budget: fn(&F) -> Budget,
+) -> (Budget, Vec<Box<AnyFrames>>) {
+    (budget(&all[0]), all.into_iter().map(|frames| Box::new(frames) as _).collect())
 }

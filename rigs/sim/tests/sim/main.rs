@@ -24,6 +24,8 @@ mod late_writes;
 #[cfg(debug_assertions)]
 mod merges;
 mod moves;
+#[cfg(debug_assertions)]
+mod node_lanes;
 mod outages;
 #[cfg(debug_assertions)]
 mod races;

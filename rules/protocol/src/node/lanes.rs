@@ -9,13 +9,24 @@ use super::{Frames, Io, Node};
 impl<F: Frames + ?Sized> Node<F> {
     /// A dial has failed, as the server has other lanes than the node went by: these.
     pub fn on_lanes(&mut self, io: &mut Io<'_, F>, dialled: ServerLane, table: LaneTable) {
-        let server = dialled.server;
         self.on_disconnected(io, dialled);
+        self.follow_lanes(io, dialled.server, table);
+    }
+
+    /// Another of the node's lanes has been told a server's. One that dials it finds out by itself.
+    pub fn note_lanes(&mut self, io: &mut Io<'_, F>, server: ServerId, table: &LaneTable) {
+        if !self.links_with(server).iter().any(|lane| self.links[lane].is_wanted()) {
+            self.follow_lanes(io, server, table.clone());
+        }
+    }
+
+    fn follow_lanes(&mut self, io: &mut Io<'_, F>, server: ServerId, table: LaneTable) {
         if *self.lanes.of(server) == table {
             return;
         }
         let stored = self.drop_links(io, server);
         self.lanes.learn(server, table);
+        self.leaders.clear();
         for &shard in &stored {
             self.link(self.lanes.locate(server, shard)).shards.push(shard);
             self.locate_primary(shard);
@@ -33,7 +44,6 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Adds a shard as the node starts. Only those of its own lane are on links, or have a primary.
     pub(super) fn link_shard(&mut self, &ShardEntry { shard, home, .. }: &ShardEntry) {
-        *self.firsts.entry(home[0]).or_default() += 1;
         for server in home.into_iter().filter(|_| self.shares.of_shard(shard) == self.lane) {
             let server = self.lanes.locate(server, shard);
             self.links.entry(server).or_default().shards.push(shard);
@@ -44,8 +54,9 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Moves a shard to the links of its present servers. `old` is its entry before.
     pub(super) fn relink(&mut self, old: &ShardEntry) {
         let ShardEntry { shard, home, .. } = self.shard(old.shard).entry;
-        *self.firsts.entry(old.home[0]).or_default() -= 1;
-        *self.firsts.entry(home[0]).or_default() += 1;
+        if home[0] != old.home[0] {
+            self.leaders.clear();
+        }
         if !self.has_shard(shard) {
             return;
         }

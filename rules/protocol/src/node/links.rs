@@ -224,7 +224,7 @@ impl<F: Frames + ?Sized> Node<F> {
         // Two partners that lose each other tell by their nodes which of them is cut off, so a node
         // that stays comes to know every server, one in each tick.
         let is_new = |node: &Self, it| !node.links[&it].is_wanted() && node.keeps_in_touch(it);
-        if self.ticks % self.shares.count() == self.lane.0.into()
+        if self.may_get_in_touch()
             && let Some((first, _)) =
                 self.links.iter().find(|(server, link)| !link.is_wanted() && is_new(self, **server))
         {

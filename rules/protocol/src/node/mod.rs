@@ -35,8 +35,8 @@ pub use io::{NodeIo, NodeNet, OpId, Operation, Outcome};
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
 use onecopy_wire::map::{ClusterMap, MapUpdate, ShardEntry, Volumes};
 use onecopy_wire::session::{ToNode, ToServer};
-use onecopy_wire::{Block, BlockAddr, NodeLane, ServerId, ShardId, Time};
-use rustc_hash::FxHashMap;
+use onecopy_wire::{Block, BlockAddr, NodeLane, ShardId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
 pub use updates::Update;
 
@@ -81,8 +81,8 @@ pub struct Node<F: Frames + ?Sized> {
     lanes: KnownLanes,
     shares: Shares,
     lane: NodeLane,
-    /// By server, how many shards of any lane it should lead.
-    firsts: FxHashMap<ServerId, usize>,
+    /// The servers' lanes that should lead a shard, of any lane. Empty from a change until a tick.
+    leaders: FxHashSet<ServerLane>,
     ticks: usize,
     /// The blocks that have callers waiting or a request in flight.
     queues: FxHashMap<BlockAddr, Queue<F::Page>>,
@@ -125,7 +125,7 @@ impl<F: Frames + ?Sized> Node<F> {
             lanes,
             shares,
             lane,
-            firsts: FxHashMap::default(),
+            leaders: FxHashSet::default(),
             ticks: 0,
             queues: FxHashMap::default(),
             busy_shards: Vec::new(),

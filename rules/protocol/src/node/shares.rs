@@ -16,6 +16,8 @@ use crate::guard::Guard;
 
 /// The most lanes that a node has.
 pub const MAX_NODE_LANES: usize = 32;
+/// So many are dialled at once.
+const FEW_LINKS: usize = 64;
 /// A cursor over a node's frames has the lane above this many bits.
 const SLOT_BITS: u32 = 40;
 
@@ -143,12 +145,22 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     /// Whether it dials a server's lane before it needs to. Of a node's lanes, those do that it
-    /// should lead shards for.
+    /// should lead shards for, or if there is none, those that it mirrors for.
     pub(super) fn keeps_in_touch(&self, server: ServerLane) -> bool {
         let Some(link) = self.links.get(&server) else { return false };
         let is_first = |id: &ShardId| self.shards[id.0 as usize].entry.home[0] == server.server;
-        let leads_none = self.firsts.get(&server.server).is_none_or(|&count| count == 0);
+        let leads_none = !self.leaders.is_empty() && !self.leaders.contains(&server);
         self.shares.count() == 1 || leads_none || link.shards.iter().any(is_first)
+    }
+
+    /// Whether it may dial a server that it does not need in this tick. In a large cluster the lanes
+    /// take turns, so that a node's start costs the servers no more than with one.
+    pub(super) fn may_get_in_touch(&mut self) -> bool {
+        if self.leaders.is_empty() && self.shares.count() > 1 {
+            let homes = self.shards.iter().map(|it| (it.entry.home[0], it.entry.shard));
+            self.leaders.extend(homes.map(|(server, shard)| self.lanes.locate(server, shard)));
+        }
+        self.leaders.len() <= FEW_LINKS || self.ticks % self.shares.count() == self.lane.0.into()
     }
 
     pub(super) fn rank_of(&self, server: ServerLane) -> Rank {

@@ -75,7 +75,7 @@ impl Primary {
         }
         let mut rival = self.arrivals.last_rival(sender.conn, addr);
         if Guard::ChallengeAfterConnect.holds() {
-            rival = rival.max(cx.host.nodes.last_connected);
+            rival = rival.max(cx.host.nodes.last_hello_besides(sender.node));
         }
         // It was sent after the welcome, whatever else its node had heard.
         let is_suspect = rival > write.heard.max(sender.connected);

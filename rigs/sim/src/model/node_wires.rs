@@ -1,0 +1,130 @@
+//! What a node's lanes put out.
+//!
+//! It can also do what an engine or a queue might: change a page before it is shipped, and deliver
+//! a notice a second time, much later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onecopy_pool::Page;
+use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::node::{Grant, NodeNet, OpId, Outcome};
+use onecopy_wire::frame::Caller;
+use onecopy_wire::lanes::{Route, ServerLane};
+use onecopy_wire::session::{Notice, Reason, ToServer};
+use onecopy_wire::{Bytes, NodeId, NodeLane};
+
+use super::engine::Engine;
+use super::network::End;
+use crate::dice::ms;
+use crate::stamp::Stamp;
+use crate::timeline::Host;
+use crate::world::World;
+
+/// Here a held message holds up those behind it, so it cannot wait as long as it may.
+const LAZIEST_SEND: Duration = ms(3);
+
+/// The index of a node's lane, and the far end of its connection.
+type Pair = (usize, ServerLane);
+
+#[derive(Clone, Copy)]
+pub(super) struct Connection {
+    pub end: End,
+    dial: u64,
+    pub welcomed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Outputs {
+    pub id: NodeId,
+    pub connections: BTreeMap<Pair, Connection>,
+    pub completed: Vec<(OpId, Outcome<Page>)>,
+    /// The writes whose callers have left.
+    pub abandoned: Vec<OpId>,
+    pub engine: Option<Engine>,
+    pub kept_notice: Option<(Pair, Notice<'static>, Option<Stamp>)>,
+}
+
+/// The network and the callers, as one lane sees them.
+pub(super) struct NodeWires<'a> {
+    pub host: Host,
+    pub lane: usize,
+    pub world: &'a mut World,
+    pub outputs: &'a mut Outputs,
+}
+
+impl NodeWires<'_> {
+    fn send_after(&mut self, hold: Duration, server: ServerLane, message: &ToServer<'_>) {
+        let connection =
+            self.outputs.connections.get(&(self.lane, server)).filter(|it| it.welcomed);
+        let end = connection.expect("a node sends only to connected servers").end;
+        if let ToServer::Notice(notice @ Notice { reason: Reason::Evicted, .. }) = *message {
+            let stamp = notice.bytes.and_then(|bytes| Stamp::of(bytes.0));
+            self.outputs.kept_notice =
+                Some(((self.lane, server), Notice { bytes: None, ..notice }, stamp));
+            if stamp.is_some() && self.world.dice.chance(self.world.config.dirty_evictions) {
+                let dirty = Notice { bytes: Some(Bytes(&Stamp::DIRTY.block())), ..notice };
+                return self.world.send_after(hold, end, &ToServer::Notice(dirty));
+            }
+        }
+        self.world.send_after(hold, end, message);
+    }
+}
+
+impl NodeNet<Page> for NodeWires<'_> {
+    fn connect(&mut self, server: ServerLane, dial: u64, route: Route) {
+        let caller = Caller::Node { node: self.outputs.id, dial, label: String::new(), route };
+        let end = self.world.dial(self.host, server.server.into(), caller);
+        let older = self
+            .outputs
+            .connections
+            .insert((self.lane, server), Connection { end, dial, welcomed: false });
+        assert!(older.is_none(), "a node's lane has one connection to a server's at most");
+    }
+
+    fn is_dialling(&self, server: ServerLane, dial: u64) -> bool {
+        let lane = NodeLane::of_dial(dial).0.into();
+        self.outputs.connections.get(&(lane, server)).is_some_and(|it| it.dial == dial)
+    }
+
+    fn disconnect(&mut self, server: ServerLane) {
+        if let Some(connection) = self.outputs.connections.remove(&(self.lane, server)) {
+            self.world.close(connection.end);
+        }
+    }
+
+    fn send_within(&mut self, server: ServerLane, message: &ToServer<'_>, patience: Duration) {
+        let hold = match patience {
+            Duration::ZERO => patience,
+            _ => self.world.dice.any_scale(LAZIEST_SEND / 1000..=LAZIEST_SEND),
+        };
+        self.send_after(hold, server, message);
+    }
+
+    fn is_backed_up(&self, server: ServerLane) -> bool {
+        let backlog = |connection: &Connection| self.world.network.backlog(connection.end);
+        let waiting = self.outputs.connections.get(&(self.lane, server)).map_or(0, backlog);
+        waiting >= self.world.config.backed_up_bytes
+    }
+
+    fn is_abandoned(&self, op: OpId) -> bool {
+        self.outputs.abandoned.contains(&op)
+    }
+
+    fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
+        self.outputs.completed.push((op, outcome));
+    }
+
+    fn granted(&mut self, op: OpId, grant: Grant) {
+        self.outputs
+            .engine
+            .as_mut()
+            .expect("only an engine's frames have grants")
+            .granted
+            .insert(op, grant);
+    }
+
+    fn observe(&mut self, event: CopyEvent) {
+        self.world.observe(self.host, event);
+    }
+}
