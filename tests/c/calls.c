@@ -71,6 +71,23 @@ static void use_queue(OnecopyQueue *queue) {
     onecopy_queue_free(queue);
 }
 
+/* Adds one to the first byte, unless it has reached the limit in `context`. */
+static int add_up_to(void *context, void *bytes) { return ++*(char *)bytes <= *(char *)context; }
+
+static void updates(OnecopyVolume *volume) {
+    OnecopyAnswer answers[3];
+    OnecopyPage *page;
+    char limit = 2;
+
+    for (int i = 0; i < 3; i++) OK(onecopy_update(volume, 30, add_up_to, &limit, &answers[i]));
+    assert(answers[0].version < answers[1].version && answers[1].version == answers[2].version);
+    OK(onecopy_read(volume, 30, &page, NULL));
+    assert(*(const char *)onecopy_page_bytes(page) == limit);
+    onecopy_page_release(page);
+    FAILS(onecopy_update(volume, 30, NULL, NULL, NULL), INVALID, "`change` is null");
+    FAILS(onecopy_update(volume, 128, add_up_to, &limit, NULL), OUT_OF_RANGE, "128 blocks");
+}
+
 /* With no time, only a hit succeeds, and a write is surely not sent. */
 static void use_timeouts(OnecopyVolume *volume) {
     OnecopyRequest write = {.operation = ONECOPY_WRITE, .block = 20, .bytes = bytes};
@@ -104,6 +121,7 @@ static void use_pool(OnecopyVolume *volume) {
     FAILS(onecopy_write(volume, 1, NULL, NULL, NULL), INVALID, "`bytes` is null");
     FAILS(onecopy_write(volume, 1, bytes, &(OnecopyWriteOptions){.placement = 7}, NULL), INVALID, "7");
     FAILS(onecopy_read(NULL, 1, &page, NULL), INVALID, "`volume` is null");
+    updates(volume);
     OK(onecopy_evict(volume, 1));
     OK(onecopy_scan(volume, 1, &page, &read));
     assert(read.version == written.version && read.source != ONECOPY_SOURCE_LOCAL);

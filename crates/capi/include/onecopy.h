@@ -381,6 +381,19 @@ enum OnecopyStatus onecopy_queue_descriptor(const struct OnecopyQueue *queue, in
 // Why this thread's last failed call failed, and what to do. Valid until its next failure.
 const char *onecopy_last_error(void);
 
+// Runs `change` on a block's current bytes, on this thread, and writes what it leaves, with no
+// other write between. If it returns zero, nothing is written. Callers take turns, on this node and
+// across nodes. The answer has the version that was made, or else read.
+//
+// `change` may run more than once, and may be shown bytes that never commit. Only its last run
+// counts, and this call returns once what that read and wrote has committed. It must return, and
+// other writers of the block wait for it: 100 ms at most, or up to 1 s when it is run again.
+enum OnecopyStatus onecopy_update(const struct OnecopyVolume *volume,
+                                  uint64_t block,
+                                  int (*change)(void *context, void *bytes),
+                                  void *context,
+                                  struct OnecopyAnswer *answer);
+
 #ifdef __cplusplus
 }  // extern "C"
 #endif  // __cplusplus

@@ -14,6 +14,7 @@ mod pointers;
 mod pool;
 mod queue;
 mod status;
+mod update;
 
 /// The version of this interface. Any change to a layout or a signature raises it.
 pub const ONECOPY_ABI_VERSION: u32 = 1;
