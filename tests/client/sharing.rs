@@ -1,5 +1,7 @@
 //! Several nodes and threads on the same blocks.
 
+mod updates;
+
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;

@@ -50,8 +50,9 @@ impl Load {
         match random_range(0..100) {
             0..60 => volume.read(block).map(drop),
             60..70 => volume.scan(block, Via::Storage),
-            70..82 => volume.write(block, any_placement().into()),
-            82..90 => volume.read(block)?.map_or(Ok(()), |version| {
+            70..78 => volume.write(block, any_placement().into()),
+            78..84 => volume.update(block, random_bool(0.2)),
+            84..90 => volume.read(block)?.map_or(Ok(()), |version| {
                 let options =
                     WriteOptions { placement: any_placement(), if_version: Some(version) };
                 volume.write(block, options)

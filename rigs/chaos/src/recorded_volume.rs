@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::Result;
 use onecopy_bench::stamp::Stamp;
 use onecopy_check::record::{Entry, Outcome, Recorder, Value, Via};
-use onecopy_client::{Error, Page, Source, Volume, WriteOptions};
+use onecopy_client::{Change, Error, Page, Source, Updated, Volume, WriteOptions};
 use onecopy_os::clock;
 use onecopy_wire::{Block, BlockAddr, Time, Version, ZERO_BLOCK, crc32c};
 use parking_lot::Mutex;
@@ -40,10 +40,7 @@ impl RecordedVolume {
     }
 
     pub fn write(&self, block: u64, options: WriteOptions) -> Result<()> {
-        let number = self.writes.fetch_add(1, Ordering::Relaxed);
-        let write = u64::from(self.writer) << 32 | u64::from(number);
-        let stamp = Stamp { addr: BlockAddr::new(self.volume.id(), block), write };
-        let (value, bytes) = (value_of(write), bytes_of(stamp));
+        let (value, bytes) = self.new_bytes(block);
         let call = clock::now();
         let result = self.volume.write_with(block, &bytes, options);
         let done = clock::now();
@@ -52,15 +49,44 @@ impl RecordedVolume {
             (Err(Error::Conflict { current }), Some(if_version)) => {
                 Outcome::Conflict { value, if_version, found: current }
             }
-            (Err(error), if_version) => {
-                eprintln!("a write failed: {error}");
-                match error.is_outcome_unknown() {
-                    true => Outcome::Unknown { value, if_version },
-                    false => Outcome::WriteFailed { value },
-                }
-            }
+            (Err(error), if_version) => failure_of(value, if_version, &error),
         };
         self.append(block, call, done, outcome)
+    }
+
+    /// One that `declines` is recorded as a read.
+    pub fn update(&self, block: u64, declines: bool) -> Result<()> {
+        let (call, mut made, mut recorded) = (clock::now(), None, Ok(()));
+        let result = self.volume.update(block, |bytes| {
+            let read = value_in(&self.volume, block, bytes);
+            let Some(from) = read.filter(|_| !declines) else { return Change::Decline(read) };
+            let value;
+            (value, *bytes) = self.new_bytes(block);
+            made = Some(value);
+            if recorded.is_ok() {
+                recorded = self.recorder.lock().append(&Entry::Made { value, from });
+            }
+            Change::Write(made)
+        });
+        let done = clock::now();
+        recorded?;
+        let outcome = match result {
+            Ok(Updated { value: Some(value), version, is_written: true }) => {
+                Outcome::Written { value, if_version: None, version }
+            }
+            Ok(Updated { value: Some(value), version, .. }) => {
+                Outcome::Read { value, version, via: Via::Storage }
+            }
+            Ok(_) => Outcome::Garbled,
+            Err(error) => failure_of(made.unwrap_or_else(|| self.new_bytes(block).0), None, &error),
+        };
+        self.append(block, call, done, outcome)
+    }
+
+    fn new_bytes(&self, block: u64) -> (Value, Block) {
+        let number = self.writes.fetch_add(1, Ordering::Relaxed);
+        let write = u64::from(self.writer) << 32 | u64::from(number);
+        (value_of(write), bytes_of(Stamp { addr: BlockAddr::new(self.volume.id(), block), write }))
     }
 
     /// One that fails promises nothing, and the reads and writes beside it show the fault.
@@ -108,13 +134,21 @@ impl RecordedVolume {
     }
 }
 
+fn failure_of(value: Value, if_version: Option<Version>, error: &Error) -> Outcome {
+    eprintln!("a write failed: {error}");
+    match error.is_outcome_unknown() {
+        true => Outcome::Unknown { value, if_version },
+        false => Outcome::WriteFailed { value },
+    }
+}
+
 /// The write that a page holds, unless its bytes are not wholly those of one.
-pub fn value_in(volume: &Volume, block: u64, page: &Page) -> Option<Value> {
+pub fn value_in(volume: &Volume, block: u64, page: &Block) -> Option<Value> {
     let stamp = Stamp::of(page);
-    if stamp.addr == BlockAddr::new(volume.id(), block) && **page == bytes_of(stamp) {
+    if stamp.addr == BlockAddr::new(volume.id(), block) && *page == bytes_of(stamp) {
         return Some(value_of(stamp.write));
     }
-    (**page == ZERO_BLOCK).then_some(Value::ZEROS)
+    (*page == ZERO_BLOCK).then_some(Value::ZEROS)
 }
 
 /// Most pages end in their own CRC-32C, as many engines' do. All of those have one CRC-32C, so

@@ -12,7 +12,7 @@ use crate::clocks::Clock;
 use crate::host::{Host, Record, only_subject};
 use crate::late::Life;
 use crate::one_copy::{self, Span};
-use crate::record::{Outcome, Subject};
+use crate::record::{Outcome, Subject, Value};
 use crate::{Error, Fault, faults};
 
 /// One operation. It certainly ran between `call` and `done` on the reference clock.
@@ -44,6 +44,8 @@ pub struct Evidence {
     pub(crate) subject: Subject,
     /// The writers whose records end early.
     pub(crate) cut_off: FxHashSet<u32>,
+    /// For each value that an update's function made, the one that it was given.
+    pub(crate) made_from: FxHashMap<Value, Value>,
     /// One for each of `nodes`.
     pub(crate) lives: Vec<Life>,
     /// Sorted by block, then by start.
@@ -72,6 +74,7 @@ impl Evidence {
             origin: Time::ZERO,
             subject,
             cut_off: FxHashSet::default(),
+            made_from: FxHashMap::default(),
             lives: Vec::new(),
             spans: Vec::new(),
             holders: Vec::new(),
@@ -152,6 +155,7 @@ impl Evidence {
             died: host.death_of(record).map(|at| clock.latest(at)),
             settles: record.settles.iter().map(bounds).collect(),
         }));
+        self.made_from.extend(host.made_from);
         for Record { header, events, finished, .. } in host.records {
             let node = self.nodes.len() as u32;
             self.events.extend(events.into_iter().map(|event| Event {

@@ -7,7 +7,7 @@ use onecopy_wire::Time;
 use rustc_hash::FxHashSet;
 
 use crate::clocks::Clock;
-use crate::record::{self, Entry, Header, Subject};
+use crate::record::{self, Entry, Header, Subject, Value};
 use crate::{Error, Event, Fault, Sample};
 
 pub struct Record {
@@ -28,6 +28,7 @@ pub struct Host {
     pub faults: Vec<Fault>,
     pub kills: Vec<(u32, Time)>,
     reaped: Vec<(u32, Time)>,
+    pub made_from: Vec<(Value, Value)>,
 }
 
 impl Host {
@@ -60,6 +61,7 @@ impl Host {
             Entry::Killed { pid, at } => self.kills.push((pid, at)),
             Entry::Finished => finished = true,
             Entry::Settled { call, done } => settles.push((call, done)),
+            Entry::Made { value, from } => self.made_from.push((value, from)),
             Entry::Reaped { pid, at } => self.reaped.push((pid, at)),
         })?;
         self.records.push(Record { header, events, settles, finished, pid: record::pid_of(path) });

@@ -14,6 +14,7 @@ mod one_copy;
 pub mod record;
 mod report;
 mod resume;
+mod updates;
 mod verdict;
 
 use std::io;

@@ -176,6 +176,13 @@ pub enum Entry {
         /// Read after its end.
         at: Time,
     },
+    /// An update's function has run. If this run is its last, a write of `value` follows.
+    Made {
+        /// What it left.
+        value: Value,
+        /// What it was given.
+        from: Value,
+    },
 }
 
 /// Writes one record.

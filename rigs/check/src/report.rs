@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::record::{Outcome, Via};
 use crate::{Event, Evidence, RESUME_LIMIT, Resumption, Verdict};
-use crate::{history, late, linearizable, one_copy, resume};
+use crate::{history, late, linearizable, one_copy, resume, updates};
 
 /// What the checks found.
 #[derive(Clone, Debug, Serialize)]
@@ -90,7 +90,9 @@ fn fresh_answers(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::on("P3 linearizable");
     for events in evidence.blocks() {
         let chain = history::chain(events, &evidence.cut_off);
-        if let Err(found) = chain.and_then(|chain| linearizable::check(&chain)) {
+        let check =
+            |chain| linearizable::check(&chain).and(updates::check(evidence, events, &chain));
+        if let Err(found) = chain.and_then(check) {
             let lines =
                 found.events.iter().map(|event| format!("\n  {}", evidence.describe(event)));
             verdict.violated(|| format!("{}:{}", found.what, lines.collect::<String>()));

@@ -132,6 +132,21 @@ fn a_lost_write_is_found() {
 }
 
 #[test]
+fn an_update_that_missed_a_write_or_rests_on_a_refused_one_is_found() {
+    let value = |number| Value { writer: 1, number };
+    let broken = |from, unanswered: Option<Outcome>| {
+        let mut host = Host::good();
+        host.add(Entry::Made { value: value(2), from });
+        unanswered.map(|outcome| host.did(2, 3, outcome));
+        host.broken().contains(&"P3 linearizable")
+    };
+    assert!(!broken(value(1), None));
+    assert!(broken(Value::ZEROS, None));
+    assert!(!broken(value(9), Some(Outcome::Unknown { value: value(9), if_version: None })));
+    assert!(broken(value(9), Some(Outcome::WriteFailed { value: value(9) })));
+}
+
+#[test]
 fn a_stale_hit_is_found() {
     assert_eq!(Host::good().read(21_000, 21_001, 1, Via::Cache).broken(), ["P3 linearizable"]);
 }
