@@ -1,11 +1,12 @@
 //! Times the library's calls against a running cluster, in a volume that it makes and deletes.
 //!
-//! `cargo run --release -p onecopy-client --example waits -- DIR/cluster.toml hits|misses [ROW...]`
+//! `cargo run --release -p onecopy-client --example waits -- DIR/cluster.toml hits|misses|hot [ROW...]`
 //!
 //! A row of `misses` is a kind of call and a number of threads, such as `queue:16`, and perhaps
 //! settings: `blocking:64,lanes=1,poll=50,background`.
 
 mod hits;
+mod hot;
 mod loads;
 mod misses;
 
@@ -58,11 +59,13 @@ impl Scratch {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));
-    let path = arguments.first().context("give the cluster file, then `hits` or `misses`")?;
+    let path =
+        arguments.first().context("give the cluster file, then `hits`, `misses` or `hot`")?;
     let measure = match arguments.get(1).map(String::as_str) {
         None | Some("hits") => hits::measure,
         Some("misses") => misses::measure,
-        Some(other) => bail!("{other:?} is neither `hits` nor `misses`"),
+        Some("hot") => hot::measure,
+        Some(other) => bail!("{other:?} is not `hits`, `misses` or `hot`"),
     };
     let file = ClusterFile::load(path)?;
     let control = Control::new(&file);
