@@ -107,6 +107,7 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         match outcome {
             Outcome::Conflict(at) if race.unchecked == 0 => race.losers.push_back((waiter.op, at)),
+            Outcome::Written(at) if race.unchecked == 0 => race.winners.push((waiter.op, at)),
             _ => {
                 race.unchecked -= u32::from(matches!(outcome, Outcome::Conflict(_)));
                 return io.net.complete(waiter.op, outcome);

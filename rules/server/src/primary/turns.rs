@@ -167,8 +167,8 @@ impl Primary {
             };
             let last = self.last_version(cx, addr);
             let has_lost = matches!(want, Want::Write(Some(expected), _) if expected != last);
-            // The next node gets only what has committed.
-            if self.held.has(addr) || !self.transits.writes(addr).is_empty() {
+            // A held write would spoil the turn, and a loser can read only what has committed.
+            if self.held.has(addr) || has_lost && !self.transits.writes(addr).is_empty() {
                 return;
             }
             let may_serve = self.phase == Phase::Open
