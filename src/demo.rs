@@ -39,6 +39,7 @@ pub fn run(global: &Global) -> Result<()> {
         workload: Some(Workload::Larkspur),
         nodes: Some(nodes),
         depth: Some(1),
+        makes_pages: true,
         warmup: Some(WARMUP),
         duration: Some(DURATION),
         seed: Some(rand::random()),

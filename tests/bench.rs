@@ -128,6 +128,19 @@ fn reads_of_a_shared_block_are_counted_as_version_checks() {
 }
 
 #[test]
+fn real_pages_are_checked_as_any_others() {
+    let (cluster, pages) = (small_cluster(), onecopy_bench::pages::Pages::made(1));
+    let image = cluster.dir().join("pages.img");
+    std::fs::write(&image, pages.blocks().as_flattened()).unwrap();
+    let bench = || cluster.onecopy("bench --workload larkspur --duration 1s --pages").arg(&image);
+    let report = bench().json();
+    assert!(count(&report, "ram_hit") > 0 && count(&report, "write") > 0, "{report}");
+    assert_eq!([&report["wrong_answers"], &report["errors"]], [0, 0]);
+    std::fs::write(&image, "not pages").unwrap();
+    bench().fails("not whole pages");
+}
+
+#[test]
 fn one_servers_shards_can_be_left_out_of_the_ram_hits() {
     let cluster = small_cluster();
     let run = |id| {

@@ -11,6 +11,7 @@ mod meter;
 mod node;
 mod options;
 mod orders;
+pub mod pages;
 mod plan;
 mod progress;
 mod remote;

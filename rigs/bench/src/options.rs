@@ -48,6 +48,12 @@ pub struct Options {
     /// How long to measure [default: 10s]
     #[arg(long, value_name = "T", value_parser = parse_time)]
     pub duration: Option<Duration>,
+    /// Draw the blocks from this raw image of 8KiB pages [default: blocks that do not compress]
+    #[arg(long, value_name = "IMAGE")]
+    pub pages: Option<PathBuf>,
+    /// Without an image, make pages that compress as a database's do.
+    #[arg(skip)]
+    pub makes_pages: bool,
     /// Repeat the page accesses of an earlier run [default: a fresh seed, which is printed]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -66,7 +72,7 @@ pub struct Options {
     /// Be one node of the run that listens there, which sets everything else
     #[arg(long, value_name = "HOST:PORT")]
     #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed"])]
-    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen"])]
+    #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen", "pages"])]
     pub join: Option<String>,
 }
 

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::access::Access;
+use crate::pages::Pages;
 use crate::tally::Tally;
 use crate::workload::{Shape, Workload};
 
@@ -37,6 +38,7 @@ pub(crate) struct Setup {
     /// A core for this node alone, on the machine of the run.
     pub core: Option<usize>,
     pub script: Script,
+    pub pages: Pages,
     /// For each shard, whether its RAM hits are also tallied as others'. Empty if none are.
     pub other_shards: Vec<bool>,
 }

@@ -14,6 +14,7 @@ use onecopy_wire::map::Volume;
 use crate::crew::Crew;
 use crate::meter::Meter;
 use crate::orders::{Home, Order, Phase, Setup, VOLUME_PREFIX};
+use crate::pages::Pages;
 use crate::plan::{Capacity, Load, Plan};
 use crate::progress::{Progress, note};
 use crate::report::Settings;
@@ -30,6 +31,11 @@ use crate::{Options, Report, remote};
 pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let cluster = ClusterFile::load(cluster_file)?;
     let load = load(options)?;
+    let pages = match &options.pages {
+        Some(image) => Pages::sample(image)?,
+        None if options.makes_pages => Pages::made(options.seed.unwrap_or_default()),
+        None => Pages::default(),
+    };
     let status = onecopy_inspect::status(&cluster);
     let plan = Plan::new(options, load, capacity(&status)?)?;
     // A few nodes find cores by themselves, and wake a sleeping server faster from beside it.
@@ -64,6 +70,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         cache_blocks: plan.cache_blocks,
         core: cores.as_ref().map(|cores| cores[node as usize]),
         script: plan.script(node),
+        pages: pages.clone(),
         other_shards: other_shards.clone(),
     })?;
     let mut run = Run { plan: &plan, crew, stop, faults: Faults::default() };

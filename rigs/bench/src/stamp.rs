@@ -1,12 +1,16 @@
 //! Block contents that name their address and their write, so that any answer can be checked.
 //!
 //! A block is 1,024 little-endian words: the address, the write, then a series that depends on
-//! both. Two writes differ in every word of the series, so any tear shows.
+//! both. Two writes differ in every word of the series, so any tear shows. In a run with real pages,
+//! the rest of a page that depends on both stands in for the series.
 
 use onecopy_wire::block::mix;
 use onecopy_wire::{Block, BlockAddr, ZERO_BLOCK};
 
+use crate::pages::Pages;
+
 const HEADER_WORDS: usize = 2;
+const HEADER_BYTES: usize = HEADER_WORDS * size_of::<u64>();
 /// Odd, so that no word repeats and shifted bytes do not pass.
 const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -36,8 +40,16 @@ pub enum Damage {
 impl Stamp {
     /// Overwrites all of `block` with this write's contents.
     pub fn fill(self, block: &mut Block) {
+        self.fill_from(&Pages::default(), block);
+    }
+
+    /// The same, with one of `pages` if there are any.
+    pub fn fill_from(self, pages: &Pages, block: &mut Block) {
         let (header, series) = block.as_chunks_mut().0.split_at_mut(HEADER_WORDS);
         header.copy_from_slice(&[self.addr.0.to_le_bytes(), self.write.to_le_bytes()]);
+        if let Some(page) = pages.pick(self.seed()) {
+            return series.as_flattened_mut().copy_from_slice(&page[HEADER_BYTES..]);
+        }
         let mut value = self.seed();
         for word in series {
             *word = value.to_le_bytes();
@@ -47,12 +59,21 @@ impl Stamp {
 
     /// Checks every byte of what a read of `addr` returned, and says which write it is.
     pub fn verify(block: &Block, addr: BlockAddr) -> Result<Self, Damage> {
+        Self::verify_from(&Pages::default(), block, addr)
+    }
+
+    /// The same, for what [`Self::fill_from`] wrote.
+    pub fn verify_from(pages: &Pages, block: &Block, addr: BlockAddr) -> Result<Self, Damage> {
         let stamp = Self::of(block);
-        match difference(&block.as_chunks().0[HEADER_WORDS..], stamp.seed()) {
-            0 if stamp.addr == addr => Ok(stamp),
-            0 => Err(Damage::Misplaced(stamp.addr)),
+        let is_whole = match pages.pick(stamp.seed()) {
+            Some(page) => block[HEADER_BYTES..] == page[HEADER_BYTES..],
+            None => difference(&block.as_chunks().0[HEADER_WORDS..], stamp.seed()) == 0,
+        };
+        match is_whole {
+            true if stamp.addr == addr => Ok(stamp),
             _ if *block == ZERO_BLOCK => Err(Damage::Blank),
-            _ => Err(Damage::Torn),
+            true => Err(Damage::Misplaced(stamp.addr)),
+            false => Err(Damage::Torn),
         }
     }
 
@@ -102,6 +123,19 @@ mod tests {
         for byte in 0..BLOCK_SIZE {
             block[byte] ^= 0x10;
             assert_eq!(Stamp::verify(&block, STAMP.addr), Err(Damage::Torn), "byte {byte}");
+            block[byte] ^= 0x10;
+        }
+    }
+
+    #[test]
+    fn a_change_to_any_byte_of_a_real_page_shows() {
+        let (pages, mut block) = (Pages::made(1), ZERO_BLOCK);
+        STAMP.fill_from(&pages, &mut block);
+        assert!(pages.blocks().iter().any(|page| page[HEADER_BYTES..] == block[HEADER_BYTES..]));
+        for byte in 0..BLOCK_SIZE {
+            assert_eq!(Stamp::verify_from(&pages, &block, STAMP.addr), Ok(STAMP));
+            block[byte] ^= 0x10;
+            assert_ne!(Stamp::verify_from(&pages, &block, STAMP.addr), Ok(STAMP), "byte {byte}");
             block[byte] ^= 0x10;
         }
     }

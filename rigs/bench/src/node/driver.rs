@@ -18,7 +18,6 @@ use super::schedule::Schedule;
 use crate::access::{Access, Op};
 use crate::options::MAX_DEPTH;
 use crate::orders::{Phase, Written};
-use crate::stamp::Stamp;
 use crate::tally::Tally;
 use crate::workload::Shape;
 
@@ -211,8 +210,7 @@ impl Run<'_, '_> {
             Op::Read => Request::Read(addr.block()),
             Op::Scan => Request::Scan(addr.block()),
             Op::Write => {
-                write = driver.judge.open_write();
-                Stamp { addr, write }.fill(&mut driver.buffer);
+                write = driver.judge.open_write(addr, &mut driver.buffer);
                 Request::Write(addr.block(), &driver.buffer[..], self.placement.into())
             }
         };

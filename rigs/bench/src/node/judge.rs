@@ -8,11 +8,13 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use onecopy_client::Page;
 use onecopy_policy::prefetch::prefetch;
-use onecopy_wire::{BlockAddr, Version, VolumeId};
+use onecopy_wire::{Block, BlockAddr, Version, VolumeId};
 
 use super::ledger::Entry;
 use crate::orders::Written;
+use crate::pages::Pages;
 use crate::shared::Shared;
+use crate::stamp::Stamp;
 use crate::tally::Faults;
 
 /// A write's number is its node's above this bit, and a count from one below.
@@ -22,6 +24,7 @@ pub(super) struct Judge<'a> {
     volume: VolumeId,
     /// The block that each page stands for, unless it is the block of the same number.
     blocks: Option<&'a [u64]>,
+    pages: &'a Pages,
     shared: &'a Shared,
     last_write: u64,
     /// Writes that were started and not acknowledged. One that failed stays, as it may yet apply.
@@ -33,11 +36,18 @@ pub(super) struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(volume: VolumeId, blocks: Option<&'a [u64]>, shared: &'a Shared, node: u32) -> Self {
+    pub fn new(
+        volume: VolumeId,
+        blocks: Option<&'a [u64]>,
+        pages: &'a Pages,
+        shared: &'a Shared,
+        node: u32,
+    ) -> Self {
         let (last_write, open_writes) = (u64::from(node) << WRITE_COUNT_BITS, BTreeSet::new());
         Self {
             volume,
             blocks,
+            pages,
             shared,
             last_write,
             open_writes,
@@ -60,9 +70,10 @@ impl<'a> Judge<'a> {
         prefetch(self.shared.ledger(), page as usize);
     }
 
-    /// A number that no other write of the run has.
-    pub fn open_write(&mut self) -> u64 {
+    /// Fills `block` for a write of `addr`, and returns a number that no other write of the run has.
+    pub fn open_write(&mut self, addr: BlockAddr, block: &mut Block) -> u64 {
         self.last_write += 1;
+        Stamp { addr, write: self.last_write }.fill_from(self.pages, block);
         self.open_writes.insert(self.last_write);
         self.last_write
     }
@@ -109,9 +120,13 @@ impl<'a> Judge<'a> {
                 let oldest = self.shared.oldest_open_write(writer(write));
                 oldest.is_none_or(|oldest| write < oldest.load(SeqCst))
             };
-            if let Err(wrong) =
-                self.entry(page).check_read(addr, floor, answer.version(), &answer, is_entered)
-            {
+            if let Err(wrong) = self.entry(page).check_read(
+                (addr, self.pages),
+                floor,
+                answer.version(),
+                &answer,
+                is_entered,
+            ) {
                 let (block, source) = (addr.block(), answer.source());
                 faults.wrong_answer(format!("read of block {block} from {source:?}: {wrong}"));
             }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use onecopy_wire::{Block, BlockAddr, Version};
 
+use crate::pages::Pages;
 use crate::stamp::{Damage, Stamp};
 
 /// Stands in an entry's write while a node changes the entry.
@@ -38,13 +39,13 @@ impl Entry<'_> {
     /// Checks what a read returned. `is_entered` may claim only writes that have been checked.
     pub fn check_read(
         &self,
-        addr: BlockAddr,
+        (addr, pages): (BlockAddr, &Pages),
         floor: Version,
         version: Version,
         block: &Block,
         is_entered: impl FnOnce(u64) -> bool,
     ) -> Result<(), Wrong> {
-        let stamp = Stamp::verify(block, addr)?;
+        let stamp = Stamp::verify_from(pages, block, addr)?;
         if version < floor {
             return Err(Wrong::Stale { got: version, floor });
         }
@@ -104,7 +105,13 @@ mod tests {
         let entry = Entry(&Default::default());
         entry.check_write(entry.floor(), Version(1), 101).unwrap();
         entry.check_write(entry.floor(), Version(2), 102).unwrap();
-        entry.check_read(ADDR, entry.floor(), Version(version), block, |write| write <= 102)
+        entry.check_read(
+            (ADDR, &Pages::default()),
+            entry.floor(),
+            Version(version),
+            block,
+            |write| write <= 102,
+        )
     }
 
     #[test]
@@ -151,9 +158,15 @@ mod tests {
         let (old, new) = (contents(ADDR, 101), contents(ADDR, 102));
         entry.check_write(entry.floor(), Version(1), 101).unwrap();
         let early = entry.floor();
-        entry.check_read(ADDR, entry.floor(), Version(2), &new, |_| false).unwrap();
-        assert_eq!(entry.check_read(ADDR, early, Version(1), &old, |_| true), Ok(()));
-        let late = entry.check_read(ADDR, entry.floor(), Version(1), &old, |_| true);
+        entry
+            .check_read((ADDR, &Pages::default()), entry.floor(), Version(2), &new, |_| false)
+            .unwrap();
+        assert_eq!(
+            entry.check_read((ADDR, &Pages::default()), early, Version(1), &old, |_| true),
+            Ok(())
+        );
+        let late =
+            entry.check_read((ADDR, &Pages::default()), entry.floor(), Version(1), &old, |_| true);
         assert_eq!(late, Err(Wrong::Stale { got: Version(1), floor: Version(2) }));
     }
 

@@ -107,7 +107,7 @@ impl Node<'_> {
                 (Feed::Replay(Replay::new(accesses, shape.node, shared)), Some(&blocks[..]))
             }
         };
-        let judge = Judge::new(volume.id(), blocks, shared, shape.node);
+        let judge = Judge::new(volume.id(), blocks, &setup.pages, shared, shape.node);
         let arrival = shared.arrival(if matches!(load, Feed::Replay(_)) { 0 } else { shape.node });
         let mut driver = Driver::new(volume, judge, shape, arrival, &setup.other_shards)?;
         send(out, &Reply::Done(Box::default()))?;

@@ -17,6 +17,8 @@ use crate::plan::Plan;
 pub struct Settings {
     /// The workload's name, or `trace`.
     pub workload: String,
+    /// The image that the blocks were drawn from.
+    pub pages: Option<String>,
     /// Repeats the accesses, as `--seed`.
     pub seed: u64,
     /// Database nodes.
@@ -45,6 +47,7 @@ impl Settings {
     pub(crate) fn of(plan: &Plan, cluster: &ClusterFile, options: &Options) -> Self {
         Self {
             workload: options.workload.map_or("trace".into(), |workload| workload.to_string()),
+            pages: options.pages.as_ref().map(|image| image.display().to_string()),
             seed: plan.seed,
             nodes: plan.nodes,
             servers: cluster.servers.len(),
@@ -68,6 +71,7 @@ impl fmt::Display for Settings {
             [self.data_bytes, self.cache_bytes, self.ram_bytes].map(HumanBytes);
         let switch = if self.victim_cache { "" } else { " (off)" };
         write!(f, "{workload} over {data}: {nodes} x {cache} of database cache, ")?;
-        write!(f, "{ram} of storage RAM{switch} on {servers} servers, seed {seed}")
+        write!(f, "{ram} of storage RAM{switch} on {servers} servers, seed {seed}")?;
+        self.pages.iter().try_for_each(|image| write!(f, ", pages of {image:?}"))
     }
 }
