@@ -83,6 +83,19 @@ fn data_is_whole_however_up_ends() {
 }
 
 #[test]
+fn the_number_of_threads_is_kept_until_a_flag_changes_it() {
+    let dir = scratch();
+    for (flags, lanes) in [("--servers 2 --ram 8MiB --threads 5", 5), ("", 5), ("--threads 2", 2)] {
+        let up = Up::start(dir.path(), flags);
+        let status = up.onecopy("status").json();
+        for server in status["servers"].as_array().unwrap() {
+            assert_eq!(server["lanes"].as_array().unwrap().len(), lanes);
+        }
+        assert!(up.end(Signal::TERM));
+    }
+}
+
+#[test]
 fn ports_that_were_taken_meanwhile_are_replaced() {
     let dir = scratch();
     let up = Up::start(dir.path(), "--servers 2 --ram 8MiB");

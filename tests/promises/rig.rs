@@ -138,7 +138,12 @@ impl Rig {
     fn cluster_file(&self, route: impl Fn(Process, SocketAddr) -> SocketAddr) -> String {
         let tables = self.members.iter().map(|&(member, address)| {
             let (role, id) = role(member);
-            format!("[[{role}]]\nid = {id}\naddress = \"{}\"\n", route(member, address))
+            let table =
+                format!("[[{role}]]\nid = {id}\naddress = \"{}\"\n", route(member, address));
+            match member {
+                Server(_) => format!("{table}threads = {}\n", [3, 2, 1, 4][id % 4]),
+                _ => table,
+            }
         });
         format!("id = \"1c\"\nram = \"2MiB\"\n{}\n{}", self.settings, tables.collect::<String>())
     }

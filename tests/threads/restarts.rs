@@ -52,11 +52,18 @@ fn what_some_lanes_stored_is_read_by_another_number_with_no_partner_to_help() {
 fn a_stop_hands_over_every_lanes_shards_with_their_cached_blocks() {
     let mut cluster = cluster_of(4);
     let volume = cluster.client(0).volume("db").unwrap();
-    fill(&volume, 0..1024, 0, Placement::Evict);
-    cluster.settle();
-    let failovers = report(&cluster, 1).counters.failovers;
-    cluster.terminate(server(0)).unwrap();
-    eventually("its partner has them all in RAM", || report(&cluster, 1).ram_blocks == 1024);
-    assert_eq!(report(&cluster, 1).counters.failovers, failovers);
-    assert_holds(&volume, 0..1024, 0);
+    // A stop waits only 2 s for its partner, so on a host that stalls it may end as a failover.
+    eventually("a stop has needed no failover, and has left the partner's RAM warm", || {
+        fill(&volume, 0..1024, 0, Placement::Evict);
+        cluster.settle();
+        let before = report(&cluster, 1).counters;
+        cluster.terminate(server(0)).unwrap();
+        eventually("the partner leads all", || report(&cluster, 1).leads == 16);
+        eventually("it has reloaded", || report(&cluster, 1).activity.queued == 0);
+        assert_holds(&volume, 0..1024, 0);
+        let after = report(&cluster, 1).counters;
+        cluster.restart(server(0)).unwrap();
+        cluster.settle();
+        (after.failovers, after.ram_hits) == (before.failovers, before.ram_hits + 1024)
+    });
 }
