@@ -32,7 +32,13 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
         thread::sleep(POLL);
         status = look(&file)?;
     }
-    let sections = [verdict(&status), warnings(&status), servers(&status, all), others(&status)];
+    let sections = [
+        verdict(&status),
+        warnings(&status),
+        servers(&status, all),
+        reads_ahead(&status),
+        others(&status),
+    ];
     let sections = Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty()));
     global.print(&status, sections.join("\n\n"))?;
     ensure!(
@@ -124,6 +130,17 @@ fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]
     ]
     .map(|figure| or_dash((capacity > 0).then_some(figure)));
     [id, address, state, pid, lanes, leads, ram, full, hits, checks, flash]
+}
+
+/// Empty if there were none.
+fn reads_ahead(status: &Status) -> String {
+    let sum = |figure: fn(&ServerReport) -> u64| status.servers.iter().map(figure).sum::<u64>();
+    let (used, wasted) =
+        (sum(|it| it.counters.reads_ahead_used), sum(|it| it.counters.reads_ahead_wasted));
+    match sum(|it| it.counters.reads_ahead) {
+        0 => String::new(),
+        all => format!("{} read ahead: {used} used, {wasted} wasted", count(all as usize, "block")),
+    }
 }
 
 fn others(status: &Status) -> String {

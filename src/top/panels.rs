@@ -51,7 +51,10 @@ pub fn history(view: &View) -> Sparkline<'static> {
     let [now, peak] = [view.history.front(), view.history.iter().max()]
         .map(|it| figure(it.copied().unwrap_or_default() as f64));
     let chart = Sparkline::default().data(view.history.iter().copied());
-    let title = format!("Reads a second: {now}, at most {peak}");
+    let [used, wasted] =
+        [view.rate(|it| it.reads_ahead_used), view.rate(|it| it.reads_ahead_wasted)].map(figure);
+    let title =
+        format!("Reads a second: {now}, at most {peak}; ahead: {used} used, {wasted} wasted");
     chart.direction(RenderDirection::RightToLeft).green().block(border(title))
 }
 

@@ -43,7 +43,7 @@ impl OnecopyAnswer {
         let source = match answer.page.as_ref().map(Page::source) {
             None => OnecopySource::None,
             Some(Source::Local) => OnecopySource::Local,
-            Some(Source::Ram) => OnecopySource::Ram,
+            Some(Source::Ram | Source::Ahead) => OnecopySource::Ram,
             Some(Source::Peer) => OnecopySource::Peer,
             Some(Source::Flash) => OnecopySource::Flash,
         };

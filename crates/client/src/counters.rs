@@ -15,6 +15,9 @@ pub struct Counters {
     pub peer_hits: u64,
     /// Reads answered by a slow tier.
     pub flash_reads: u64,
+    /// Reads whose blocks read-ahead had ready.
+    #[serde(default)]
+    pub read_ahead_hits: u64,
     /// Writes and discards that committed.
     pub writes: u64,
     /// Conditional writes that met another version.
@@ -38,6 +41,7 @@ impl Sum for Counters {
             ram_hits: sum.ram_hits + it.ram_hits,
             peer_hits: sum.peer_hits + it.peer_hits,
             flash_reads: sum.flash_reads + it.flash_reads,
+            read_ahead_hits: sum.read_ahead_hits + it.read_ahead_hits,
             writes: sum.writes + it.writes,
             conflicts: sum.conflicts + it.conflicts,
             failures: sum.failures + it.failures,

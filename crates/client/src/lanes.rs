@@ -19,7 +19,7 @@ use onecopy_wire::lanes::{KnownLanes, LaneTable, Route};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{NodeId, ServerId};
 
-use crate::hub::Parts;
+use crate::hub::{Parts, Runs};
 use crate::runtime::{AnyFrames, Common, Runtime};
 use crate::{Error, Options, Result};
 
@@ -66,7 +66,8 @@ impl Site<'_> {
             Ok(Runtime::new(Arc::clone(&common), file, node, &poller, log))
         };
         let lanes = frames.into_iter().enumerate().map(lane).collect::<Result<_>>()?;
-        Ok((Parts { common, shares, lanes, budget, poller, size_bell }, readers))
+        let runs = Runs::new(options.read_ahead.unwrap_or(file.read_ahead), options.frames());
+        Ok((Parts { common, shares, lanes, budget, runs, poller, size_bell }, readers))
     }
 
     fn settings(&self) -> NodeSettings {

@@ -47,7 +47,7 @@ pub use engine_mode::{
 };
 pub use error::{Error, Result};
 pub use onecopy_cluster::ClusterFile;
-pub use onecopy_protocol::settings::Population;
+pub use onecopy_protocol::settings::{Population, ReadAhead};
 pub use onecopy_wire::session::{Failure, Placement, Source};
 pub use onecopy_wire::{BLOCK_SIZE, Block, NodeId, ShardId, Version, VolumeId};
 pub use options::{Driver, Options};

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_protocol::node::{MAX_NODE_LANES, NodeSettings};
-use onecopy_protocol::settings::Population;
+use onecopy_protocol::settings::{Population, ReadAhead};
 use onecopy_wire::BLOCK_SIZE;
 
 use crate::{Error, Result};
@@ -43,6 +43,8 @@ pub struct Options {
     pub connect_timeout: Duration,
     /// How evicted blocks reach storage RAM. `None` follows the cluster file.
     pub population: Option<Population>,
+    /// Whether, and where to, runs of blocks are read ahead. `None` follows the cluster file.
+    pub read_ahead: Option<ReadAhead>,
     /// How long a waiting thread polls before it sleeps. `None` follows the cluster file.
     pub poll: Option<Duration>,
     /// How many blocking and async operations may be in flight. Further ones wait their turn.
@@ -61,6 +63,7 @@ impl Default for Options {
             timeout: NodeSettings::default().timeout,
             connect_timeout: Duration::from_secs(10),
             population: None,
+            read_ahead: None,
             poll: None,
             max_in_flight: 1024,
             lanes: None,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use onecopy_auth::{Encryption, TokenDigest};
 use onecopy_os::random;
 use onecopy_protocol::map_rules;
-use onecopy_protocol::settings::{Fence, Population, ServerSettings, Sharing};
+use onecopy_protocol::settings::{Fence, Population, ReadAhead, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, ServerInfo, Servers};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,9 @@ pub struct ClusterFile {
     /// See [`Population`].
     #[serde(default)]
     pub population: Population,
+    /// See [`ReadAhead`].
+    #[serde(default)]
+    pub read_ahead: ReadAhead,
     /// See [`Fence`].
     #[serde(default)]
     pub fence: Fence,
@@ -129,6 +132,7 @@ impl ClusterFile {
             poll: default_poll(),
             sharing: Sharing::default(),
             population: Population::default(),
+            read_ahead: ReadAhead::default(),
             fence: Fence::default(),
             resync_rate: default_resync_rate(),
             remirror_after: default_remirror_after(),

@@ -79,6 +79,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         | ToServer::CannotReach(..)
         | ToServer::Witness { .. }
         | ToServer::Renew { .. }
+        | ToServer::Used { .. }
         | ToServer::Left(..)
         | ToServer::LastHeard(..)
         | ToServer::Inspected(..) => {}

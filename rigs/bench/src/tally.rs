@@ -30,6 +30,7 @@ pub(crate) struct Tally {
     pub ram_hit: Waits,
     pub peer: Waits,
     pub flash: Waits,
+    pub read_ahead: Waits,
     pub hot_block: Waits,
     pub write: Waits,
     /// Some of the RAM hits again.
@@ -50,6 +51,7 @@ impl Tally {
             Source::Ram => &mut self.ram_hit,
             Source::Peer => &mut self.peer,
             Source::Flash => &mut self.flash,
+            Source::Ahead => &mut self.read_ahead,
         };
         class.record(wait);
         if source != Source::Local {
@@ -68,6 +70,7 @@ impl Tally {
         self.ram_hit.add(&other.ram_hit);
         self.peer.add(&other.peer);
         self.flash.add(&other.flash);
+        self.read_ahead.add(&other.read_ahead);
         self.hot_block.add(&other.hot_block);
         self.write.add(&other.write);
         self.other_shards.add(&other.other_shards);

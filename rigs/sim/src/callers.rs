@@ -1,6 +1,7 @@
 //! The programs that use the nodes. They call, and the answers are judged as they come.
 
 mod orphans;
+mod runs;
 mod updates;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use onecopy_wire::session::{Failure, Placement, Reason, Source};
 use onecopy_wire::{BlockAddr, Time, Version};
 pub use updates::{Ending, Function};
 
+use self::runs::Runs;
 use self::updates::Run;
 use crate::Sim;
 use crate::check::late::{LateWrites, Reliance};
@@ -92,6 +94,7 @@ pub struct Callers {
     pub longest_wait: Duration,
     pub late: LateWrites,
     pub order: Order,
+    runs: Runs,
     function_runs: u64,
     update_stamps: u64,
     /// The deadline that each node was last to be woken for.
@@ -262,7 +265,7 @@ impl Sim {
             return self.call(node, addr, Op::Settle).map(drop);
         }
         let (mix, repeated_notices) = (load.mix, load.repeated_notices);
-        if self.contend_at_random(node, addr)? {
+        if self.read_ahead_at_random(node, addr)? || self.contend_at_random(node, addr)? {
             return Ok(());
         }
         let dice = &mut self.world.dice;

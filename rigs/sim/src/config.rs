@@ -201,6 +201,10 @@ pub struct Load {
     pub pipelines: f64,
     /// The chance that a conditional write which has lost is tried again.
     pub retries: f64,
+    /// The chance that it is a hint for a block that no run leads to.
+    pub hints: f64,
+    /// The chance that it is the next read of its node's run.
+    pub runs: f64,
     /// The most operations that one node has outstanding.
     pub callers: usize,
     /// Operations in a burst.
@@ -223,6 +227,8 @@ impl Default for Load {
             updates: 0.0,
             pipelines: 0.0,
             retries: 0.0,
+            hints: 0.0,
+            runs: 0.0,
             callers: 8,
             burst: 12,
             burst_time: ms(2),
@@ -249,6 +255,8 @@ impl Load {
             updates: 0.0,
             pipelines: 0.0,
             retries: 0.0,
+            hints: 0.0,
+            runs: 0.0,
             callers: dice.pick(&[1, 2, 4, 16]),
             burst,
             burst_time: dice.any_scale(step / 8..=step * 4) * burst as u32,
@@ -264,6 +272,11 @@ impl Load {
             retries: dice.pick(&[0.0, 0.5, 0.8]),
             ..self
         }
+    }
+
+    /// Adds read-ahead.
+    pub(crate) fn with_runs(self, dice: &mut Dice) -> Self {
+        Self { hints: dice.pick(&[0.0, 0.1, 0.3]), runs: dice.pick(&[0.0, 0.1, 0.4]), ..self }
     }
 
     /// Its `index`th block in a cluster with this many volumes.

@@ -232,6 +232,24 @@ pub enum Guard {
     UpdateAsksBeforeNewTry,
     /// 62: an update that writes nothing ends only once the primary confirms what it read.
     DeclinedUpdateIsConfirmed,
+    /// 70: a hint frees no grant.
+    HintFreesNoGrant,
+    /// 71: a fetched block is read only under its session's lease.
+    FetchedNeedsLease,
+    /// 71: a recall takes it.
+    RecallDropsFetched,
+    /// 71: it goes before its node's next request for the block.
+    RequestDropsFetched,
+    /// 71: it goes with its session.
+    SessionEndsFetched,
+    /// 72: a staged block gives way to any other copy.
+    StagedGivesWay,
+    /// 72: a write ends it.
+    CommitEndsStaged,
+    /// 72: it goes with its term.
+    TermEndsStaged,
+    /// 72: a node has no block staged that it may hold.
+    HintSkipsOwnBuffers,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -5,6 +5,7 @@
 //! those through traits, so all three run the same logic. Together the machines keep a block's
 //! cached copies to one at most, and every read linearizable, whatever is delayed or lost.
 
+pub mod ahead;
 pub mod copies;
 pub mod guard;
 pub mod known_map;

@@ -35,6 +35,19 @@ impl Sharing {
     }
 }
 
+/// Where a node has the blocks put that its runs are about to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReadAhead {
+    /// In the node. An engine, or a node without a cache, has them staged.
+    Fetch,
+    /// At their servers.
+    Stage,
+    /// Nothing is read ahead.
+    #[default]
+    Off,
+}
+
 /// How an evicted block reaches storage RAM.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -22,6 +22,9 @@ use crate::siblings::DiskHealth;
 const MAX_LOADS: usize = 8192;
 /// Past this many loads, reloads wait, so that they never queue ahead of a caller for long.
 const RELOAD_BELOW: usize = 64;
+/// Past this many loads, or while the oldest work has waited this long, nothing is read ahead.
+const READ_AHEAD_BELOW: usize = 256;
+const READ_AHEAD_LAG: Duration = Duration::from_millis(100);
 /// The length of the population queue.
 const MAX_RELOADS: usize = 1024;
 
@@ -102,6 +105,10 @@ impl Device {
     /// Whether work that nobody waits for would not queue ahead of a caller for long.
     pub fn has_time(&self) -> bool {
         self.loads.len() < RELOAD_BELOW
+    }
+
+    pub fn has_time_ahead(&self) -> bool {
+        self.loads.len() < READ_AHEAD_BELOW && self.lag < READ_AHEAD_LAG
     }
 
     /// How many blocks the population queue holds.

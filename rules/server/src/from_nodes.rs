@@ -87,6 +87,11 @@ impl Shards {
                     primary.on_answer(cx, sender.conn, (id, addr), is_wanted);
                 }
             }
+            ToServer::Used { addr, token, is_kept } => {
+                if let Some(primary) = self.primary_of(addr) {
+                    primary.on_used(cx, (sender.node, addr, token), is_kept);
+                }
+            }
             ToServer::Pass(addr) => {
                 if let Some(primary) = self.primary_of(addr) {
                     primary.end_turn(cx, sender.conn, addr);

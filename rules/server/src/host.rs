@@ -1,5 +1,6 @@
 //! The state that all of a lane's shards share.
 
+use onecopy_protocol::ahead::AheadBuffer;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
 use onecopy_protocol::settings::ServerSettings;
@@ -20,6 +21,7 @@ use crate::pace::Budget;
 use crate::partner::Partner;
 use crate::partners::Partners;
 use crate::presence::Presence;
+use crate::primary::Staged;
 use crate::ram::Ram;
 use crate::siblings::Siblings;
 use crate::{Arena, ServerNet};
@@ -44,6 +46,7 @@ pub(crate) struct Host {
     pub volumes: Volumes,
     pub presence: Presence,
     pub ram: Ram,
+    pub staged: AheadBuffer<Staged>,
     pub device: Device,
     pub nodes: Nodes,
     pub contests: Contests,
@@ -87,6 +90,7 @@ impl Host {
             volumes: map.volumes.clone(),
             presence: Presence::new(me.server, &map.servers),
             ram: Ram::new(arena, &map.volumes, map.shards.len()),
+            staged: AheadBuffer::default(),
             device: Device::new(),
             nodes: Nodes::default(),
             contests: Contests::default(),
@@ -162,6 +166,9 @@ impl Cx<'_> {
         if merge_volumes(volumes, heard).is_some() {
             device.purge_due = true;
             ram.set_limits(volumes);
+            let staged = self.host.staged.blocks().map(|it| it.addr);
+            let barred = Vec::from_iter(staged.filter(|&addr| !self.host.caches(addr)));
+            self.unstage_all(|addr| barred.contains(&addr));
         }
     }
 

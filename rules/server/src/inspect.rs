@@ -10,7 +10,7 @@ use onecopy_wire::inspect::{
 };
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
-use crate::primary::{Holdings, Primary};
+use crate::primary::{Holdings, Primary, Staged};
 use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
 
@@ -36,7 +36,10 @@ impl Server {
             }
             Query::Kept(..) => Answer::Unavailable("only the store has a block's bytes".into()),
             Query::Directory(ref scope) => {
-                let (rows, next) = self.directory_page(scope);
+                let (mut rows, next) = self.directory_page(scope);
+                let row =
+                    |it: &Staged| DirectoryRow { addr: it.addr, token: it.token, holder: None };
+                rows.extend(self.staged_in(scope).map(row));
                 Answer::Directory { rows, next }
             }
             Query::Versions(ref addrs) => {
@@ -172,13 +175,35 @@ impl Server {
                 intact: ram.content(slot, it).is_intact(),
             })
         };
-        let (rows, next) = match *scope {
+        let (mut rows, next) = match *scope {
             Scope::Blocks(ref addrs) => {
                 (addrs.iter().filter_map(|&addr| row(ram.find(addr)?.0)).collect(), None)
             }
             Scope::Page(from) => scan_slots(from, ram.high_water(), |slot| row(slot as u32)),
         };
-        FramePage { rows, next, counted: ram.occupied() as u64 }
+        rows.extend(self.staged_in(scope).map(|it| FrameRow {
+            addr: it.addr,
+            token: it.token,
+            version: it.version,
+            readable: self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
+            intact: it.content().is_intact(),
+        }));
+        FramePage {
+            rows,
+            next,
+            counted: (ram.occupied() + self.host.staged.blocks().count()) as u64,
+        }
+    }
+
+    /// The staged blocks are listed with the first page of RAM.
+    fn staged_in<'a>(&'a self, scope: &'a Scope) -> impl Iterator<Item = &'a Staged> {
+        let staged = &self.host.staged;
+        let (named, is_first_page) = match scope {
+            Scope::Blocks(addrs) => (&addrs[..], false),
+            Scope::Page(from) => (&[][..], *from == 0),
+        };
+        let named = named.iter().filter_map(|&addr| staged.get(addr));
+        named.chain(staged.blocks().filter(move |_| is_first_page))
     }
 
     fn directory_page(&self, scope: &Scope) -> (Vec<DirectoryRow>, Option<u64>) {

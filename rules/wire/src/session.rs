@@ -17,7 +17,7 @@ use crate::{
 /// From a node to a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToServer<'a> {
-    /// Answered by one [`ToNode::Reply`].
+    /// Answered by one [`ToNode::Reply`], unless it has blocks staged.
     Request(#[serde(borrow)] Request<'a>),
     /// Gives a grant back.
     Notice(#[serde(borrow)] Notice<'a>),
@@ -74,6 +74,15 @@ pub enum ToServer<'a> {
     Pass(BlockAddr),
     /// Answers [`ToNode::SiblingCall`]: the dial is this node's own.
     Sibling(u64),
+    /// A fetched block has been read. If it is not kept, a notice follows.
+    Used {
+        /// The block.
+        addr: BlockAddr,
+        /// Its grant.
+        token: Token,
+        /// It is now in the node's cache.
+        is_kept: bool,
+    },
 }
 
 impl ToServer<'_> {
@@ -87,7 +96,7 @@ impl ToServer<'_> {
 }
 
 /// A read, write, reclaim or settle. A node has one in flight for a block, or else only writes.
-/// Checks and a request for the turn do not count.
+/// Checks, staging and a request for the turn do not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// The block.
@@ -135,6 +144,16 @@ pub enum Action<'a> {
     },
     /// For an update that writes nothing. Answered like a conditional write that fails.
     Confirm(Option<Predecessor>),
+    /// The bytes with a grant, or else [`Reply::Skipped`]. Nobody waits for them yet.
+    Fetch {
+        /// A scan will read them, so a copy in storage RAM stays there.
+        is_scan: bool,
+    },
+    /// Read some blocks of this one's stripe, and keep them for the requests to come.
+    Stage {
+        /// A bit for each, by its place in the stripe.
+        blocks: u16,
+    },
 }
 
 /// A write, or a retry of one.
@@ -343,6 +362,8 @@ pub enum Reply<'a> {
     /// The write was not ordered, as its predecessor was not, or its turn has only now come. Send it
     /// again once the block's other requests have ended.
     Again,
+    /// The block is not fetched: others use it, or the server has no time.
+    Skipped,
 }
 
 /// The tier that answered a read.
@@ -356,6 +377,8 @@ pub enum Source {
     Peer,
     /// A slow tier.
     Flash,
+    /// Read-ahead had the block ready, in the node or at its server.
+    Ahead,
 }
 
 /// What a recall asks of the holder.

@@ -151,6 +151,13 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
     let counted = |(label, count)| (label, Figure::count(count));
     let reads = [("ram", it.ram_hits), ("peer", it.peer_hits), ("flash", it.flash_reads)];
     metrics.add_by(("reads", "tier"), "Reads answered", reads.map(counted));
+    let ahead = [
+        ("used", it.reads_ahead_used),
+        ("wasted", it.reads_ahead_wasted),
+        ("dropped", it.reads_ahead_dropped),
+    ];
+    let help = "Blocks that were to be read ahead";
+    metrics.add_by(("reads_ahead", "outcome"), help, ahead.map(counted));
     let drops = [
         ("overload", it.dropped_overload),
         ("overtaken", it.dropped_overtaken),

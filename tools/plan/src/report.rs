@@ -73,7 +73,7 @@ impl Counts {
             Source::Local => &mut self.local_hits,
             Source::Ram => &mut self.ram_hits,
             Source::Peer => &mut self.peer_hits,
-            Source::Flash => &mut self.flash_reads,
+            Source::Flash | Source::Ahead => &mut self.flash_reads,
         } += 1;
     }
 

@@ -4,6 +4,7 @@
 //! the background thread listens to the sockets only while no caller does. No thread holds two
 //! lanes, or a lane and the admission queue.
 
+mod ahead;
 mod attendance;
 pub(crate) mod background;
 mod calls;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+pub(crate) use ahead::Runs;
 pub(crate) use attendance::watch_sockets;
 use attendance::{Attendance, Sentry};
 pub(crate) use lane_set::LaneSet;
@@ -44,6 +46,7 @@ pub(crate) struct Parts {
     pub shares: Shares,
     pub lanes: Vec<Runtime>,
     pub budget: Budget,
+    pub runs: Runs,
     /// Of all lanes' sockets.
     pub poller: Poller,
     /// See [`Admission::new`].
@@ -57,6 +60,7 @@ pub(crate) struct Hub {
     pub shares: Shares,
     lanes: Box<[Lane]>,
     budget: Budget,
+    runs: Runs,
     pub room: Room,
     admission: Mutex<Admission>,
     poller: Padded<Mutex<Poller>>,
@@ -75,13 +79,14 @@ pub(crate) struct Hub {
 
 impl Hub {
     pub fn new(parts: Parts, options: &Options, poll: Duration) -> io::Result<Self> {
-        let Parts { common, shares, lanes, budget, poller, size_bell } = parts;
+        let Parts { common, shares, lanes, budget, runs, poller, size_bell } = parts;
         let sockets = poller.waker();
         Ok(Self {
             origin: Origin::here(),
             shares,
             lanes: lanes.into_iter().map(Lane::new).collect(),
             budget,
+            runs,
             room: Room::new(options.max_in_flight),
             admission: Mutex::new(Admission::new(common.timeout, size_bell)),
             poller: Padded(Mutex::new(poller)),

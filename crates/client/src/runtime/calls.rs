@@ -124,6 +124,7 @@ pub(super) fn count<P>(counters: &mut Counters, outcome: &Outcome<P>) {
         Outcome::Read { source: Source::Ram, .. } => &mut counters.ram_hits,
         Outcome::Read { source: Source::Peer, .. } => &mut counters.peer_hits,
         Outcome::Read { source: Source::Flash, .. } => &mut counters.flash_reads,
+        Outcome::Read { source: Source::Ahead, .. } => &mut counters.read_ahead_hits,
         Outcome::Claimed(_)
         | Outcome::Settled(_)
         | Outcome::Turn { .. }

@@ -16,9 +16,11 @@ use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_pool::Page;
+use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::node::{
     AttachmentState, Frames, Node, NodeIo, NodeNet, Operation, Outcome, Update,
 };
+use onecopy_protocol::settings::ReadAhead;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::{Failure, ToServer};
 use onecopy_wire::{Block, BlockAddr, Time};
@@ -34,6 +36,7 @@ pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
 /// What other threads leave for a lane.
 pub(crate) enum Job {
     Call(Verdict),
+    Hint(Hint, ReadAhead),
     Ready(Ready),
 }
 
@@ -43,6 +46,8 @@ pub(crate) struct Runtime {
     inbox: Inbox,
     /// The sockets that wait for the next turn.
     ready: Vec<Ready>,
+    /// They wait for the next flush, so that the reads of a batch go before them.
+    hints: Vec<(Hint, ReadAhead)>,
     next_tick: Time,
     /// What the other lanes have been told: the revision of its volumes, and its attachment.
     shown_volumes: u64,
@@ -65,6 +70,7 @@ impl Runtime {
             world: World::new(common, file, links, copy_log),
             inbox: Inbox::default(),
             ready: Vec::new(),
+            hints: Vec::new(),
             next_tick: Time::ZERO,
             shown_attachment: None,
         }
@@ -93,6 +99,7 @@ impl Runtime {
     pub fn take_in(&mut self, job: Job) {
         match job {
             Job::Ready(ready) => self.ready.push(ready),
+            Job::Hint(hint, method) => self.hints.push((hint, method)),
             Job::Call(Verdict::Start(Pending { addr, operation, recipient })) => {
                 self.start(addr, operation, recipient);
             }
@@ -172,6 +179,14 @@ impl Runtime {
     }
 
     pub fn flush(&mut self) {
+        for (hint, method) in self.hints.drain(..) {
+            match method {
+                _ if self.world.closed => {}
+                ReadAhead::Fetch => self.node.fetch(&mut self.world.io(), hint),
+                ReadAhead::Stage => self.node.stage(&mut self.world.io(), hint),
+                ReadAhead::Off => {}
+            }
+        }
         self.world.links.flush(self.world.now);
     }
 

@@ -3,7 +3,7 @@
 use onecopy_inspect::Audit;
 use onecopy_wire::inspect::Counters;
 
-use super::{HitShares, Latencies, MissShares, Report, Settings};
+use super::{HitShares, Latencies, MissShares, ReadsAhead, Report, Settings};
 use crate::meter::Meter;
 use crate::tally::{Faults, Tally, Waits};
 
@@ -47,6 +47,7 @@ impl Report {
                 ram: of_reads(ram_hit.count),
                 peer: of_reads(peer.count),
                 flash: of_reads(flash.count),
+                read_ahead: of_reads(latency_us.read_ahead.count),
             },
             miss_shares: MissShares {
                 index: of_misses(tally.index_misses),
@@ -55,6 +56,13 @@ impl Report {
             },
             ram_hit_share: share(ram_hit.count, all_misses.count),
             wait_us_per_1000_accesses: 1000.0 * total_wait / tally.accesses.max(1) as f64,
+            flash_reads: meter.count(|it| it.flash_reads),
+            reads_ahead: ReadsAhead {
+                started: meter.count(|it| it.reads_ahead),
+                used: meter.count(|it| it.reads_ahead_used),
+                wasted: meter.count(|it| it.reads_ahead_wasted),
+                dropped: meter.count(|it| it.reads_ahead_dropped),
+            },
             populations,
             declined_populations: meter.count(|it| it.declined),
             dropped_populations,
@@ -79,7 +87,9 @@ fn latencies(tally: &Tally) -> Latencies {
         ram_hit: tally.ram_hit.summary(),
         peer: tally.peer.summary(),
         flash: tally.flash.summary(),
-        all_misses: Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash]).summary(),
+        read_ahead: tally.read_ahead.summary(),
+        all_misses: Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash, &tally.read_ahead])
+            .summary(),
         write: tally.write.summary(),
         hot_block: Some(tally.hot_block.summary()).filter(|waits| waits.count > 0),
         other_shards: Some(tally.other_shards.summary()).filter(|waits| waits.count > 0),

@@ -49,6 +49,10 @@ pub struct Report {
     pub ram_hit_share: f64,
     /// The sum of all waits, for every 1,000 page accesses.
     pub wait_us_per_1000_accesses: f64,
+    /// Blocks that the servers read from flash for the nodes, ahead or not.
+    pub flash_reads: u64,
+    /// What became of the blocks read ahead.
+    pub reads_ahead: ReadsAhead,
     /// Blocks put in storage RAM.
     pub populations: u64,
     /// Blocks that the replacement policy chose not to keep.
@@ -88,7 +92,9 @@ pub struct Latencies {
     pub peer: Latency,
     /// Reads that waited for a slow tier.
     pub flash: Latency,
-    /// Every read that left the node.
+    /// Reads whose blocks read-ahead had ready. One that waited for it is in its tier's class.
+    pub read_ahead: Latency,
+    /// Every read that the node's own cache did not answer.
     pub all_misses: Latency,
     /// Writes.
     pub write: Latency,
@@ -98,6 +104,19 @@ pub struct Latencies {
     /// With `--apart-from`, the RAM hits of the shards that other servers led at the start.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub other_shards: Option<Latency>,
+}
+
+/// Blocks, as the servers counted them.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ReadsAhead {
+    /// Read ahead.
+    pub started: u64,
+    /// Then read.
+    pub used: u64,
+    /// Given up unread.
+    pub wasted: u64,
+    /// Not read ahead, for want of time or room.
+    pub dropped: u64,
 }
 
 /// The waits of one class, in microseconds. All zero if there were none.
@@ -128,6 +147,8 @@ pub struct HitShares {
     pub peer: f64,
     /// A slow tier.
     pub flash: f64,
+    /// Read-ahead.
+    pub read_ahead: f64,
 }
 
 /// Shares of the reads that left the nodes, from 0 to 1. The rest were for rows.

@@ -20,12 +20,14 @@ impl Display for Report {
 impl Report {
     fn waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (waits, shares) = (&self.latency_us, &self.hit_shares);
+        let misses = shares.ram + shares.peer + shares.flash + shares.read_ahead;
         let mut rows = vec![
             ("local hit", waits.local_hit, Some(shares.local)),
             ("RAM hit", waits.ram_hit, Some(shares.ram)),
             ("peer", waits.peer, Some(shares.peer)),
             ("flash", waits.flash, Some(shares.flash)),
-            ("all misses", waits.all_misses, Some(shares.ram + shares.peer + shares.flash)),
+            ("read ahead", waits.read_ahead, Some(shares.read_ahead)),
+            ("all misses", waits.all_misses, Some(misses)),
             ("write", waits.write, None),
         ];
         rows.extend(waits.hot_block.map(|waits| ("hot block", waits, None)));
@@ -61,11 +63,14 @@ impl Report {
         let (server_us, node_us) = (self.server_work_us_per_read, self.node_work_us_per_read);
         let work =
             format!("servers {server_us:.1} us, nodes {node_us:.1} us, without idle polling");
+        let ahead = self.reads_ahead;
+        let [used, wasted, skipped] = [ahead.used, ahead.wasted, ahead.dropped].map(HumanCount);
         let mut totals = vec![
             ("accesses", format!("{accesses}/s for {seconds:.1} s; {wait} us of wait per 1,000")),
             ("at storage", format!("{reads} reads/s, {evictions} evictions/s, {writes} writes/s")),
             ("checks", format!("{checks}/s, {of_reads} of those reads, asked only for a version")),
             ("misses", format!("{in_ram} hit storage RAM; {index} index, {scans} scans")),
+            ("reads ahead", format!("{used} used, {wasted} wasted, {skipped} dropped")),
             ("populations", format!("{populated} made, {declined} declined, {dropped}")),
             ("CPU", format!("servers {servers:.1} s, nodes {nodes:.1} s; {cores} cores here")),
             ("CPU a read", work),

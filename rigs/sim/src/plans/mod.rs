@@ -117,11 +117,15 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
         seed,
         trace,
         |config| config.with_lanes(&mut Dice::new(!seed)),
-        |load| load.with_contenders(&mut Dice::new(seed ^ 1 << 63)),
+        |load| {
+            let load = load.with_contenders(&mut Dice::new(seed ^ 1 << 63));
+            load.with_runs(&mut Dice::new(seed ^ 1 << 61))
+        },
     )
 }
 
-/// The same, with one lane in every server, no shards added for more, and no contenders.
+/// The same, with one lane in every server, no shards added for more, no contenders and no
+/// read-ahead.
 pub fn run_seed_in_one_lane(seed: u64, trace: bool) -> Verdict<Totals> {
     run(seed, trace, |config| config, |load| load)
 }

@@ -29,6 +29,8 @@ mod node_lanes;
 mod outages;
 #[cfg(debug_assertions)]
 mod races;
+#[cfg(debug_assertions)]
+mod read_ahead;
 mod resync;
 mod script;
 mod scrub;

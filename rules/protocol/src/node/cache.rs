@@ -27,6 +27,7 @@ pub(super) fn release<P>(
 impl<F: Frames + ?Sized> Node<F> {
     /// Evicts a block now, if it is cached.
     pub fn evict(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
+        self.drop_fetched(io, addr);
         let Some((frame, page, hits)) = self.revoke_frame(io, addr) else { return };
         // An engine may still be using its buffer, so nothing may take its place.
         let reason = if page.is_some() { Reason::Evicted } else { Reason::Unwanted };
@@ -63,7 +64,7 @@ impl<F: Frames + ?Sized> Node<F> {
         true
     }
 
-    fn send_notice(
+    pub(super) fn send_notice(
         &mut self,
         io: &mut Io<'_, F>,
         frame: Frame,
@@ -92,7 +93,9 @@ impl<F: Frames + ?Sized> Node<F> {
     /// What the frames hold.
     pub fn inspect(&self, now: Time, scope: Scope) -> FramePage {
         let row = |addr| {
-            let (frame, page) = self.frames.get(addr)?;
+            let fetched =
+                || self.ahead.fetched.get(addr).map(|it| (it.frame, Some(it.page.clone())));
+            let (frame, page) = self.frames.get(addr).or_else(fetched)?;
             let session = self.shards[frame.lease.shard.0 as usize].session;
             Some(FrameRow {
                 addr,
@@ -102,13 +105,17 @@ impl<F: Frames + ?Sized> Node<F> {
                 intact: page.is_none_or(|page| checksum(&*page) == frame.checksum),
             })
         };
+        let fetched = || self.ahead.fetched.blocks().map(|it| it.frame.addr);
         let (rows, next) = match scope {
             Scope::Blocks(addrs) => (addrs.into_iter().filter_map(row).collect(), None),
             Scope::Page(from) => {
-                scan_slots(from, self.frames.slots(), |at| row(self.frames.frame_at(at)?.addr))
+                let (mut rows, next) =
+                    scan_slots(from, self.frames.slots(), |at| row(self.frames.frame_at(at)?.addr));
+                rows.extend(fetched().filter(|_| next.is_none()).filter_map(row));
+                (rows, next)
             }
         };
-        FramePage { rows, next, counted: self.frames.occupied() as u64 }
+        FramePage { rows, next, counted: (self.frames.occupied() + fetched().count()) as u64 }
     }
 
     /// Whether the frame's session is over.
@@ -119,12 +126,18 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn install(&mut self, io: &mut Io<'_, F>, frame: Frame, page: F::Page) {
         let Frame { addr, token, version, lease, .. } = frame;
         self.remove_frame(io, addr);
+        io.net.observe(CopyEvent::Installed { addr, token, version, lease });
+        self.add_frame(io, frame, page);
+    }
+
+    /// Puts a copy that has been observed into the cache.
+    pub(super) fn add_frame(&mut self, io: &mut Io<'_, F>, frame: Frame, page: F::Page) {
         if let Some(victim) = self.frames.make_room() {
             self.evict(io, victim);
         }
-        io.net.observe(CopyEvent::Installed { addr, token, version, lease });
         self.frames.install(frame, page);
-        self.shard(lease.shard).held += 1;
+        self.ahead.note_granted(frame.addr);
+        self.shard(frame.lease.shard).held += 1;
     }
 
     /// Makes a hidden frame readable again, under a new grant.
@@ -144,7 +157,12 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Removes a frame that its owner would have kept.
     pub(super) fn revoke_frame(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) -> Removed<F> {
-        self.frames.revoke(addr).inspect(|&(frame, ..)| self.note_removed(io, frame))
+        self.frames.revoke(addr).inspect(|&(frame, ..)| {
+            self.note_removed(io, frame);
+            if self.is_attached() {
+                self.ahead.note_ungranted(addr);
+            }
+        })
     }
 
     fn note_removed(&mut self, io: &mut Io<'_, F>, frame: Frame) {
@@ -165,6 +183,9 @@ impl<F: Frames + ?Sized> Node<F> {
         token: Token,
         demand: Demand,
     ) {
+        if self.recall_fetched(io, server, (addr, token), demand) {
+            return;
+        }
         // Grants and recalls share one stream, so a grant without a frame will never get one.
         let Some((_, page)) = self.frames.get(addr).filter(|(frame, _)| frame.token == token)
         else {

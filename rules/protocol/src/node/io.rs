@@ -43,6 +43,13 @@ pub enum Operation<P> {
     },
 }
 
+impl<P> Operation<P> {
+    /// Whether an engine has the block in a buffer afterwards.
+    pub(super) fn fills_buffer(&self) -> bool {
+        matches!(self, Self::Read | Self::Claim | Self::Write { placement: Placement::Keep, .. })
+    }
+}
+
 /// How an operation ended.
 #[derive(Clone, Debug)]
 pub enum Outcome<P> {

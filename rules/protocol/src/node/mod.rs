@@ -4,6 +4,7 @@
 //! hidden before any message that lets another copy exist. A block has one request in flight, or
 //! else a pipeline of writes, and a request is given up only together with its session.
 
+mod ahead;
 mod attachment;
 mod cache;
 mod challenges;
@@ -40,6 +41,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
 pub use updates::Update;
 
+use self::ahead::Ahead;
 use self::attachment::Attaching;
 use self::deadlines::Deadlines;
 use self::links::Link;
@@ -90,6 +92,7 @@ pub struct Node<F: Frames + ?Sized> {
     busy_shards: Vec<ShardId>,
     updates: Updates<F::Page>,
     races: Races,
+    ahead: Ahead<F::Page>,
     deadlines: Deadlines,
     reclaimer: Reclaimer,
     attaching: Option<Attaching>,
@@ -131,6 +134,7 @@ impl<F: Frames + ?Sized> Node<F> {
             busy_shards: Vec::new(),
             updates: Updates::default(),
             races: Races::default(),
+            ahead: Ahead::default(),
             deadlines: Deadlines::default(),
             reclaimer: Reclaimer::default(),
             attaching: None,
@@ -211,6 +215,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
         if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
             self.reclaimer.visit_all(self.frames.slots());
+            self.drop_fetched_of_deleted_volumes(io);
         }
         let mut moved = false;
         for entry in update.shards {

@@ -80,6 +80,7 @@ pub(super) struct InFlight {
     /// A writer does not count, as it names its request.
     pub covers: usize,
     pub is_reclaim: bool,
+    pub is_fetch: bool,
     pub direction: Option<Direction>,
 }
 

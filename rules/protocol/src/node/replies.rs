@@ -6,6 +6,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::session::{Failure, LeasedGrant, Reason, Reply, Source};
 use onecopy_wire::{BlockAddr, Checksum, Content, UNREAD, Version, ZERO_BLOCK};
 
+use super::ahead::Fetched;
 use super::cache::release;
 use super::queue::{InFlight, Queue, Waiter};
 use super::window::Direction;
@@ -64,7 +65,9 @@ impl<F: Frames + ?Sized> Node<F> {
         let server = request.server;
         self.retire(request);
         let link = self.link(server);
-        if let Reply::Block { source: Source::Ram, .. } = reply {
+        if let Reply::Block { source: Source::Ram, .. } = reply
+            && !request.is_fetch
+        {
             link.congestion.note_hit(request.sent, io.now);
         }
         if request.direction.is_some() && reply != Reply::Busy {
@@ -79,6 +82,9 @@ impl<F: Frames + ?Sized> Node<F> {
         let Answered { mut queue, grant, .. } = answered;
         if let Some(LeasedGrant { token, .. }) = grant {
             release(io, server, addr, token, Reason::Unwanted);
+        }
+        if request.is_fetch && self.ahead.fetched.awaits(addr) {
+            self.ahead.fetched.take(addr);
         }
         queue.is_turned_away |= !settled;
         queue.is_stalled |= !settled;
@@ -112,6 +118,10 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Block { content, .. } if !content.is_intact() => {
                 self.finish(io, it, &Outcome::Failed(Failure::DamagedInTransit));
             }
+            Reply::Block { version, source, content } if it.request.is_fetch => {
+                self.fetched(io, it, version, source, content)
+            }
+            Reply::Skipped => {}
             Reply::Block { version, source, content } => {
                 self.read(io, it, version, source, content)
             }
@@ -167,6 +177,26 @@ impl<F: Frames + ?Sized> Node<F> {
         self.finish(io, it, &outcome);
         if !it.is_installed {
             it.queue.share_loan(&outcome);
+        }
+    }
+
+    /// Without a grant the bytes are of no use, as every reader has asked too late for a loan.
+    fn fetched(
+        &mut self,
+        io: &mut Io<'_, F>,
+        it: &mut Answered<F::Page>,
+        version: Version,
+        source: Source,
+        Content { checksum, bytes }: Content<'_>,
+    ) {
+        let addr = it.addr;
+        if let Some(LeasedGrant { token, is_proven, .. }) =
+            it.grant.take_if(|_| self.ahead.fetched.awaits(addr))
+        {
+            let lease = self.shard(self.shard_of(addr)).lease_key();
+            let frame = Frame { addr, version, checksum, token, lease, is_proven };
+            let (page, is_late) = (self.frames.page(bytes.0), !it.queue.waiters.is_empty());
+            self.keep_fetched(io, Fetched { frame, page, source, is_late });
         }
     }
 
@@ -240,6 +270,9 @@ impl<F: Frames + ?Sized> Node<F> {
         for waiter in it.queue.waiters.drain(it.waiters.clone()) {
             if let Some(write) = waiter.write {
                 self.shard(self.shard_of(it.addr)).confirm(write.number);
+            }
+            if !it.is_installed && waiter.operation.fills_buffer() && self.is_attached() {
+                self.ahead.note_ungranted(it.addr);
             }
             if let Some(grant) = grant.filter(|_| !matches!(waiter.operation, Operation::Scan)) {
                 io.net.granted(waiter.op, grant);

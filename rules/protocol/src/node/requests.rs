@@ -74,6 +74,7 @@ impl<F: Frames + ?Sized> Node<F> {
     ) {
         assert!(queue.in_flight.is_none(), "only a pipeline has several requests in flight");
         (queue.is_deferred, queue.is_stalled, queue.is_turned_away) = (false, false, false);
+        self.use_fetched(io, addr, &mut queue);
         while self.answer_first(io, addr, &mut queue) {}
         self.drop_abandoned(io, addr, &mut queue);
         if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
@@ -230,7 +231,8 @@ impl<F: Frames + ?Sized> Node<F> {
         }
         let is_reclaim = matches!(action, Action::Reclaim { .. });
         self.reclaimer.reclaims += usize::from(is_reclaim);
-        InFlight { id, server, sent: io.now, covers, is_reclaim, direction }
+        let is_fetch = matches!(action, Action::Fetch { .. });
+        InFlight { id, server, sent: io.now, covers, is_reclaim, is_fetch, direction }
     }
 
     /// Returns the id that the reply will have.

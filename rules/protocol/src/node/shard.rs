@@ -139,6 +139,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.frames.set_lease(shard.lease_key(), Time::ZERO);
         io.net.observe(CopyEvent::Lease(key, Time::ZERO));
         self.reclaimer.hide(&mut shard.hidden, std::mem::take(&mut shard.held), io.now);
+        self.void_fetched(io, key.shard);
         Some(session)
     }
 

@@ -34,7 +34,7 @@ pub(super) enum Direction {
 impl Direction {
     pub fn of_action(action: &Action<'_>) -> Option<Self> {
         match action {
-            Action::Read | Action::Scan => Some(Self::In),
+            Action::Read | Action::Scan | Action::Fetch { .. } => Some(Self::In),
             Action::Write(write) => write.content.map(|_| Self::Out),
             _ => None,
         }
@@ -86,6 +86,11 @@ impl Window {
 
     pub fn is_limiting(&self) -> bool {
         self.flows.iter().any(|flow| !flow.deferred.is_empty())
+    }
+
+    /// Reads ahead leave a quarter to those that are waited for, and never wait themselves.
+    pub fn has_room_ahead(&self) -> bool {
+        !self.is_limiting() && 4 * self.flows[Direction::In as usize].in_flight < 3 * self.size
     }
 
     pub fn note_reply(&mut self, round_trip: Duration) {

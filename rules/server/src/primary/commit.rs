@@ -89,6 +89,9 @@ impl Primary {
         if let Some((slot, _)) = old_copy {
             cx.host.ram.remove(cx.net, slot);
         }
+        if Guard::CommitEndsStaged.holds() {
+            cx.unstage(addr);
+        }
         cx.publish(write.ticket, addr);
         self.may_relieve |= write.block.is_none();
         cx.host.counters.writes += 1;

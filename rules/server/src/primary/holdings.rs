@@ -1,6 +1,7 @@
 //! The part of the directory that says which node holds a block.
 
 use onecopy_wire::inspect::DirectoryRow;
+use onecopy_wire::session::Source;
 use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 
 use super::Primary;
@@ -18,6 +19,8 @@ pub(crate) struct Holding {
     pub version: Version,
     pub checksum: Checksum,
     pub(super) contention: Contention,
+    /// Set while the block was read ahead, and has had no reader.
+    pub(super) fetched_from: Option<Source>,
 }
 
 const _: () = assert!(size_of::<Option<Holding>>() == 48);
@@ -89,10 +92,8 @@ impl Holdings {
         }
     }
 
-    pub(super) fn remove(&mut self, addr: BlockAddr) {
-        if let Some(slot) = self.find(addr) {
-            self.free(slot);
-        }
+    pub(super) fn remove(&mut self, addr: BlockAddr) -> Option<Holding> {
+        self.find(addr).map(|slot| self.free(slot))
     }
 
     /// Voids a node's grants whose tokens are older than `token`.
@@ -118,10 +119,11 @@ impl Holdings {
         candidates.find(|&slot| self.slots[slot].as_ref().is_some_and(is_grant))
     }
 
-    fn free(&mut self, slot: usize) {
+    fn free(&mut self, slot: usize) -> Holding {
         let holding = self.slots[slot].take().expect("it is in use");
         self.index.remove(holding.addr, slot as u32);
         self.vacant.push(slot as u32);
+        holding
     }
 
     fn stands(&self, holding: &Holding) -> bool {

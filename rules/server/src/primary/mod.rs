@@ -10,6 +10,7 @@ mod attached;
 mod challenges;
 mod check;
 mod commit;
+mod fetches;
 mod floor;
 mod follower;
 mod hand_over;
@@ -24,6 +25,7 @@ mod scrub;
 mod sessions;
 mod settles;
 mod sharing;
+mod staging;
 mod transits;
 mod turns;
 mod witness;
@@ -49,6 +51,7 @@ use self::scrub::Scrub;
 use self::sessions::Session;
 use self::settles::Settles;
 pub use self::sharing::{Contention, Readership};
+pub(super) use self::staging::Staged;
 use self::transits::Transits;
 use self::turns::Turns;
 use self::witness::Witnessing;
@@ -248,6 +251,10 @@ impl Primary {
         if Guard::DeposedEmptiesRam.holds() {
             let token = cx.host.next_token();
             cx.host.ram.void_shard(self.shard, token);
+        }
+        if Guard::TermEndsStaged.holds() {
+            let shards = cx.host.shard_count;
+            cx.unstage_all(|addr| addr.shard(shards) == self.shard);
         }
         let mut callers: Vec<_> = self.transits.readers().chain(self.turns.callers()).collect();
         callers.extend(self.held.all().map(|(caller, _)| caller).chain(self.settles.callers()));

@@ -87,7 +87,8 @@ impl Primary {
 
     /// Forgets a grant whose frame is gone, and commits the writes that waited for that.
     pub(super) fn release(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
-        self.holdings.remove(addr);
+        let is_unread = self.holdings.remove(addr).is_some_and(|it| it.fetched_from.is_some());
+        cx.host.counters.reads_ahead_wasted += u64::from(is_unread);
         if self.transits.update(addr, |transit| transit.recall = None).is_some() {
             self.commit_block(cx, addr);
         }

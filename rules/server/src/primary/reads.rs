@@ -54,6 +54,9 @@ impl Primary {
         if let Some((slot, resident)) = found {
             return self.read_ram(cx, caller, wanted_for, slot, resident);
         }
+        if self.read_staged(cx, caller, wanted_for) {
+            return;
+        }
         let version = cx.disk.version(self.shard, addr);
         if !self.may_show(cx.now, version) {
             return cx.turn_away(caller, Reply::Busy);
@@ -87,7 +90,7 @@ impl Primary {
         }
     }
 
-    fn read_ram(
+    pub(super) fn read_ram(
         &mut self,
         cx: &mut Cx<'_>,
         caller: Caller,
@@ -96,7 +99,14 @@ impl Primary {
         it: Resident,
     ) {
         let mut grant = None;
-        if wanted_for != Use::Scan {
+        if wanted_for == Use::Fetch {
+            grant = self.grant_ahead(cx, caller, (it.version, it.checksum), Some(Source::Ram));
+            if grant.is_none() {
+                return cx.reply(caller, None, Reply::Skipped);
+            }
+            cx.host.ram.remove(cx.net, slot);
+            cx.host.counters.reads_ahead += 1;
+        } else if wanted_for != Use::Scan {
             let sharing = cx.host.settings.sharing;
             let readership =
                 it.readership.and_then(|votes| votes.vote(sharing, caller.sender.node));
@@ -165,7 +175,10 @@ impl Primary {
         self.transits.update(addr, |transit| transit.loading.take_if(|it| *it == version));
         let content = match bytes {
             Ok(content) => content,
-            Err(failure) => return self.fail_readers(cx, addr, version, failure),
+            Err(failure) => {
+                cx.unstage(addr);
+                return self.fail_readers(cx, addr, version, failure);
+            }
         };
         // Any later copy in RAM or in a node stems from here, a reclaim, a claim or a write.
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
@@ -176,6 +189,7 @@ impl Primary {
         let landing = (is_current && is_absent).then_some(landing);
         let landed = self.deliver(cx, found, Source::Flash, landing);
         cx.host.counters.dropped_overtaken += u64::from(is_reload && !landed);
+        self.finish_staging(cx, found, landing.is_some() && !landed);
     }
 
     fn fail_readers(
@@ -205,7 +219,8 @@ impl Primary {
     ) -> bool {
         let Found { addr, version, content } = found;
         let readers = self.transits.take_readers(addr, version);
-        let is_contended = readers.iter().filter(|it| it.wanted_for == Use::Cache).count() > 1;
+        let keepers = readers.iter().filter(|it| it.wanted_for == Use::Cache).count();
+        let is_contended = keepers > 1;
         let mut landing = landing.filter(|_| self.may_cache(cx.now)).map(|landing| match landing {
             _ if !cx.host.caches(addr) => Landing::Reader,
             _ if source == Source::Flash && !cx.host.reloads(addr) => Landing::Reader,
@@ -214,6 +229,13 @@ impl Primary {
         });
         let mut landed = false;
         for Reader { caller, wanted_for, .. } in readers {
+            if wanted_for == Use::Fetch {
+                let may_have = keepers == 0 && source == Source::Flash && landing.is_some();
+                if self.answer_fetch(cx, caller, (found, source), may_have) {
+                    (landing, landed) = (None, true);
+                }
+                continue;
+            }
             let may_have =
                 wanted_for == Use::Cache && landing.is_some_and(|it| it != Landing::Shared);
             if may_have && Guard::all_hold() {
@@ -252,6 +274,7 @@ impl Primary {
             assert!(self.is_absent(cx, addr), "{addr:?} gets a second copy");
             assert!(self.transits.writes(addr).is_empty(), "{addr:?} is cached under a write");
         }
+        cx.make_way(addr);
         let resident =
             Resident { addr, version, token: cx.host.next_token(), checksum, readership };
         match cx.host.ram.insert(cx.net, self.lease_key(), resident, bytes.0) {

@@ -19,7 +19,13 @@ impl Primary {
         let is_check = matches!(request.action, Action::Check) && Guard::CheckFreesNoGrant.holds();
         let keeps_frame =
             matches!(request.action, Action::Settle | Action::Turn { .. } | Action::Confirm(_));
-        if !is_check && !keeps_frame && self.holdings.get(caller.addr).is_some_and(is_holder) {
+        let is_hint = matches!(request.action, Action::Fetch { .. } | Action::Stage { .. })
+            && Guard::HintFreesNoGrant.holds();
+        if !is_check
+            && !is_hint
+            && !keeps_frame
+            && self.holdings.get(caller.addr).is_some_and(is_holder)
+        {
             self.release(cx, caller.addr);
         }
         self.admit(cx, caller, request, None);
@@ -57,6 +63,8 @@ impl Primary {
             {
                 cx.turn_away(caller, Reply::Busy);
             }
+            (Action::Fetch { is_scan }, None) => self.fetch(cx, caller, is_scan),
+            (Action::Stage { blocks }, None) => self.stage(cx, caller.addr, blocks),
             (Action::Read, None) => self.read(cx, caller, Use::Cache),
             (Action::Scan, None) => self.read(cx, caller, Use::Scan),
             (Action::Check, None) => reads::check(cx, caller),

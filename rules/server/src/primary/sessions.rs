@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{LEASE, RECALL_PATIENCE, after_drift, before_drift};
-use onecopy_wire::session::{Demand, Lease, LeasedGrant, ToNode};
+use onecopy_wire::session::{Demand, Lease, LeasedGrant, Source, ToNode};
 use onecopy_wire::{BlockAddr, Checksum, Member, NodeId, NodeLane, SessionId, Time, Version};
 
 use super::holdings::Holding;
@@ -126,8 +126,19 @@ impl Primary {
     pub(super) fn grant(
         &mut self,
         cx: &mut Cx<'_>,
+        caller: Caller,
+        block: (Version, Checksum),
+    ) -> Option<LeasedGrant> {
+        self.grant_ahead(cx, caller, block, None)
+    }
+
+    /// The same. The policy hears of a fetched block only once that is used.
+    pub(super) fn grant_ahead(
+        &mut self,
+        cx: &mut Cx<'_>,
         Caller { sender, addr, .. }: Caller,
         (version, checksum): (Version, Checksum),
+        fetched_from: Option<Source>,
     ) -> Option<LeasedGrant> {
         if !self.hand_over.allows_grants() || !cx.host.nodes.is_open(sender.conn) {
             return None;
@@ -142,6 +153,7 @@ impl Primary {
             is_ending: false,
         });
         let lease = self.renew(cx, sender)?;
+        cx.make_way(addr);
         let (token, contention) = (cx.host.next_token(), Contention::default());
         self.holdings.insert(Holding {
             addr,
@@ -150,8 +162,10 @@ impl Primary {
             version,
             checksum,
             contention,
+            fetched_from,
         });
-        Some(LeasedGrant { token, lease, is_proven: cx.host.ram.policy.note_grant(addr) })
+        let is_proven = fetched_from.is_none() && cx.host.ram.policy.note_grant(addr);
+        Some(LeasedGrant { token, lease, is_proven })
     }
 
     /// Asks the block's holder, if it has one and has not been asked for as much already.

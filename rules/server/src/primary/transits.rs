@@ -16,12 +16,13 @@ pub(super) struct Reader {
     pub wanted_for: Use,
 }
 
-/// What a reader wants the bytes for. Only the first gets a grant.
+/// What a reader wants the bytes for. Only the first and the last get a grant.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Use {
     Cache,
     Scan,
     Update,
+    Fetch,
 }
 
 #[derive(Clone, Copy)]
@@ -81,6 +82,10 @@ impl Transits {
             transit.readers.drain(..answered).collect()
         };
         self.update(addr, take).unwrap_or_default()
+    }
+
+    pub fn has(&self, addr: BlockAddr) -> bool {
+        self.0.contains_key(&addr)
     }
 
     pub fn writes(&self, addr: BlockAddr) -> &[Version] {

@@ -53,7 +53,8 @@ impl Counters {
             ram_hits, version_checks, peer_hits, flash_reads, disk_reads, loans, writes, recalls,
             challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
             dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
-            repairs, scrubbed, resync_copies, failovers
+            repairs, scrubbed, resync_copies, failovers, reads_ahead, reads_ahead_used,
+            reads_ahead_wasted, reads_ahead_dropped
         }
     }
 }

@@ -140,10 +140,18 @@ pub struct Counters {
     pub version_checks: u64,
     /// Reads answered from another node's cache.
     pub peer_hits: u64,
-    /// Reads answered from flash.
+    /// Reads answered from flash, and reads ahead that went there.
     pub flash_reads: u64,
     /// Reads of flash that fell through to the disk behind it.
     pub disk_reads: u64,
+    /// Blocks read ahead, into a node or to be staged.
+    pub reads_ahead: u64,
+    /// Those of them that were then read.
+    pub reads_ahead_used: u64,
+    /// Those of them that were given up unread.
+    pub reads_ahead_wasted: u64,
+    /// Blocks not read ahead, for want of time or room.
+    pub reads_ahead_dropped: u64,
     /// Reads answered without a grant.
     pub loans: u64,
     /// Writes committed as primary.
