@@ -69,7 +69,7 @@ AIO from the server's thread would double the peak rate. But that thread would s
 RAM hits waiting behind it, and `io_submit` can block on a file system lock or a full queue. A server needs 14,000 reads a
 second, so 16 reader threads won. Through them the store reads a block in 50 to 87 µs, and 61,000 to 85,000 a second.
 
-On tmpfs every job runs on the caller's thread: 2.3 µs a read and 4.7 µs a commit. With a floor of 250 µs and a polling
+Lanes now [submit their own reads](store-lanes.md#reads). Until then, on tmpfs every job ran on the caller's thread: 2.3 µs a read and 4.7 µs a commit. With a floor of 250 µs and a polling
 caller, reads take 251 µs (p99 261) on tmpfs and 250.5 µs (p99 259 to 283) on the disk.
 
 ## The index

@@ -9,7 +9,7 @@
 //! - A block's version stays readable until the write that replaced it is known to have committed.
 //! - Every head and journal page has two copies. A store that has lost both opens with what is left,
 //!   and none of its shards is complete.
-//! - After [`Store::open`], the caller's thread never waits for a device, and no call does work
+//! - After [`Store::open`], the caller's thread does not wait for the device's reads or writes, and no call does work
 //!   in proportion to the data stored.
 //! - After a failed write or flush, nothing more is written or reported durable.
 //!

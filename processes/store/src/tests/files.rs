@@ -7,7 +7,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::directories;
 use super::driver::{Driver, block, open_flash};
-use crate::{Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage};
+use crate::{
+    Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage, offsets_of,
+};
 
 #[test]
 fn a_file_that_cannot_be_used_is_named_and_left_alone() {
@@ -94,5 +96,45 @@ fn the_descriptor_and_the_deadline_are_enough_to_wait_on() {
             driver.poll(Default::default());
         }
         driver.assert_contents();
+    }
+}
+
+/// Dirty pages in the cache make a direct read wait for their write-back, as a lock or a full queue would.
+#[test]
+fn reads_that_would_make_the_lane_wait_are_still_done() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..300);
+        driver.idle();
+        let path = dir.path().join("blocks");
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&fs::read(&path).unwrap(), 0).unwrap();
+        driver.assert_contents();
+    }
+}
+
+#[test]
+fn a_read_past_the_end_of_a_file_that_was_cut_short_is_damage() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..2);
+        driver.idle();
+        let last = offsets_of(dir.path(), Target::Block(block(1))).unwrap()[0];
+        let file = File::options().write(true).open(dir.path().join("blocks")).unwrap();
+        file.set_len(last + 4096).unwrap();
+        assert!(driver.is_damaged(block(1)) && !driver.is_damaged(block(0)));
+    }
+}
+
+#[test]
+fn a_store_can_be_dropped_with_reads_at_the_device() {
+    for dir in directories() {
+        let mut driver = Driver::in_dir(dir.path(), StoreOptions::default());
+        driver.write(0..300);
+        (0..300).for_each(|number| driver.read(block(number)));
+        driver.store.poll(driver.now).unwrap();
+        drop(driver.store);
+        Driver::new(open_flash(dir.path(), StoreOptions::default()), driver.model)
+            .assert_contents();
     }
 }
