@@ -1,0 +1,60 @@
+//! Takes in what a job did, and wakes those who waited for it.
+
+use std::mem;
+
+use super::State;
+use crate::lanes::LaneSet;
+use crate::scrub::Part;
+use crate::shared::jobs::{Done, Job};
+
+impl State {
+    pub fn finish(&mut self, done: Done) {
+        self.jobs_ended += 1;
+        self.wakes_sleepers |= mem::take(&mut self.is_awaited);
+        let mut lanes = LaneSet::default();
+        match done {
+            Done::Commit(Ok(head), commit) => {
+                (lanes, self.last_commit) = (commit.lanes, None);
+                self.journal.committed(commit, head);
+                self.scrub.note_commit(&self.journal);
+            }
+            Done::Commit(Err(cause), _) => self.fail(cause.to_string()),
+            Done::Resize(outcome, resize) => {
+                match self.growth.finish(self.now, &mut self.space, (outcome, resize)) {
+                    Ok(warning) => self.warning = warning,
+                    Err(cause) => self.fail(format!("fallocate: {cause}")),
+                }
+            }
+            Done::Check(check) => {
+                if let Some((part, warning)) = self.scrub.finish(self.now, &self.journal, check) {
+                    self.warning = warning;
+                    if let Part::Page(number) = part {
+                        self.compaction.replace_page(number);
+                    }
+                }
+            }
+        }
+        self.to_wake.add(if lanes.is_empty() { LaneSet::of(self.tender) } else { lanes });
+        self.go_on();
+    }
+
+    /// A writer begins the next commit at once. A lane leaves that to those who wait for it.
+    fn go_on(&mut self) {
+        if self.failure.is_some() || self.journal.is_committing() {
+            return;
+        }
+        if self.is_memory {
+            return self.to_wake.add(self.journal.next_lanes());
+        }
+        if self.journal.is_caught_up() && self.requested == self.journal.open_commit() {
+            self.close_group();
+        }
+        self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
+    }
+
+    fn fail(&mut self, cause: String) {
+        self.failure.get_or_insert(cause);
+        self.jobs.clear();
+        self.to_wake = LaneSet::ALL;
+    }
+}
