@@ -52,7 +52,7 @@ without the forced yield.
 | A node that takes two sockets a turn, and checks answers sooner | 705k against 661k in a closed loop, and 670k against 674k in an open one |
 | A node that sends between any two turns | The p99 of lateness halves and no wait falls. Past saturation it batches less: 596k against 674k. |
 | Fewer bare acknowledgements | They are 13% of segments. A trace shows one whenever two messages in a row go the same way, sent from inside `recv`. We know of no socket option that stops it. |
-| `io_uring` | Not built. Entering the kernel is 1 to 3% of the profile, and the rest would stay. |
+| `io_uring` | Not built then, and [no gain](cheaper-messages.md#io_uring) later. Entering the kernel is 1 to 3% of the profile, and the rest would stay. |
 
 A yield between two loops on one core always handed over, in 3.6 µs, so a suspicion that the scheduler ignored some
 was wrong.
