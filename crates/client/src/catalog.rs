@@ -1,7 +1,7 @@
 //! The newest volumes that any lane has heard of, and what their handles must see without a lock.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use onecopy_wire::VolumeId;
@@ -25,12 +25,12 @@ impl Watch {
 
     /// Zero once it is deleted.
     pub fn blocks(&self) -> u64 {
-        self.blocks.load(Relaxed)
+        self.blocks.load(SeqCst)
     }
 
     /// Tells whether the volume still exists.
     fn update(&self, volumes: &Volumes, id: VolumeId) -> bool {
-        self.blocks.store(volumes.by_id.get(&id).map_or(0, |volume| volume.blocks), Relaxed);
+        self.blocks.store(volumes.by_id.get(&id).map_or(0, |volume| volume.blocks), SeqCst);
         self.is_deleted.store(volumes.is_deleted(id), SeqCst);
         !volumes.is_deleted(id)
     }

@@ -32,6 +32,8 @@ struct Badge {
     /// The shard above the epoch.
     lease: AtomicU64,
     block: AtomicU64,
+    /// The last grant that the engine gave up without waiting for its lane.
+    given_up: AtomicU64,
 }
 
 struct Spares {
@@ -77,7 +79,14 @@ impl Checker {
         let lease = badge.lease.load(SeqCst);
         // The second look shows that the lease was this grant's, and not the next one's.
         self.0.leases[(lease >> 32) as usize].covers(lease as u32, now)
+            && badge.given_up.load(SeqCst) != grant.0.get()
             && self.badge(grant).is_some()
+    }
+
+    /// Hides a grant from [`Self::holds`] until its lane has ended it. Tells whether it was current.
+    pub fn give_up(&self, grant: Grant) -> bool {
+        let number = grant.0.get();
+        self.badge(grant).is_some_and(|badge| badge.given_up.swap(number, SeqCst) != number)
     }
 
     /// The grant's block, unless the grant has ended.

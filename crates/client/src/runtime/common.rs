@@ -63,6 +63,8 @@ pub(crate) struct Common {
     pub lease_clock: LeaseClock,
     pub background: Waker,
     pub catalog: Mutex<Catalog>,
+    /// The catalog's. It rises before the handles see a new size, so no request has an older one.
+    volumes_revision: AtomicU64,
     pub(super) refusals: Mutex<Refusals>,
     /// The dials of all lanes' links.
     pub(super) dials: Mutex<FxHashSet<(ServerLane, u64)>>,
@@ -91,6 +93,7 @@ impl Common {
             started: clock::now(),
             lease_clock: LeaseClock::default(),
             background,
+            volumes_revision: volumes.revision.into(),
             catalog: Mutex::new(Catalog::new(volumes)),
             refusals: Mutex::default(),
             dials: Mutex::default(),
@@ -100,6 +103,18 @@ impl Common {
             is_closed: false.into(),
             is_copy: false.into(),
         }
+    }
+
+    pub fn merge_volumes(&self, heard: &Volumes) {
+        let mut catalog = self.catalog.lock();
+        self.volumes_revision.fetch_max(heard.revision, SeqCst);
+        catalog.merge(heard);
+    }
+
+    /// The catalog's volumes, if they are past `revision`.
+    pub(super) fn volumes_after(&self, revision: u64) -> Option<Volumes> {
+        let is_newer = self.volumes_revision.load(SeqCst) > revision;
+        is_newer.then(|| self.catalog.lock().volumes().clone())
     }
 
     pub(super) fn add_chore(&self, chore: Chore) {
