@@ -53,3 +53,14 @@ fn one_hot_block_in_a_full_register_never_gets_a_grant_twice() {
         assert!(blocks.eq(1..capacity as u64));
     }
 }
+
+#[test]
+fn a_grant_that_is_given_up_from_another_thread_stops_holding_at_once() {
+    let mut register = register(1, 0);
+    let (grant, checker) = (take(&mut register, 0), register.checker());
+    assert!(checker.give_up(grant) && !checker.give_up(grant));
+    assert!(!checker.holds(grant, Time::ZERO) && register.block_of(grant).is_some());
+    for _ in 0..100 {
+        assert!(checker.holds(take(&mut register, 0), Time::ZERO) && !checker.give_up(grant));
+    }
+}

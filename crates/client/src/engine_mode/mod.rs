@@ -25,6 +25,7 @@ pub use types::{
 };
 
 use crate::mailbox::Delivery;
+use crate::runtime::{Job, Runtime};
 use crate::volume::Prepared;
 use crate::{Block, ClusterFile, Counters, NodeId, Request, Result, Volume, WriteOptions};
 
@@ -183,12 +184,21 @@ impl EngineVolume {
 
     fn give_up(&self, grant: Grant, reason: Reason, bytes: Option<&Block>) -> bool {
         let hub = self.volume.hub();
-        let block = self.checker.block_of(grant).filter(|_| !hub.is_inherited());
+        let is_open = !hub.is_inherited() && !hub.common.is_closed();
+        let block = self.checker.block_of(grant).filter(|_| is_open);
         let Some(lane) = block.map(|addr| hub.shares.index_of(addr)) else { return false };
-        let was_current =
-            hub.with_lane(lane, |it| it.drive(|node, io| node.give_up(io, grant, reason, bytes)));
-        hub.send_soon();
-        was_current == Some(true)
+        let at_once =
+            |it: &mut Runtime| it.drive(|node, io| node.give_up(io, grant, reason, bytes));
+        if let Some(was_current) = hub.with_free_lane(lane, at_once) {
+            hub.send_soon();
+            return was_current == Some(true);
+        }
+        // A copy costs far less than waiting out the system calls of the lane's holder.
+        let was_current = self.checker.give_up(grant);
+        if was_current {
+            hub.leave(lane, Job::GiveUp(grant, reason, bytes.map(|it| Box::new(*it))));
+        }
+        was_current
     }
 }
 

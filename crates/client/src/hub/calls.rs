@@ -53,6 +53,12 @@ impl Hub {
             .then(|| self.start(self.shares.index_of(addr), addr, Operation::Read, recipient))
     }
 
+    /// Has a lane do something soon, and before any later call.
+    pub fn leave(&self, lane: usize, job: Job) {
+        self.lanes[lane].runtime.leave(job);
+        self.send(LaneSet::of(lane));
+    }
+
     /// Queues the rest of a long call.
     pub fn submit_remainder(&self, remainder: Remainder) {
         if !self.is_inherited() {

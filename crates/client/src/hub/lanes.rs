@@ -39,7 +39,25 @@ impl Hub {
     /// Does something with a lane, and then wakes the callers whose operations that ended.
     pub fn with_lane<R>(&self, lane: usize, work: impl FnOnce(&mut Runtime) -> R) -> R {
         assert!(!self.is_inherited(), "a child must leave its parent's lanes alone");
-        let (mut held, mut progress) = (self.lock(lane), Progress::default());
+        self.with_held(lane, self.lock(lane), work)
+    }
+
+    /// The same, unless another thread has the lane.
+    pub fn with_free_lane<R>(
+        &self,
+        lane: usize,
+        work: impl FnOnce(&mut Runtime) -> R,
+    ) -> Option<R> {
+        Some(self.with_held(lane, self.lanes[lane].runtime.try_lock()?, work))
+    }
+
+    fn with_held<R>(
+        &self,
+        lane: usize,
+        mut held: Held<'_, Runtime, Job>,
+        work: impl FnOnce(&mut Runtime) -> R,
+    ) -> R {
+        let mut progress = Progress::default();
         // They were called first.
         let duties = self.lanes[lane].runtime.collect(&mut held);
         take_in(&mut held);

@@ -113,7 +113,7 @@ impl Hub {
     }
 
     pub fn on_map(&self, update: &MapUpdate) {
-        update.volumes.iter().for_each(|volumes| self.common.catalog.lock().merge(volumes));
+        update.volumes.iter().for_each(|volumes| self.common.merge_volumes(volumes));
         self.each_lane(|runtime| runtime.on_map(update.clone())).for_each(drop);
         self.admit(|_| {});
         self.send_all();

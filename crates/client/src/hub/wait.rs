@@ -152,7 +152,8 @@ impl<'a> Waiter<'a> {
             if left.is_zero() {
                 return false;
             }
-            thread::park_timeout(left);
+            // A timeout costs the kernel a timer.
+            if deadline == Time::NEVER { thread::park() } else { thread::park_timeout(left) }
         }
         true
     }

@@ -18,11 +18,11 @@ use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_pool::Page;
 use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::node::{
-    AttachmentState, Frames, Node, NodeIo, NodeNet, Operation, Outcome, Update,
+    AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
 };
 use onecopy_protocol::settings::ReadAhead;
 use onecopy_wire::map::MapUpdate;
-use onecopy_wire::session::{Failure, ToServer};
+use onecopy_wire::session::{Failure, Reason, ToServer};
 use onecopy_wire::{Block, BlockAddr, Time};
 use world::World;
 
@@ -37,6 +37,7 @@ pub(crate) type AnyFrames = dyn Frames<Page = Page> + Send;
 pub(crate) enum Job {
     Call(Verdict),
     Hint(Hint, ReadAhead),
+    GiveUp(Grant, Reason, Option<Box<Block>>),
     Ready(Ready),
 }
 
@@ -84,6 +85,11 @@ impl Runtime {
             self.drive(Node::on_clock_jump);
             self.world.common.add_chore(Chore::EndLeases);
         }
+        if let Some(volumes) = self.world.common.volumes_after(self.node.volumes().revision)
+            && !self.world.closed
+        {
+            self.on_map(MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
+        }
     }
 
     /// Gives the callers to wake, and the places that ended operations have left.
@@ -99,6 +105,9 @@ impl Runtime {
     pub fn take_in(&mut self, job: Job) {
         match job {
             Job::Ready(ready) => self.ready.push(ready),
+            Job::GiveUp(grant, reason, bytes) => {
+                self.drive(|node, io| node.give_up(io, grant, reason, bytes.as_deref()));
+            }
             Job::Hint(hint, method) => self.hints.push((hint, method)),
             Job::Call(Verdict::Start(Pending { addr, operation, recipient })) => {
                 self.start(addr, operation, recipient);
@@ -241,7 +250,7 @@ impl Runtime {
     fn show_volumes(&mut self) {
         let volumes = self.node.volumes();
         if std::mem::replace(&mut self.shown_volumes, volumes.revision) != volumes.revision {
-            self.world.common.catalog.lock().merge(volumes);
+            self.world.common.merge_volumes(volumes);
         }
     }
 }
