@@ -71,6 +71,7 @@ impl Sim {
             for (addr, cell) in Vec::from_iter(newer) {
                 // The heir owes it for a while.
                 self.note_harm(addr, cell.version);
+                self.world.history.note_survivor(addr, cell.version);
                 if cell.is_good() && self.world.history.stamp_at(addr, cell.version).is_some() {
                     kept.insert(addr, cell.version);
                 }

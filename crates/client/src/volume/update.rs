@@ -110,9 +110,11 @@ impl Volume {
             let began = clock::now();
             let decision =
                 run(&mut change, &page, running, outstanding.expect().by(Some(deadline)))?;
-            last_try = Some(clock::now() - began);
             let version = match outstanding.next().await.completion.result {
-                Err(Error::Conflict { .. }) => continue,
+                Err(Error::Conflict { .. }) => {
+                    last_try = Some(clock::now() - began);
+                    continue;
+                }
                 result => result?.version(),
             };
             let is_written = matches!(decision, Change::Write(_));

@@ -42,6 +42,7 @@ pub enum Ending {
 pub(super) struct Run {
     update: Update,
     pub read: Stamp,
+    began: Time,
     is_finished: bool,
 }
 
@@ -103,7 +104,12 @@ impl Sim {
             Outcome::Turn { page, update } => {
                 let torn = || Promise::Fresh.broken(format!("{addr:?} is torn"));
                 let read = Stamp::of(&page).ok_or_else(torn)?;
-                call.run = Some(Run { update, read, is_finished: false });
+                call.run = Some(Run {
+                    update,
+                    read,
+                    began: self.world.timeline.now(),
+                    is_finished: false,
+                });
                 self.callers.function_runs += 1;
                 function.time
             }
@@ -129,10 +135,10 @@ impl Sim {
         let (Op::Update(function), Some(run)) = (call.op, &mut call.run) else {
             unreachable!("its function has run")
         };
-        let (addr, deadline, Run { update, read, .. }) = (call.addr, call.deadline, *run);
+        let (addr, deadline, Run { update, read, began, .. }) = (call.addr, call.deadline, *run);
         self.world.trace(Host::Node(node), format_args!("goes on with {} {run:?}", id.0));
         if std::mem::replace(&mut run.is_finished, true) {
-            let turn = Operation::Turn { last_try: Some(function.time) };
+            let turn = Operation::Turn { last_try: Some(self.world.timeline.now() - began) };
             self.nodes[node]
                 .drive(&mut self.world, addr, |it, io| it.submit_by(io, id, addr, turn, deadline));
         } else if function.ending == Ending::Panic {

@@ -47,6 +47,8 @@ struct BlockHistory {
     versions: BTreeMap<Version, Known>,
     /// Discards that were called, less those that were refused or have been seen.
     open_discards: i64,
+    /// Versions that may outlive an accepted loss of the ones before them.
+    survivors: Vec<Version>,
 }
 
 #[derive(Default)]
@@ -137,10 +139,26 @@ impl History {
         })
     }
 
+    /// A disk that goes on after an accepted loss has this version, newer than the heir's.
+    pub fn note_survivor(&mut self, addr: BlockAddr, version: Version) {
+        self.blocks.entry(addr).or_default().survivors.push(version);
+    }
+
+    /// Whether `version` was written before a loss that has taken all that was known of `base`.
+    fn outlives(&self, addr: BlockAddr, base: Version, version: Version) -> bool {
+        let block = &self.blocks[&addr];
+        base < version
+            && block.survivors.contains(&version)
+            && block.versions.range(base..version).next().is_none()
+    }
+
     /// Forgets every write after `keep(addr)`, if any, once an operator has accepted their loss.
     pub fn roll_back(&mut self, keep: impl Fn(BlockAddr) -> Option<Version>) {
         for (&addr, block) in &mut self.blocks {
             block.versions.retain(|&version, _| keep(addr).is_none_or(|last| version <= last));
+        }
+        for write in self.writes.values_mut() {
+            write.successor.take_if(|next| keep(write.addr).is_some_and(|last| *next > last));
         }
     }
 
@@ -161,6 +179,7 @@ impl History {
         ensure(version > floor, Promise::Fresh, || {
             format!("{addr:?} was at {floor:?} before the write that made {version:?}")
         })?;
+        let if_version = if_version.filter(|&base| !self.outlives(addr, base, version));
         if_version.map_or(Ok(()), |base| self.follows(addr, base, version))?;
         successor.map_or(Ok(()), |next| self.follows(addr, version, next))?;
         read.map_or(Ok(()), |read| self.follows_read(addr, read, version))
@@ -184,6 +203,9 @@ impl History {
                 return Err(Promise::Fresh.broken(detail));
             }
         };
+        if self.outlives(addr, base, version) {
+            return Ok(());
+        }
         self.seen(addr, Version::ZERO, base, Some(read))?;
         self.follows(addr, base, version)
     }

@@ -66,6 +66,13 @@ fn updates_from_several_nodes_each_run_once() {
 }
 
 #[test]
+fn a_batch_keeps_its_turn_while_a_narrow_link_takes_one_write_at_a_time() {
+    let mut sim = calm(Config { backed_up_bytes: 0, sync_delay: ms(10), ..config() }).unwrap();
+    time_writes(&mut sim, (0..60).map(|call| (call % 2, QUICK))).unwrap();
+    assert_eq!(sim.function_runs(), 60);
+}
+
+#[test]
 fn a_write_never_passes_one_that_was_turned_away() {
     seeds_need(Guard::WriteAwaitsPredecessor, InOrder);
 }

@@ -51,6 +51,7 @@ struct Updater {
     deadline: Time,
     /// How long it may need.
     length: Duration,
+    has_lost: bool,
 }
 
 /// The callers that one turn serves: those who were waiting when it began.
@@ -66,7 +67,7 @@ struct Batch<P> {
 
 #[derive(Default)]
 enum Step<P> {
-    /// The turn is asked for once the node's earlier writes have been sent.
+    /// The turn is asked for once the node's earlier updates have been sent, and its other writes ended.
     #[default]
     Preparing,
     Asking(InFlight),
@@ -226,7 +227,14 @@ impl<F: Frames + ?Sized> Node<F> {
             let yields_until = if is_raced { io.now + TURN } else { Time::ZERO };
             Line { step, waiting, has_turn, last_before_write, yields_until }
         });
-        line.waiting.push_back(Updater { op, number, deadline, length });
+        // The end of a batch is the likeliest to lose, so one that has lost goes first.
+        let has_lost = last_try.is_some();
+        let at = has_lost
+            .then(|| line.waiting.partition_point(|it| it.has_lost && it.deadline <= deadline));
+        line.waiting.insert(
+            at.unwrap_or(line.waiting.len()),
+            Updater { op, number, deadline, length, has_lost },
+        );
         self.deadlines.note_row(deadline);
         self.tend_updates(io, addr);
     }
@@ -281,6 +289,11 @@ impl<F: Frames + ?Sized> Node<F> {
     pub(super) fn tend_updates(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
         while let Some(line) = self.updates.0.get_mut(&addr) {
             let is_sent = || self.queues.get(&addr).is_none_or(Queue::has_sent_writes);
+            // One that was sent again would spoil the turn.
+            let has_other_write = || {
+                let mut waiters = self.queues.get(&addr).into_iter().flat_map(|it| &it.waiters);
+                waiters.any(|it| it.is_writer() && it.update.is_none() && !it.awaits_updates)
+            };
             match &mut line.step {
                 Step::Asking(_) | Step::Running(Batch { running: Some(_), .. }) => return,
                 Step::Running(batch) => match batch.start_next(io, &mut line.waiting) {
@@ -294,7 +307,9 @@ impl<F: Frames + ?Sized> Node<F> {
                 {
                     return;
                 }
-                Step::Preparing if is_sent() => return self.ask_for_turn(io, addr),
+                Step::Preparing if is_sent() && !has_other_write() => {
+                    return self.ask_for_turn(io, addr);
+                }
                 Step::Closing if is_sent() => self.close_batch(io, addr),
                 Step::Preparing | Step::Closing => return,
             }
@@ -356,7 +371,7 @@ impl<P: Clone> Batch<P> {
     ) -> Option<Time> {
         let is_in_time = io.now - self.began < BATCH_TIME;
         while let Some(next) =
-            waiting.pop_front_if(|it| is_in_time && it.number <= self.last_number)
+            waiting.pop_front_if(|it| is_in_time && (it.has_lost || it.number <= self.last_number))
         {
             if io.net.is_unwanted(next.op) {
                 io.net.complete(next.op, Outcome::Failed(Failure::Unavailable));

@@ -37,6 +37,8 @@ struct Turn {
     /// Who has it, and until when.
     holder: Option<(ConnId, Time)>,
     is_for_update: bool,
+    /// It is extended while its holder's updates go on, up to then.
+    longest_until: Time,
     line: VecDeque<(Caller, Want)>,
 }
 
@@ -58,6 +60,13 @@ impl Turns {
 impl Turn {
     fn is_held_by(&self, conn: ConnId) -> bool {
         self.holder.is_some_and(|(holder, _)| holder == conn)
+    }
+
+    /// A narrow link may carry a batch's writes only one at a time.
+    fn extend(&mut self, now: Time) {
+        if let Some((_, until)) = &mut self.holder {
+            *until = (now + TURN).min(self.longest_until).max(*until);
+        }
     }
 
     /// Whether the connection waits for the same kind of thing already.
@@ -109,9 +118,13 @@ impl Primary {
     }
 
     /// A write has been ordered, or has failed for another reason than its condition.
-    pub(super) fn end_turn_with(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
+    pub(super) fn note_turn_used(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
         if kind != WriteKind::Update {
             self.end_turn(cx, caller.sender.conn, caller.addr);
+        } else if let Some(turn) = self.turns.0.get_mut(&caller.addr)
+            && turn.is_held_by(caller.sender.conn)
+        {
+            turn.extend(cx.now);
         }
     }
 
@@ -126,6 +139,12 @@ impl Primary {
     /// A node that is frozen or cut off costs each line one turn.
     pub(super) fn expire_turns(&mut self, cx: &mut Cx<'_>) {
         let now = cx.now;
+        for (&addr, turn) in &mut self.turns.0 {
+            // Its holder may be waiting for that commit.
+            if turn.is_for_update && !self.transits.writes(addr).is_empty() {
+                turn.extend(now);
+            }
+        }
         self.change_turns(cx, |turn| turn.holder.take_if(|(_, until)| *until <= now).is_some());
     }
 
@@ -186,6 +205,7 @@ impl Primary {
             };
             let turn = self.turns.0.get_mut(&addr).expect("it was just found");
             turn.line.pop_front();
+            turn.longest_until = cx.now + LONGEST_TURN;
             turn.is_for_update = matches!(want, Want::Bytes(_));
             turn.holder = length.map(|length| (caller.sender.conn, cx.now + length));
             match want {

@@ -94,7 +94,7 @@ impl Primary {
             return None;
         }
         let reply = self.order(cx, caller, (id, arrival), (write, last));
-        self.end_turn_with(cx, caller, write.sequence.kind);
+        self.note_turn_used(cx, caller, write.sequence.kind);
         reply
     }
 
