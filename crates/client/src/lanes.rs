@@ -58,19 +58,16 @@ impl Site<'_> {
         let common = Common::new((credential.clone(), seed), options, (count, volumes), background);
         let common = Arc::new(common);
         let poller = Poller::new(Duration::ZERO).map_err(Error::system("make a poller"))?;
-        let own = (0..count).filter(|_| options.driver == crate::Driver::Threads);
-        let own = own.map(|_| Poller::new(options.poll.unwrap_or(file.poll)));
-        let own = own.collect::<io::Result<Vec<_>>>().map_err(Error::system("make a poller"))?;
         let lane = |(lane, frames)| {
             let log =
                 CopyLog::lane_from_env(owner, lane, count).map_err(Error::system("log copies"))?;
             let place = (shares.clone(), lane, known.clone());
             let node = Node::in_lane(map.clone(), self.settings(), frames, place);
-            Ok(Runtime::new(Arc::clone(&common), file, node, own.get(lane).unwrap_or(&poller), log))
+            Ok(Runtime::new(Arc::clone(&common), file, node, &poller, log))
         };
         let lanes = frames.into_iter().enumerate().map(lane).collect::<Result<_>>()?;
         let runs = Runs::new(options.read_ahead.unwrap_or(file.read_ahead), options.frames());
-        Ok((Parts { common, shares, lanes, budget, runs, poller, own, size_bell }, readers))
+        Ok((Parts { common, shares, lanes, budget, runs, poller, size_bell }, readers))
     }
 
     fn settings(&self) -> NodeSettings {

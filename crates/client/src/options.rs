@@ -28,8 +28,6 @@ pub enum Driver {
     Caller,
     /// Always the background thread.
     Background,
-    /// A thread for each lane.
-    Threads,
 }
 
 /// A node's settings. Start from the default: `Options { cache: 1 << 30, ..Options::default() }`.

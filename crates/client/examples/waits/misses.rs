@@ -71,7 +71,6 @@ fn parse(row: &str) -> Result<(&str, usize, Options)> {
             Some(("lanes", count)) => options.lanes = Some(count.parse()?),
             Some(("poll", micros)) => options.poll = Some(Duration::from_micros(micros.parse()?)),
             None if word == "background" => options.driver = Driver::Background,
-            None if word == "threads" => options.driver = Driver::Threads,
             _ => bail!("the settings are lanes=N, poll=MICROSECONDS and background"),
         }
     }

@@ -22,17 +22,7 @@ use crate::runtime::{Chore, Question, Runtime};
 const GOODBYE: Duration = Duration::from_millis(500);
 
 /// Runs until the node is closed.
-pub(crate) fn run(hub: &Hub, poller: Poller, updates: Receiver<MapUpdate>) {
-    let is_over = &std::sync::atomic::AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        (0..hub.own.len()).for_each(|lane| _ = scope.spawn(move || hub.run_lane(lane, is_over)));
-        run_node(hub, poller, updates);
-        is_over.store(true, std::sync::atomic::Ordering::Relaxed);
-        hub.own.iter().for_each(|(waker, _)| waker.wake());
-    });
-}
-
-fn run_node(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
+pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
     let served = serve(hub, &mut poller, updates);
     served.iter().for_each(|()| hub.close());
     if let Err(error) = served.and_then(|()| linger(hub, &mut poller)) {

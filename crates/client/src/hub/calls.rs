@@ -170,8 +170,6 @@ impl Hub {
         if self.driver == Driver::Caller {
             self.serve(&mut progress);
             self.attendance.note_activity(clock::now());
-        } else if self.driver == Driver::Threads {
-            progress.asked.iter().for_each(|lane| self.own[lane].0.wake());
         } else if !progress.asked.is_empty() {
             self.offered.add(progress.asked);
             self.attendance.summon();

@@ -96,23 +96,6 @@ impl Hub {
         progress.has_woken
     }
 
-    /// What a lane's own thread does, until the lane has closed and hung up.
-    pub(super) fn run_lane(&self, lane: usize, is_over: &std::sync::atomic::AtomicBool) {
-        let (mut poller, runtime) = (self.own[lane].1.lock(), &self.lanes[lane].runtime);
-        while !is_over.load(Relaxed) {
-            let Ok(ready) = poller.wait(Time(self.lanes[lane].deadline.load(SeqCst))) else {
-                return;
-            };
-            ready.iter().for_each(|&ready| runtime.leave(Job::Ready(ready)));
-            let (mut progress, was_asked) = (Progress::default(), runtime.is_due());
-            self.ask(LaneSet::of(lane), Duties::TURN, &mut progress);
-            self.serve(&mut progress);
-            if progress.has_woken || was_asked {
-                poller.stay_awake(clock::now());
-            }
-        }
-    }
-
     /// For the background thread: ends the operations whose time is up.
     pub(super) fn heed_alarm(&self, now: Time) {
         if let Some(due) = self.alarm.take_due(now, self.lanes.iter().map(|it| &it.expiry)) {

@@ -49,8 +49,6 @@ pub(crate) struct Parts {
     pub runs: Runs,
     /// Of all lanes' sockets.
     pub poller: Poller,
-    /// By lane, if each has a thread.
-    pub own: Vec<Poller>,
     /// See [`Admission::new`].
     pub size_bell: SyncSender<()>,
 }
@@ -68,7 +66,6 @@ pub(crate) struct Hub {
     poller: Padded<Mutex<Poller>>,
     /// Readable while a socket needs a turn.
     pub sockets: Waker,
-    own: Vec<(Waker, Mutex<Poller>)>,
     offered: Offered,
     /// When some lane needs a turn even if no socket does.
     next_due: Earliest,
@@ -82,7 +79,7 @@ pub(crate) struct Hub {
 
 impl Hub {
     pub fn new(parts: Parts, options: &Options, poll: Duration) -> io::Result<Self> {
-        let Parts { common, shares, lanes, budget, runs, poller, own, size_bell } = parts;
+        let Parts { common, shares, lanes, budget, runs, poller, size_bell } = parts;
         let sockets = poller.waker();
         Ok(Self {
             origin: Origin::here(),
@@ -93,7 +90,6 @@ impl Hub {
             room: Room::new(options.max_in_flight),
             admission: Mutex::new(Admission::new(common.timeout, size_bell)),
             poller: Padded(Mutex::new(poller)),
-            own: own.into_iter().map(|it| (it.waker(), Mutex::new(it))).collect(),
             offered: Offered::default(),
             next_due: Earliest::new(Time::ZERO),
             alarm: Earliest::new(Time::NEVER),
