@@ -38,3 +38,27 @@ where 8 lanes did 429,000. Hence the share of the cores, and half of them on loo
 eight shards, as four do, so they are skipped. At first the limit on open files capped the cores and not the lanes, and so halved the
 default. Only the CPU column of a measurement showed it.
 
+## What lanes gain
+
+`onecopy-compare goal one-server` and `two-servers` at 46ba68e, on 32 quiet Zen 3 cores. Medians and ranges of three runs of 2 s.
+
+| | thousands of reads/s | server cores | server µs/read | |
+|---|--:|--:|--:|---|
+| one server, 8 lanes | 620 (562 to 664) | 7.9 | 12.3 | 94% of evictions shipped |
+| one lane | 121 (109 to 126) | 1.0 | 8.3 | 75% shipped |
+| memcached, 8 threads | 327 (294 to 352) | 6.8 | | its 24 callers' cores were full |
+| 2 servers and 12 nodes, 8 lanes each by default | 728 (652 to 737) | 16.0 | 21.3 | 69.5% hits |
+| the same, 0.2.0 | 172 (138 to 187) | 2.0 | | 67.4% hits |
+
+So two servers do 4.2 times as much, and one does 1.9 times memcached. A million hits is missed, and so is 70% of eight single lanes, at 64%.
+On a busy Zen 5, three lanes did 496,000 and one 215,000.
+
+A profile of four lanes shows no shared lock of ours. The kernel has 58%, of which sending is 29 and receiving 17, and `memmove` 17%.
+The checksum and the three look-ups take 2.5% each. Sending straight from RAM [gains nothing](ram-hits.md). Why a hit costs more in
+eight lanes than in one is not settled. The 32 cores may be hyperthreads, which only the run with eight lanes fills. And in a closed
+loop the queue gathers at the busiest lane, so the others batch less.
+
+With one lane the front cost nothing that we could see: 186 and 222 thousand reads a second, against 194 and 211 just before the split. But 0.2.0
+did 262 to 282 in those runs, on the busy Zen 5.
+
+A lane that was stopped for 4 s at 100,000 reads a second delayed no call by more than 0.9 s, with no error and no wrong answer.
