@@ -33,3 +33,5 @@ at its own time would not have served futures, or a queue's descriptor.
 Its request stays in flight, so the node's next write of the block cannot pass it, and a challenge is answered "not wanted". That needed no new
 rule. What was new is that a waiter can leave from the middle of a block's queue, which must not change whom the request in flight covers.
 The simulator gives a tenth of the calls a short deadline in a third of its seeds.
+
+On a busy machine with frozen servers, blocking reads with timeouts of 0.2, 2 and 40 ms ended 13, 112 and 253 µs late at the median, and 440 at worst.

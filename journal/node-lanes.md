@@ -67,7 +67,38 @@ offers their lanes to the other waiters, and serves those that nobody takes.
 miss all the same. On a busy Zen 5, 44% of their profile was the kernel's waking and switching back in, and no function of ours had 2%. That is the price of one
 sleep for each miss in a virtual machine. Parking sooner cost 16 threads much: 91k/s against 159k.
 
-An engine's eviction used to wait for its lane, and 64 threads took 105 µs a miss. It now leaves a copy if the lane is taken.
+An engine's eviction used to wait for its lane, and 64 threads took 105 µs a miss. It now leaves a copy if the lane is taken, and they take 59 to 65.
+
+## What it came to
+
+Slow host, the range of three runs, beside the same build with `lanes = 1`:
+
+| load | by default | one lane |
+|---|---|---|
+| one queue of 32 | 66k to 97k/s | 91k to 111k |
+| 16 queues | 641k to 657k/s, on 16 cores | 93k to 102k, on 7 |
+| 64 blocking threads | 198k to 245k/s, at 53 to 60 µs of CPU | 39k to 48k, at 52 to 61 |
+| one blocking caller, median | 67 to 68 µs | 63 to 67 |
+| the same over 36 servers, median and p99 | 78 to 91, and 186 to 232 | 68 to 77, and 176 to 191 |
+| a hit in the pool | 57 to 72 ns | |
+
+On a busy Zen 5 with 12 cores and two one-lane servers, before and after lanes, three runs each, with data of 8 times the cache:
+
+| load | before | after |
+|---|---|---|
+| NBD, random reads at depth 16, one connection | 83k to 99k/s | 72k to 88k |
+| four connections | 94k to 102k | 210k to 270k |
+| SQLite, look-ups from one thread | 44k to 60k/s | 47k to 66k |
+| four threads | 72k to 82k | 126k to 139k |
+
+Three aims were missed.
+
+- **One busy thread does pay.** It has no more connections, but is up to a quarter slower in 16 lanes than in one. An earlier run on that host showed no loss with
+  two servers, and a tenth with 36. The cause was not found. The guess is cold memory, as each lane has its own buffers for receiving and sending, so the next
+  thing to try is one set for each thread.
+- **40 µs of CPU for a blocking miss** is met only on the Zen 5, and barely: 34 to 42 while busy. With no crowd rule, so that all 64 poll, the slow host took the
+  same 56 to 61 µs and did 350k to 381k/s, on 21 cores in place of 13. The rule stayed, as it leaves those cores to the database. It may be set too low.
+- **A p99 of 100 µs over 36 idle servers.** It is about 200 with one lane too, while the servers take 4.8 cores together. So it probably lies in waking a server. Nothing was tried there.
 
 ## Checks
 
