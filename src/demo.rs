@@ -65,6 +65,7 @@ fn comparison(off: &Report, on: &Report) -> String {
         row("  the node's own cache", &|it| share(it.hit_shares.local)),
         row("  storage RAM", &|it| share(it.hit_shares.ram)),
         row("  another node's cache", &|it| share(it.hit_shares.peer)),
+        row("  read-ahead", &|it| share(it.hit_shares.read_ahead)),
         row("  flash", &|it| share(it.hit_shares.flash)),
         row("wait for", &|_| String::new()),
         row("  storage RAM, median", &|it| micros(it.latency_us.ram_hit.p50)),

@@ -10,12 +10,14 @@ use common::process::send_signal;
 use common::{Onecopy, TestCluster, eventually, server};
 use onecopy_auth::{Access, Holder};
 use onecopy_client::{Block, Volume};
+use onecopy_client::{ClusterFile, ReadAhead};
 use onecopy_cluster::Control;
 use onecopy_launch::{Port, Spec};
 use rustix::process::Signal;
 use serde_json::Value;
 
-const CLASSES: [&str; 6] = ["local_hit", "ram_hit", "peer", "flash", "all_misses", "write"];
+const CLASSES: [&str; 7] =
+    ["local_hit", "ram_hit", "peer", "flash", "read_ahead", "all_misses", "write"];
 
 /// Storage RAM of 384 blocks, so that the default volume fills at once.
 fn small_cluster() -> TestCluster {
@@ -70,9 +72,10 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
         let of = |field| number(&report, &format!("/latency_us/{class}/{field}"));
         assert!(["p50", "p99", "p999", "max"].map(of).is_sorted() && of("mean") <= of("max"));
     }
-    let [local, ram, peer, flash, misses, writes] = CLASSES.map(|class| count(&report, class));
+    let [local, ram, peer, flash, ahead, misses, writes] =
+        CLASSES.map(|class| count(&report, class));
     assert!([local, ram, flash, writes].iter().all(|&count| count > 0), "{report:#}");
-    assert_eq!(misses, ram + peer + flash);
+    assert_eq!(misses, ram + peer + flash + ahead);
     assert_eq!(report["accesses"], local + misses + writes);
     assert_eq!(total(&report, "/writes_per_s"), writes);
     assert!(number(&report, "/evictions_per_s") > 0.0);
@@ -88,8 +91,26 @@ fn larkspur_accounts_for_every_access_and_cleans_up() {
 }
 
 #[test]
+fn scans_are_read_ahead_and_still_count_as_misses() {
+    let mut cluster = small_cluster();
+    let file = ClusterFile { read_ahead: ReadAhead::Auto, ..cluster.file().clone() };
+    cluster.set_file(file).unwrap();
+    let run = || cluster.onecopy("bench --duration 500ms --workload scan --depth 1").json();
+    let mut scan = Value::Null;
+    eventually("a block is read ahead in time", || {
+        scan = run();
+        count(&scan, "read_ahead") > 0
+    });
+    assert_eq!(scan["accesses"], count(&scan, "all_misses"));
+    assert!(number(&scan, "/reads_ahead/used") > 0.0, "{scan:#}");
+    assert_eq!([&scan["wrong_answers"], &scan["errors"]], [0, 0]);
+}
+
+#[test]
 fn each_workload_does_what_it_is_for() {
-    let cluster = small_cluster();
+    let mut cluster = small_cluster();
+    let file = ClusterFile { read_ahead: ReadAhead::Off, ..cluster.file().clone() };
+    cluster.set_file(file).unwrap();
     let run = |flags| cluster.onecopy(&format!("bench --duration 500ms --workload {flags}")).json();
 
     let scan = run("scan --depth 1");

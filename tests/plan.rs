@@ -5,7 +5,7 @@ mod common;
 use std::fs::{self, File};
 
 use common::{Onecopy, TestCluster, eventually, fill, pattern, scratch};
-use onecopy_client::{Placement, Recording};
+use onecopy_client::{Client, Options, Placement, ReadAhead, Recording};
 use onecopy_launch::Spec;
 use onecopy_wire::block::mix;
 
@@ -22,7 +22,11 @@ fn a_recorded_node_gets_the_flash_reads_that_plan_predicts() {
     cluster.onecopy("volume create db --size 32MiB").ok();
     let path = cluster.dir().join("trace.csv");
     let recording = Recording::new(File::create(&path).unwrap()).unwrap();
-    let volume = cluster.client(MIB / 2).volume("db").unwrap().recorded(&recording);
+    // `plan` does not model read-ahead.
+    let options =
+        Options { cache: MIB / 2, read_ahead: Some(ReadAhead::Off), ..Options::default() };
+    let client = Client::connect(cluster.file(), options).unwrap();
+    let volume = client.volume("db").unwrap().recorded(&recording);
     for draw in 0..20_000 {
         let block = mix(draw) % (1 << (mix(!draw) % 13));
         match draw % 100 {

@@ -19,6 +19,7 @@ mod lanes;
 mod order;
 mod order_under_load;
 mod queue;
+mod read_ahead;
 mod sharing;
 
 use common::{TestCluster, eventually};

@@ -24,6 +24,8 @@ pub enum OnecopySource {
     Peer,
     /// A slow tier.
     Flash,
+    /// Read-ahead had it ready.
+    Ahead,
 }
 
 /// What a request got.
@@ -43,9 +45,10 @@ impl OnecopyAnswer {
         let source = match answer.page.as_ref().map(Page::source) {
             None => OnecopySource::None,
             Some(Source::Local) => OnecopySource::Local,
-            Some(Source::Ram | Source::Ahead) => OnecopySource::Ram,
+            Some(Source::Ram) => OnecopySource::Ram,
             Some(Source::Peer) => OnecopySource::Peer,
             Some(Source::Flash) => OnecopySource::Flash,
+            Some(Source::Ahead) => OnecopySource::Ahead,
         };
         Self { version: answer.version.0, grant: answer.grant.map_or(0, |it| it.0.get()), source }
     }

@@ -106,7 +106,7 @@ impl Queue {
                 let is_write = matches!(operation, Operation::Write { .. });
                 let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
                 let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to).by(deadline);
-                self.unsent |= volume.submit(addr, operation, recipient);
+                self.unsent |= volume.submit_alone(addr, operation, recipient);
             }
         }
         Ok(())

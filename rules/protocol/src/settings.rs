@@ -39,6 +39,8 @@ impl Sharing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ReadAhead {
+    /// In the node while most of a thread's misses are in runs, and otherwise at their servers.
+    Auto,
     /// In the node. An engine, or a node without a cache, has them staged.
     Fetch,
     /// At their servers.

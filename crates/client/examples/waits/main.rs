@@ -1,6 +1,6 @@
 //! Times the library's calls against a running cluster, in a volume that it makes and deletes.
 //!
-//! `cargo run --release -p onecopy-client --example waits -- DIR/cluster.toml hits|misses|hot [ROW...]`
+//! `cargo run --release -p onecopy-client --example waits -- DIR/cluster.toml hits|misses|hot|runs [ROW...]`
 //!
 //! A row of `misses` is a kind of call and a number of threads, such as `queue:16`, and perhaps
 //! settings: `blocking:64,lanes=1,poll=50,background`.
@@ -9,6 +9,7 @@ mod hits;
 mod hot;
 mod loads;
 mod misses;
+mod runs;
 
 use std::env;
 
@@ -36,11 +37,15 @@ impl Scratch {
 
     /// Leaves the first blocks in storage RAM.
     fn fill(&self, count: u64) -> Result<()> {
+        self.fill_to(count, Placement::Evict)
+    }
+
+    fn fill_to(&self, count: u64, placement: Placement) -> Result<()> {
         let volume = self.open(Options::default())?;
         for first in (0..count).step_by(256) {
             let bytes = |block| self.stamp(block).repeat(BLOCK_SIZE / 8);
             let blocks = Vec::from_iter((first..first + 256).map(|block| (block, bytes(block))));
-            volume.write_many(blocks.iter().map(|(at, it)| (*at, &it[..])), Placement::Evict)?;
+            volume.write_many(blocks.iter().map(|(at, it)| (*at, &it[..])), placement)?;
         }
         Ok(())
     }
@@ -59,13 +64,15 @@ impl Scratch {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));
-    let path =
-        arguments.first().context("give the cluster file, then `hits`, `misses` or `hot`")?;
+    let path = arguments
+        .first()
+        .context("give the cluster file, then `hits`, `misses`, `hot` or `runs`")?;
     let measure = match arguments.get(1).map(String::as_str) {
         None | Some("hits") => hits::measure,
         Some("misses") => misses::measure,
         Some("hot") => hot::measure,
-        Some(other) => bail!("{other:?} is not `hits`, `misses` or `hot`"),
+        Some("runs") => runs::measure,
+        Some(other) => bail!("{other:?} is not `hits`, `misses`, `hot` or `runs`"),
     };
     let file = ClusterFile::load(path)?;
     let control = Control::new(&file);

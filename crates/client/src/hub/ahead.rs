@@ -25,8 +25,10 @@ impl Runs {
     /// For a node whose pool has so many frames. An engine's has none.
     pub fn new(wanted: ReadAhead, frames: usize) -> Self {
         let (method, room) = match wanted {
-            ReadAhead::Fetch if frames > 0 => (wanted, node_room(frames)),
-            ReadAhead::Fetch | ReadAhead::Stage => (ReadAhead::Stage, STAGED_ROOM),
+            ReadAhead::Auto | ReadAhead::Fetch if frames > 0 => (wanted, node_room(frames)),
+            ReadAhead::Auto | ReadAhead::Fetch | ReadAhead::Stage => {
+                (ReadAhead::Stage, STAGED_ROOM)
+            }
             ReadAhead::Off => (wanted, 0),
         };
         Self { method, room, detectors: Striped::default() }
@@ -35,14 +37,16 @@ impl Runs {
 
 impl Hub {
     /// Notes a read that has missed, in a volume of `blocks`. Gives the lanes that now have hints.
-    pub(super) fn note_miss(&self, (addr, blocks): (BlockAddr, u64), is_scan: bool) -> LaneSet {
+    pub fn note_miss(&self, (addr, blocks): (BlockAddr, u64), is_scan: bool) -> LaneSet {
         let (Runs { method, room, detectors }, mut lanes) = (&self.runs, LaneSet::default());
-        if *method != ReadAhead::Off {
+        if *method != ReadAhead::Off && !self.room.has_waiters() {
             let mut detector = detectors.mine().lock();
             let detector = detector.get_or_insert_with(|| Box::new(Detector::new(*room)));
+            let is_fetched = *method == ReadAhead::Auto && detector.is_mostly_runs();
+            let method = if is_fetched { ReadAhead::Fetch } else { *method };
             detector.note_miss((addr, blocks), is_scan, clock::now, |hint| {
                 let lane = self.shares.index_of(hint.first);
-                self.lanes[lane].runtime.leave(Job::Hint(hint, *method));
+                self.lanes[lane].runtime.leave(Job::Hint(hint, method));
                 lanes.insert(lane);
             });
         }

@@ -27,13 +27,7 @@ impl Hub {
     ) -> LaneSet {
         let lane = self.shares.index_of(addr);
         if self.take_place((watch, addr), &operation, &recipient) {
-            let is_scan = matches!(operation, Operation::Scan);
-            let is_read = is_scan || matches!(operation, Operation::Read);
-            let mut lanes = self.start(lane, addr, operation, recipient);
-            if is_read {
-                lanes |= self.note_miss((addr, watch.blocks()), is_scan);
-            }
-            return lanes;
+            return self.start(lane, addr, operation, recipient);
         }
         // Otherwise a hit would pass the write.
         if is_write(&operation) {

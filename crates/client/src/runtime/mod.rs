@@ -17,6 +17,7 @@ use onecopy_copy_log::CopyLog;
 use onecopy_net::{Inbox, Links, Poller, Ready};
 use onecopy_pool::Page;
 use onecopy_protocol::ahead::Hint;
+use onecopy_protocol::known_map::has_victim_cache;
 use onecopy_protocol::node::{
     AttachmentState, Frames, Grant, Node, NodeIo, NodeNet, Operation, Outcome, Update,
 };
@@ -191,7 +192,10 @@ impl Runtime {
         for (hint, method) in self.hints.drain(..) {
             match method {
                 _ if self.world.closed => {}
-                ReadAhead::Fetch => self.node.fetch(&mut self.world.io(), hint),
+                ReadAhead::Auto if has_victim_cache(self.node.volumes(), hint.first.volume()) => {
+                    self.node.stage(&mut self.world.io(), hint)
+                }
+                ReadAhead::Auto | ReadAhead::Fetch => self.node.fetch(&mut self.world.io(), hint),
                 ReadAhead::Stage => self.node.stage(&mut self.world.io(), hint),
                 ReadAhead::Off => {}
             }

@@ -80,6 +80,9 @@ impl Volume {
         let (hub, deadline) = (self.hub(), self.deadline());
         let (mut outstanding, mut rest) = (Outstanding::new(hub), Vec::new());
         let mut unsent = LaneSet::default();
+        let requests = requests.into_iter();
+        let is_alone = requests.size_hint().1 == Some(1);
+        let submit = if is_alone { Self::submit_alone } else { Self::submit };
         for (tag, request) in (0..).zip(requests) {
             let is_full = outstanding.count == hub.room.max_in_flight;
             match prepare(request) {
@@ -95,7 +98,7 @@ impl Volume {
                     }
                     outstanding.count += 1;
                     let recipient = Recipient::of(outstanding.mailbox(), tag).by(deadline);
-                    unsent |= self.submit(addr, operation, recipient);
+                    unsent |= submit(self, addr, operation, recipient);
                 }
             }
         }

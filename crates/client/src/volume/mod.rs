@@ -152,6 +152,22 @@ impl Volume {
         self.hub().submit((&self.watch, addr), operation, recipient)
     }
 
+    /// The same, and a read may be part of a run. A batch's reads are not: it says what it wants.
+    pub(crate) fn submit_alone(
+        &self,
+        addr: BlockAddr,
+        operation: Operation<&Block>,
+        recipient: Recipient,
+    ) -> LaneSet {
+        let is_scan = matches!(operation, Operation::Scan);
+        let is_read = is_scan || matches!(operation, Operation::Read);
+        let mut lanes = self.submit(addr, operation, recipient);
+        if is_read {
+            lanes |= self.hub().note_miss((addr, self.watch.blocks()), is_scan);
+        }
+        lanes
+    }
+
     pub(crate) fn prepare<'a>(&self, request: Request<'a>) -> Prepared<'a> {
         if self.hub().is_inherited() {
             return Prepared::Done(Err(Error::Inherited));

@@ -33,6 +33,8 @@ pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<(EngineVol
         cache: ((buffers + SLOTS) * BLOCK_SIZE) as u64,
         label: format!("postgres {}", parent_id()),
         timeout: PATIENCE,
+        // All backends' reads pass through one thread here, and its hits count only storage RAM.
+        read_ahead: Some(onecopy_client::ReadAhead::Off),
         ..Options::default()
     };
     match EngineVolume::open(file, name, EngineOptions { node, ..EngineOptions::default() }) {

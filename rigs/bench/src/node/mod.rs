@@ -14,7 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_client::{Client, ClusterFile, Placement, Volume};
+use onecopy_client::{Client, ClusterFile, Placement, ReadAhead, Volume};
 use onecopy_os::{clock, work};
 use onecopy_wire::BLOCK_SIZE;
 
@@ -28,7 +28,7 @@ use crate::orders::{
 use crate::remote::Line;
 use crate::shared::{Shared, SharedFile};
 use crate::tally::Tally;
-use crate::workload::Generator;
+use crate::workload::{Generator, Workload};
 
 const FILL_DEPTH: u32 = 256;
 /// How often a busy node reports its progress, and notices that its input has ended.
@@ -78,7 +78,10 @@ impl Node<'_> {
     }
 
     fn open_volume(&self) -> Result<Volume> {
+        // It is there to time RAM hits, so chance neighbours must not spare it any.
+        let is_ram_hits = matches!(self.setup.script, Script::Generated(Workload::RamHits));
         let options = onecopy_client::Options {
+            read_ahead: is_ram_hits.then_some(ReadAhead::Off),
             cache: self.setup.cache_blocks * BLOCK_SIZE as u64,
             label: format!("bench node {}", self.setup.shape.node),
             ..Default::default()

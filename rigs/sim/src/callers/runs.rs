@@ -28,7 +28,7 @@ impl Sim {
         let is_engine = self.nodes[node].engine().is_some();
         self.nodes[node].drive(&mut self.world, hint.first, |node, io| match method {
             ReadAhead::Fetch if !is_engine => node.fetch(io, hint),
-            ReadAhead::Fetch | ReadAhead::Stage => node.stage(io, hint),
+            ReadAhead::Auto | ReadAhead::Fetch | ReadAhead::Stage => node.stage(io, hint),
             ReadAhead::Off => {}
         });
         self.after_step(Host::Node(node))

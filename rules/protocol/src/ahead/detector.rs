@@ -77,6 +77,8 @@ pub struct Detector {
     lone: [(u32, u32); 1 << LONE_BITS],
     lengths: Lengths,
     misses: u64,
+    /// A bit for each of the last misses, set if it was in no run.
+    were_lone: u64,
 }
 
 impl Detector {
@@ -88,6 +90,7 @@ impl Detector {
             lone: [(0, 0); _],
             lengths: Lengths::default(),
             misses: 0,
+            were_lone: 0,
         }
     }
 
@@ -101,7 +104,9 @@ impl Detector {
         mut hint: impl FnMut(Hint),
     ) {
         self.misses += 1;
-        let Some(index) = self.extend_or_start(addr, now) else { return };
+        let index = self.extend_or_start(addr, now);
+        self.were_lone = self.were_lone << 1 | u64::from(index.is_none());
+        let Some(index) = index else { return };
         let target = self.target(&self.runs[index], blocks);
         let run = &mut self.runs[index];
         while run.hinted < target {
@@ -110,6 +115,11 @@ impl Detector {
             hint(Hint { first: run.at(first), blocks, is_scan });
             run.hinted = last;
         }
+    }
+
+    /// Whether most recent misses were in runs. If not, sparing those a round trip gains little.
+    pub fn is_mostly_runs(&self) -> bool {
+        self.were_lone.count_ones() < u64::BITS / 2
     }
 
     fn extend_or_start(&mut self, addr: BlockAddr, now: impl FnOnce() -> Time) -> Option<usize> {

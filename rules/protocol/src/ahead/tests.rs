@@ -84,6 +84,18 @@ fn a_run_goes_on_over_hits_but_a_stride_is_no_run() {
 }
 
 #[test]
+fn it_tells_a_reader_of_runs_from_one_who_has_a_few() {
+    for (period, is_mostly_runs) in [(1, true), (10, false)] {
+        let mut detector = Detector::new(512);
+        for at in 0..1000 {
+            let block = if at % period == 0 { at / period } else { anywhere(at) };
+            detector.note_miss((BlockAddr(block), BLOCKS), false, || Time::ZERO, drop);
+        }
+        assert_eq!(detector.is_mostly_runs(), is_mostly_runs);
+    }
+}
+
+#[test]
 fn only_a_block_that_has_stayed_a_while_makes_room() {
     let (mut buffer, [a, b, c]) = (AheadBuffer::default(), [1, 2, 3].map(BlockAddr));
     for addr in [a, b] {
