@@ -245,6 +245,16 @@ fn page_with_own_crc(block: u64, round: u32) -> Vec<u8> {
     page
 }
 
+/// The offsets of the slots that held such a page `before`, and now hold another.
+fn reused_slots(before: &[u8], path: &Path) -> Vec<usize> {
+    let (after, crc) = (fs::read(path).unwrap(), crc32c(&page_with_own_crc(0, 0)));
+    let slots = before.chunks(BLOCK_SIZE).zip(after.chunks(BLOCK_SIZE)).enumerate();
+    slots
+        .filter(|(_, (old, new))| old != new && crc32c(old) == crc && crc32c(new) == crc)
+        .map(|(slot, _)| slot * BLOCK_SIZE)
+        .collect()
+}
+
 #[test]
 fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
     let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
@@ -254,24 +264,25 @@ fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
     };
     (1..4).for_each(write);
     let path = cluster.data_dir(server(0)).join("blocks");
-    let before = fs::read(&path).unwrap();
-    write(4);
-    cluster.settle();
+    // Which slots a round uses again depends on when the store lets go of replaced versions.
+    let (mut round, mut before) = (3, Vec::new());
+    eventually("a round goes into the slots of earlier ones", || {
+        (round, before) = (round + 1, fs::read(&path).unwrap());
+        write(round);
+        cluster.settle();
+        reused_slots(&before, &path).len() > 50
+    });
     cluster.terminate(server(0)).unwrap();
-    let (file, mut lost) = (File::options().write(true).open(&path).unwrap(), 0);
-    let is_page = |slot: &[u8]| crc32c(slot) == crc32c(&page_with_own_crc(0, 0));
-    let after = fs::read(&path).unwrap();
-    for (slot, (old, new)) in before.chunks(BLOCK_SIZE).zip(after.chunks(BLOCK_SIZE)).enumerate() {
-        if old != new && is_page(old) && is_page(new) {
-            file.write_all_at(old, (slot * BLOCK_SIZE) as u64).unwrap();
-            lost += 1;
-        }
+    let (file, lost) =
+        (File::options().write(true).open(&path).unwrap(), reused_slots(&before, &path));
+    for &offset in &lost {
+        file.write_all_at(&before[offset..][..BLOCK_SIZE], offset as u64).unwrap();
     }
-    assert!(lost > 50, "only {lost} writes were lost");
+    assert!(lost.len() > 50, "only {} writes were lost", lost.len());
     cluster.restart(server(0)).unwrap();
     cluster.settle();
     for (block, page) in (0..).zip(volume.read_many(0..256).unwrap()) {
-        assert!(page[..] == page_with_own_crc(block, 4), "block {block} has other data");
+        assert!(page[..] == page_with_own_crc(block, round), "block {block} has other data");
     }
     assert!(counter(&cluster, 0, "repairs") > 0);
 }

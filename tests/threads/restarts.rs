@@ -1,6 +1,9 @@
 //! The number of lanes changes from one start to the next.
 
+use std::time::Instant;
+
 use onecopy_client::Placement;
+use onecopy_protocol::timing::SUSPECT;
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
 use crate::load::under_load;
@@ -55,13 +58,16 @@ fn a_stop_hands_over_every_lanes_shards_with_their_cached_blocks() {
     // A stop waits only 2 s for its partner, so on a host that stalls it may end as a failover.
     eventually("a stop has needed no failover, and has left the partner's RAM warm", || {
         fill(&volume, 0..1024, 0, Placement::Evict);
+        let began = Instant::now();
         cluster.settle();
         let before = report(&cluster, 1).counters;
         cluster.terminate(server(0)).unwrap();
+        let may_have_stalled = began.elapsed() > SUSPECT / 2;
         eventually("the partner leads all", || report(&cluster, 1).leads == 16);
         eventually("it has reloaded", || report(&cluster, 1).activity.queued == 0);
         assert_holds(&volume, 0..1024, 0);
         let after = report(&cluster, 1).counters;
+        assert!(after.failovers == before.failovers || may_have_stalled, "it left a shard behind");
         cluster.restart(server(0)).unwrap();
         cluster.settle();
         (after.failovers, after.ram_hits) == (before.failovers, before.ram_hits + 1024)
