@@ -3,18 +3,15 @@
 //! It holds one slice of the copies at a time, so two copies of a block rarely meet in it. But a
 //! directory lists only one of them, and the other's block is then looked for in every cache.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_cluster::ClusterFile;
-use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::inspect::Duty;
 use serde::Serialize;
 
-use crate::census::Census;
 use crate::damage::Damage;
 use crate::findings::{Cache, Suspicion};
 use crate::plan::Plan;
@@ -76,7 +73,7 @@ pub fn audit(file: &ClusterFile) -> Audit {
         pause = (pause * 2).min(LONGEST_PAUSE);
         auditor.recheck();
     }
-    let shards_compared = shards_compared - auditor.excuse_parted_mirrors(file);
+    let shards_compared = shards_compared - auditor.excuse_parted_mirrors();
     Audit { shards_compared, ..auditor.report(&walk) }
 }
 
@@ -96,10 +93,13 @@ impl Auditor<'_> {
     }
 
     /// Two disks may differ if their servers have parted since the census, or have lost touch and
-    /// are about to. Forgets what it found of those shards, and says how many they are.
-    fn excuse_parted_mirrors(&mut self, file: &ClusterFile) -> u64 {
-        let (census, mut parted) =
-            (LazyCell::new(|| Census::take(file, DEFAULT_TIMEOUT)), BTreeSet::new());
+    /// are about to. Forgets what it found of those shards, and says how many they are. A primary
+    /// that no longer answers leaves that open, and the audit incomplete.
+    fn excuse_parted_mirrors(&mut self) -> u64 {
+        if !self.trial.proved.iter().any(|it| matches!(it, Suspicion::Diverged { .. })) {
+            return 0;
+        }
+        let (census, mut parted) = (self.scanner.recount(), BTreeSet::new());
         self.trial.proved.retain(|finding| {
             let &Suspicion::Diverged { shard, .. } = finding else { return true };
             let entry = &self.scanner.census.map.shards[shard.0 as usize];

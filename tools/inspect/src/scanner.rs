@@ -36,10 +36,14 @@ pub struct Scanner<'a> {
 impl<'a> Scanner<'a> {
     pub fn new(file: &'a ClusterFile) -> Self {
         let census = Census::take(file, DEFAULT_TIMEOUT);
-        let silent = census.servers.iter().filter_map(|(&server, answer)| {
-            Some((Cache::Ram(server), answer.as_ref().err()?.to_string()))
-        });
-        Self { file, missed: silent.collect(), census }
+        Self { file, missed: silent_in(&census).collect(), census }
+    }
+
+    /// Takes another census. The servers that do not answer it count as unreachable.
+    pub fn recount(&mut self) -> Census {
+        let census = Census::take(self.file, DEFAULT_TIMEOUT);
+        self.missed.extend(silent_in(&census));
+        census
     }
 
     /// Looks for the blocks in every cache.
@@ -226,4 +230,10 @@ impl<'a> Scanner<'a> {
         let entry = self.file.server(server).map_err(|it| Silence::Declined(it.to_string()))?;
         Ok(dial(self.file, entry, DEFAULT_TIMEOUT)?)
     }
+}
+
+fn silent_in(census: &Census) -> impl Iterator<Item = (Cache, String)> {
+    census.servers.iter().filter_map(|(&server, answer)| {
+        Some((Cache::Ram(server), answer.as_ref().err()?.to_string()))
+    })
 }
