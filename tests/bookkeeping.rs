@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use common::{TestCluster, assert_holds, eventually, fill, pattern, server};
 use onecopy_client::{Placement, Volume};
+use onecopy_cluster::Control;
 use onecopy_launch::{Role, Spec};
 use onecopy_store::{DISK_DIR, Target, damage, find_damage, offsets_of};
-use onecopy_wire::{BLOCK_SIZE, crc32c};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, crc32c};
 
 const BLOCKS: Range<u64> = 0..2000;
 const SALVAGED: &str = "part of the store's bookkeeping is lost";
@@ -245,13 +246,13 @@ fn page_with_own_crc(block: u64, round: u32) -> Vec<u8> {
     page
 }
 
-/// The offsets of the slots that held such a page `before`, and now hold another.
-fn reused_slots(before: &[u8], path: &Path) -> Vec<usize> {
+/// The slots that held such a page `before`, and now hold another: their offsets and new bytes.
+fn reused_slots(before: &[u8], path: &Path) -> Vec<(usize, Vec<u8>)> {
     let (after, crc) = (fs::read(path).unwrap(), crc32c(&page_with_own_crc(0, 0)));
     let slots = before.chunks(BLOCK_SIZE).zip(after.chunks(BLOCK_SIZE)).enumerate();
     slots
         .filter(|(_, (old, new))| old != new && crc32c(old) == crc && crc32c(new) == crc)
-        .map(|(slot, _)| slot * BLOCK_SIZE)
+        .map(|(slot, (_, new))| (slot * BLOCK_SIZE, new.to_vec()))
         .collect()
 }
 
@@ -264,18 +265,23 @@ fn a_disk_that_lost_writes_does_not_show_its_slots_last_tenants() {
     };
     (1..4).for_each(write);
     let path = cluster.data_dir(server(0)).join("blocks");
-    // Which slots a round uses again depends on when the store lets go of replaced versions.
+    let map = Control::new(cluster.file()).map().unwrap();
+    let is_led = |&block: &u64| map.locate(BlockAddr::new(volume.id(), block)).home[0].0 == 0;
+    // Which slots a round uses again depends on when the store lets go of replaced versions, and
+    // only a block that the server leads is read from its disk.
     let (mut round, mut before) = (3, Vec::new());
     eventually("a round goes into the slots of earlier ones", || {
         (round, before) = (round + 1, fs::read(&path).unwrap());
         write(round);
         cluster.settle();
-        reused_slots(&before, &path).len() > 50
+        let reused = reused_slots(&before, &path);
+        let mut led = (0..256).filter(is_led).map(|block| page_with_own_crc(block, round));
+        reused.len() > 50 && led.any(|page| reused.iter().any(|(_, new)| *new == page))
     });
     cluster.terminate(server(0)).unwrap();
     let (file, lost) =
         (File::options().write(true).open(&path).unwrap(), reused_slots(&before, &path));
-    for &offset in &lost {
+    for &(offset, _) in &lost {
         file.write_all_at(&before[offset..][..BLOCK_SIZE], offset as u64).unwrap();
     }
     assert!(lost.len() > 50, "only {} writes were lost", lost.len());
