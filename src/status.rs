@@ -105,6 +105,7 @@ fn servers(status: &Status, all: bool) -> String {
         "leads",
         "RAM",
         "full",
+        "ratio",
         "RAM hits",
         "of them checks",
         "flash reads",
@@ -116,20 +117,21 @@ fn servers(status: &Status, all: bool) -> String {
     }
 }
 
-fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 11] {
+fn row([id, address, state]: [String; 3], pid: String, servers: &[&ServerReport]) -> [String; 12] {
     let sum = |figure: fn(&ServerReport) -> u64| servers.iter().copied().map(figure).sum::<u64>();
     let capacity = sum(|it| it.ram_capacity);
-    let [lanes, leads, ram, full, hits, checks, flash] = [
+    let [lanes, leads, ram, full, ratio, hits, checks, flash] = [
         sum(|it| it.lanes.len() as u64).to_string(),
         sum(|it| it.leads as u64).to_string(),
         size(capacity),
-        format!("{}%", 100 * sum(|it| it.ram_blocks) / capacity.max(1)),
+        format!("{}%", 100 * sum(|it| it.ram_used) / capacity.max(1)),
+        ratio(sum(|it| it.ram_blocks), sum(|it| it.ram_used)),
         sum(|it| it.counters.ram_hits).to_string(),
         sum(|it| it.counters.version_checks).to_string(),
         sum(|it| it.counters.flash_reads).to_string(),
     ]
     .map(|figure| or_dash((capacity > 0).then_some(figure)));
-    [id, address, state, pid, lanes, leads, ram, full, hits, checks, flash]
+    [id, address, state, pid, lanes, leads, ram, full, ratio, hits, checks, flash]
 }
 
 /// Empty if there were none.
@@ -141,6 +143,11 @@ fn reads_ahead(status: &Status) -> String {
         0 => String::new(),
         all => format!("{} read ahead: {used} used, {wasted} wasted", count(all as usize, "block")),
     }
+}
+
+/// How many blocks RAM holds for each that it would hold without compression.
+pub fn ratio(blocks: u64, used: u64) -> String {
+    format!("{:.2}", blocks.max(1) as f64 / used.max(1) as f64)
 }
 
 fn others(status: &Status) -> String {

@@ -71,7 +71,8 @@ pub fn servers(view: &View, height: u16) -> Table<'static> {
             format!("{} {}", server.id, word(server.state)),
             or_dash(server.pid.map(|_| figure(reads(server)))),
             percent(view.rate_at(server, |it| it.ram_hits), reads(server)),
-            percent(server.ram_blocks as f64, server.ram_capacity as f64),
+            percent(server.ram_used as f64, server.ram_capacity as f64),
+            or_dash(server.pid.map(|_| crate::status::ratio(server.ram_blocks, server.ram_used))),
             or_dash(server.pid.map(|_| server.leads)),
         ]);
         if server.state == ServerState::Up { row } else { row.red() }
@@ -80,7 +81,8 @@ pub fn servers(view: &View, height: u16) -> Table<'static> {
         count if count > room => format!("Servers: {room} of {count}, troubled or busiest"),
         _ => "Servers".into(),
     };
-    table(&title, ["", "reads", "RAM hits", "full", "leads"], rows)
+    table(&title, ["", "reads", "RAM hits", "full", "ratio", "leads"], rows)
+        .widths([Fill(1)].into_iter().chain([8, 8, 6, 5, 5].map(Length)))
 }
 
 pub fn hot_blocks(view: &View) -> Table<'static> {

@@ -29,10 +29,13 @@ pub struct Options {
     /// Fail unless the image has exactly this size, such as when a pipe ends early
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
+    /// Never compress its blocks in storage RAM
+    #[arg(long)]
+    no_compression: bool,
 }
 
 pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<Copied> {
-    let Options { name, image, size } = options;
+    let Options { name, image, size, no_compression } = options;
     let cannot_read = || format!("cannot read {image:?}");
     let mut source = Source::open(image).with_context(cannot_read)?;
     let first = source.next_batch().with_context(cannot_read)?;
@@ -41,6 +44,7 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
 
     let blocks = source.length().or(*size).map(|bytes| bytes.div_ceil(BLOCK));
     let volume = control.begin_import(name, blocks.unwrap_or(BlockAddr::MAX_BLOCKS))?;
+    let volume = super::opt_out(control, volume, *no_compression)?;
     let data_blocks = fill(file, &volume, &mut source, first, blocks)
         .and_then(|copied| source.check_whole(*size).map(|()| copied))
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))

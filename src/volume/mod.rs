@@ -36,6 +36,9 @@ pub enum Command {
         /// Its size, rounded up to whole 8 KiB blocks
         #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
         blocks: u64,
+        /// Never compress its blocks in storage RAM
+        #[arg(long)]
+        no_compression: bool,
     },
     /// Show every volume
     List,
@@ -52,6 +55,15 @@ pub enum Command {
     },
     /// Choose whether a volume's evicted blocks land in storage RAM
     VictimCache {
+        /// The volume
+        name: String,
+        /// on or off
+        #[arg(action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        #[arg(value_name = "on|off", hide_possible_values = true)]
+        on: bool,
+    },
+    /// Choose whether a volume's blocks may be compressed in storage RAM
+    Compression {
         /// The volume
         name: String,
         /// on or off
@@ -89,6 +101,17 @@ pub enum Command {
     },
 }
 
+/// Turns a new volume's compression off, if that was asked for.
+fn opt_out(control: &Control, volume: Volume, no_compression: bool) -> Result<Volume> {
+    if !no_compression {
+        return Ok(volume);
+    }
+    let name = &volume.name;
+    anyhow::Context::with_context(control.set_compression(&volume, false), || {
+        format!("{name} was made with compression; run `onecopy volume compression {name} off`")
+    })
+}
+
 pub fn run(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
     let control = Control::new(&file);
@@ -98,7 +121,12 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Import(options) => {
             return import::run(&options, &file, &control)?.print("imported", global);
         }
-        Command::Create { name, blocks } => ("created", control.create_volume(&name, blocks)?),
+        Command::Create { name, blocks, no_compression } => {
+            ("created", opt_out(&control, control.create_volume(&name, blocks)?, no_compression)?)
+        }
+        Command::Compression { name, on } => {
+            ("changed", control.set_compression(&control.volume(&name)?, on)?)
+        }
         Command::VictimCache { name, on } => {
             ("changed", control.set_victim_cache(&control.volume(&name)?, on)?)
         }

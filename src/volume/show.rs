@@ -17,6 +17,7 @@ struct Row {
     size: u64,
     blocks: u64,
     victim_cache: bool,
+    compression: bool,
     /// A share from 0 to 1.
     ram_limit: Option<f64>,
     shrinking: bool,
@@ -69,16 +70,17 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
 }
 
 fn victim_cache(volume: &Volume) -> String {
+    let plain = if volume.compression { "" } else { ", uncompressed" };
     match (volume.victim_cache, volume.ram_limit) {
         (false, _) => "off".into(),
-        (true, None) => "on".into(),
-        (true, Some(limit)) => format!("on, up to {limit} of RAM"),
+        (true, None) => format!("on{plain}"),
+        (true, Some(limit)) => format!("on{plain}, up to {limit} of RAM"),
     }
 }
 
 impl Row {
     fn of(volume: &Volume) -> Self {
-        let &Volume { id, ref name, victim_cache, ram_limit, shrinking, .. } = volume;
+        let &Volume { id, ref name, victim_cache, compression, ram_limit, shrinking, .. } = volume;
         let blocks = volume.usable_blocks();
         let attached_to = volume.attachment.map(|it| it.node.to_string());
         let ram_limit = ram_limit.map(Share::fraction);
@@ -88,6 +90,7 @@ impl Row {
             size: blocks * BLOCK_SIZE as u64,
             blocks,
             victim_cache,
+            compression,
             ram_limit,
             shrinking,
             importing: volume.importing,

@@ -78,6 +78,8 @@ fn a_scans_ring_displaces_nothing_from_ram() {
     const PAST_RAM: u64 = 8192;
     let setup = Setup::new();
     setup.cluster.onecopy(&format!("volume resize {NAME} --size 64MiB")).ok();
+    // So that RAM does run out.
+    setup.cluster.onecopy(&format!("volume compression {NAME} off")).ok();
     let (engine, _) = sharer(&setup, 16);
     let pass = |block, eviction| {
         let (grant, buffer, _) = take(&engine, block);

@@ -9,6 +9,13 @@ use crate::{cluster_of, report};
 
 const SLOTS: u64 = 2048;
 
+/// Without compression, blocks measure RAM exactly.
+fn plain_cluster_of(threads: u32) -> TestCluster {
+    let cluster = cluster_of(threads);
+    cluster.onecopy("volume compression db off").ok();
+    cluster
+}
+
 /// So many blocks of one shard that server 0 leads, and so of one lane.
 fn of_one_shard(cluster: &TestCluster, volume: &Volume, count: u64) -> Vec<u64> {
     let map = Control::new(cluster.file()).map().unwrap();
@@ -25,7 +32,7 @@ fn evict(volume: &Volume, blocks: &[u64]) {
 
 #[test]
 fn lanes_that_lead_nothing_keep_next_to_nothing_until_a_failover() {
-    let mut cluster = cluster_of(16);
+    let mut cluster = plain_cluster_of(16);
     let volume = cluster.client(0).volume("db").unwrap();
     eventually("RAM is full", || {
         fill(&volume, 0..3 * SLOTS, 0, Placement::Evict);
@@ -44,7 +51,7 @@ fn lanes_that_lead_nothing_keep_next_to_nothing_until_a_failover() {
 
 #[test]
 fn one_lane_borrows_what_the_others_leave_vacant_and_gives_it_back() {
-    let cluster = cluster_of(4);
+    let cluster = plain_cluster_of(4);
     let volume = cluster.client(0).volume("db").unwrap();
     let blocks = of_one_shard(&cluster, &volume, SLOTS * 3 / 4);
     eventually("one lane holds them all", || {
@@ -63,7 +70,7 @@ fn one_lane_borrows_what_the_others_leave_vacant_and_gives_it_back() {
 
 #[test]
 fn a_volumes_limit_is_the_servers_wherever_its_blocks_lie() {
-    let cluster = cluster_of(4);
+    let cluster = plain_cluster_of(4);
     cluster.onecopy("volume ram-limit db 25%").ok();
     let (volume, limit) = (cluster.client(0).volume("db").unwrap(), SLOTS / 4);
     let blocks = of_one_shard(&cluster, &volume, 2 * limit);

@@ -24,6 +24,7 @@
 //! ```
 
 pub mod admin;
+mod chores;
 mod connection;
 mod error;
 mod framer;
@@ -34,6 +35,7 @@ pub mod socket;
 mod strangers;
 mod wakefulness;
 
+pub use chores::Chore;
 pub use connection::Connection;
 pub use error::NetError;
 pub use framer::Framer;

@@ -14,12 +14,15 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 
 use onecopy_os::{Bell, clock, spin, work};
 
+use crate::chores::{Allowance, Chore};
 use crate::wakefulness::Wakefulness;
 
 /// The most sources that one wait reports. The kernel rotates through the rest.
 const MAX_READY: usize = 256;
 /// The key of the poller's own timer and bell, which it never reports.
 const OWN_KEY: u64 = u64::MAX;
+/// A yield that lasts longer has let another thread do real work.
+const QUICK_YIELD: Duration = Duration::from_micros(5);
 const NO_TIME: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
 /// A source that can make progress.
@@ -77,6 +80,9 @@ pub struct Poller {
     spin_until: Time,
     /// When the thread last had its core back, after a yield or a sleep.
     turn_began: Time,
+    allowance: Allowance,
+    /// Until then, chores are no reason to stay awake.
+    crowded_until: Time,
     ready: Vec<Ready>,
 }
 
@@ -101,6 +107,8 @@ impl Poller {
             spin,
             spin_until: Time::ZERO,
             turn_began: Time::ZERO,
+            allowance: Allowance::default(),
+            crowded_until: Time::ZERO,
             ready: Vec::with_capacity(MAX_READY),
         })
     }
@@ -131,6 +139,16 @@ impl Poller {
     /// As [`Self::wait`] for the earlier of two deadlines. A sleep ends tens of microseconds late,
     /// so the last stretch before `exact` is spent spinning.
     pub fn wait_exactly(&mut self, exact: Time, rough: Time) -> io::Result<&[Ready]> {
+        self.wait_doing(exact, rough, &mut ())
+    }
+
+    /// As [`Self::wait_exactly`], and meanwhile does a chore.
+    pub fn wait_doing<C: Chore>(
+        &mut self,
+        exact: Time,
+        rough: Time,
+        chore: &mut C,
+    ) -> io::Result<&[Ready]> {
         self.ready.clear();
         self.end_long_turn();
         self.collect(Some(&NO_TIME))?;
@@ -139,6 +157,12 @@ impl Poller {
             let spin_from = self.spin_from(now, exact);
             if now >= exact.min(rough) {
                 break;
+            } else if chore.is_due()
+                && now + C::STEP < exact
+                && (spin::pays(now) && now >= spin_from.min(self.crowded_until)
+                    || self.allowance.is_left(now))
+            {
+                self.try_step(now, chore)?;
             } else if now >= spin_from {
                 self.give_way(now);
                 self.collect(Some(&NO_TIME))?;
@@ -153,6 +177,32 @@ impl Poller {
         }
         self.shared.state.end_wait();
         Ok(&self.ready)
+    }
+
+    /// Other threads on this core go first. If any had work, a step comes out of the allowance.
+    fn try_step(&mut self, mut now: Time, chore: &mut impl Chore) -> io::Result<()> {
+        let mut is_crowded = true;
+        if spin::pays(now) {
+            self.give_way(now);
+            is_crowded = self.turn_began - now > QUICK_YIELD;
+            now = self.turn_began;
+            self.collect(Some(&NO_TIME))?;
+        } else {
+            self.turn_began = now;
+        }
+        if is_crowded {
+            self.crowded_until = now + spin::LONGEST_TURN;
+        }
+        let is_idle = self.ready.is_empty() && !self.shared.state.is_woken();
+        if is_idle && (!is_crowded || self.allowance.is_left(now)) {
+            chore.step();
+            work::found();
+            if is_crowded {
+                self.allowance.spend(now, clock::now());
+            }
+            self.collect(Some(&NO_TIME))?;
+        }
+        Ok(())
     }
 
     fn end_long_turn(&mut self) {

@@ -66,6 +66,10 @@ pub struct Config {
     pub map_mishaps: f64,
     /// The chance that the bytes of a shipped eviction differ from those granted.
     pub dirty_evictions: f64,
+    /// The chance, after an event, that a lane has the time to compress one more block.
+    pub spare_time: f64,
+    /// The chance, each time, that a bit of some compressed block flips.
+    pub ram_damage: f64,
     /// A connection with this many bytes waiting is backed up.
     pub backed_up_bytes: usize,
     /// How far each clock's rate may be from true, in millionths.
@@ -100,6 +104,8 @@ impl Default for Config {
             map_delay: ms(2),
             map_mishaps: 0.0,
             dirty_evictions: 0.0,
+            spare_time: 0.0,
+            ram_damage: 0.0,
             backed_up_bytes: 1 << 18,
             drift_ppm: 0,
             inspections: 1.0,
@@ -128,6 +134,13 @@ impl Config {
         let more = dice.pick(&[0, 1, 2, 4]);
         self.homes.extend((0..more).map(|_| draw_home(dice, self.servers)));
         (self.node_lanes, self.short_deadlines) = (NodeLanes::Any, dice.pick(&[0.0, 0.0, 0.1]));
+        self
+    }
+
+    /// Lets the servers compress their RAM, sooner or later, and sometimes damages it.
+    pub(crate) fn with_compression(mut self, dice: &mut Dice) -> Self {
+        self.spare_time = dice.pick(&[0.02, 0.3, 1.0, 1.0]);
+        self.ram_damage = dice.pick(&[0.0, 0.0, 0.2]);
         self
     }
 
@@ -167,6 +180,8 @@ impl Config {
             map_delay: dice.any_scale(us(200)..=ms(10)),
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
+            spare_time: 0.0,
+            ram_damage: 0.0,
             backed_up_bytes: dice.pick(&[0, 1 << 13, 1 << 18, 1 << 18]),
             drift_ppm: dice.pick(&[0, 100_000]),
             inspections: 0.02,

@@ -173,7 +173,7 @@ impl FramePolicy {
     /// The first frame of a queue.
     pub fn head(&self, queue: FrameQueue) -> Option<u32> {
         let queue = [&self.probation, &self.main][queue as usize];
-        (queue.len() > 0).then(|| queue.oldest())
+        (!queue.is_empty()).then(|| queue.oldest())
     }
 
     /// Those of probation and the main queue.

@@ -22,3 +22,4 @@ mod shadow;
 pub use duel::Lookup;
 pub use frames::{Cache, FramePolicy, FrameQueue, Look};
 pub use ram::{RamPolicy, Rank};
+pub use rotation::Rotation;

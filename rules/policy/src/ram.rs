@@ -137,11 +137,19 @@ impl RamPolicy {
     /// The block to give up for a newcomer, among a sample of the slots that `may_go`. `None` if
     /// the newcomer is worth less than any of them.
     pub fn victim(&mut self, newcomer: Rank, may_go: impl Fn(u32) -> bool) -> Option<u32> {
+        self.least_below(self.rank(newcomer, 0), may_go)
+    }
+
+    /// The block to give up among the next sample, if any of it `may_go`.
+    pub fn least(&mut self, may_go: impl Fn(u32) -> bool) -> Option<u32> {
+        self.least_below(u64::MAX, may_go)
+    }
+
+    fn least_below(&mut self, bar: u64, may_go: impl Fn(u32) -> bool) -> Option<u32> {
         let stride = self.samples.len();
         self.hand = if self.hand + 1 == stride { 0 } else { self.hand + 1 };
         let slot_at = |place: usize| (place * stride + self.hand) as u32;
         let sample = &self.samples[self.hand][..(self.slots - self.hand).div_ceil(stride)];
-        let bar = self.rank(newcomer, 0);
         let mut least = bar;
         for (place, &rank) in sample.iter().enumerate() {
             let rank = self.rank(rank, place as u8);

@@ -13,7 +13,7 @@ struct Neighbours {
 }
 
 /// A queue of frame indexes, from which any can be removed.
-pub(super) struct Rotation {
+pub struct Rotation {
     /// By place.
     links: Vec<Neighbours>,
     len: usize,
@@ -27,8 +27,19 @@ impl Rotation {
         Self { links, len: 0 }
     }
 
+    /// Gets memory for the indexes below `frames`.
+    pub fn reserve(&mut self, frames: u32) {
+        self.links.reserve((frames as usize + 1).saturating_sub(self.links.len()));
+    }
+
+    /// How many are in the queue.
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// Whether none is.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     /// The head of the queue, which must not be empty.

@@ -44,6 +44,8 @@ pub enum Guard {
     ReceiptNamesMoment,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
+    /// 75: a block that was compressed in RAM is checked against its writer's checksum.
+    ExpandedBytesChecked,
     /// 10: a node's lease runs out.
     NodeLeaseExpires,
     /// 10: a holder's lease ends before its giver's, whatever their clocks' rates.

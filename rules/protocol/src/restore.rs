@@ -172,6 +172,8 @@ fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
         name,
         blocks,
         victim_cache: true,
+        // Its owner may have opted out.
+        compression: false,
         ram_limit: None,
         shrinking: false,
         importing: false,

@@ -123,6 +123,7 @@ impl Server {
             fails_reads: host.device.failed_reads.is_failing,
             is_rereading: host.device.rereading.is_due(),
             ram_capacity: host.ram.capacity() as u64,
+            ram_used: host.ram.used_frames() as u64,
             ram_blocks: host.ram.occupied() as u64,
             counters: host.counters,
             activity: Activity { samples: Default::default(), ..activity },
@@ -172,7 +173,7 @@ impl Server {
                 version: it.version,
                 readable: !ram.is_void(&it)
                     && self.primary_of(it.addr).is_some_and(|p| p.may_show(io.now, it.version)),
-                intact: ram.content(slot, it).is_intact(),
+                intact: ram.is_intact(slot, it),
             })
         };
         let (mut rows, next) = match *scope {

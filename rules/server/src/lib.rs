@@ -61,7 +61,7 @@ use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{LaneId, Member, NodeId, ShardId};
 pub use primary::{Contention, Readership};
-pub use ram::RamPool;
+pub use ram::{RamPool, ram_bytes};
 pub use siblings::{LaneMessage, LaneReport};
 
 use self::host::{Cx, Host};

@@ -149,6 +149,8 @@ pub struct Volume {
     pub blocks: u64,
     /// Whether its evicted blocks land in storage RAM.
     pub victim_cache: bool,
+    /// Whether they may be compressed there.
+    pub compression: bool,
     /// The most that it may have of each server's RAM.
     pub ram_limit: Option<Share>,
     /// A shrink has yet to discard the blocks past the end. It cannot grow until then.

@@ -36,9 +36,11 @@ pub struct ServerReport {
     pub damaged_copies: u64,
     /// Blocks stored by release 0.2.0 or earlier that it has yet to compare with their other copy.
     pub unconfirmed_blocks: u64,
-    /// Slots in its RAM.
+    /// The size of its RAM, in blocks.
     pub ram_capacity: u64,
-    /// Slots in use.
+    /// How much of that is in use.
+    pub ram_used: u64,
+    /// The blocks that it holds, which with compression are more.
     pub ram_blocks: u64,
     /// Totals since it started.
     #[serde(flatten)]
@@ -135,6 +137,7 @@ impl ServerReport {
             damaged_copies: status.map_or(0, damaged_copies),
             unconfirmed_blocks: shards.map(|shard| shard.damage.unconfirmed).sum(),
             ram_capacity: status.map_or(0, |status| status.ram_capacity),
+            ram_used: status.map_or(0, |status| status.ram_used),
             ram_blocks: status.map_or(0, |status| status.ram_blocks),
             counters: status.map(|status| status.counters).unwrap_or_default(),
             activity: status.map(|status| status.activity.clone()).unwrap_or_default(),

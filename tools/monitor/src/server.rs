@@ -102,7 +102,8 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
     let bytes = |blocks| blocks * BLOCK_SIZE as u64;
     for (name, help, level) in [
         ("ram_capacity_bytes", "Its cache RAM", bytes(status.ram_capacity)),
-        ("ram_used_bytes", "Cache RAM that holds blocks", bytes(status.ram_blocks)),
+        ("ram_used_bytes", "Cache RAM that holds blocks", bytes(status.ram_used)),
+        ("ram_held_bytes", "The size of those blocks, uncompressed", bytes(status.ram_blocks)),
         ("population_queue_blocks", "Evicted blocks that wait to be reloaded", activity.queued),
         ("resync_regions_left", "Regions that it has yet to send to partners", regions_left),
         ("database_nodes", "Database nodes that are connected", nodes),
@@ -177,6 +178,9 @@ fn add_totals(metrics: &mut Metrics, it: &Counters) {
         ("populations", "Blocks put in RAM", it.populations),
         ("declined_populations", "Blocks valued below those in a full RAM", it.declined),
         ("reloads", "Blocks read from flash in order to populate RAM", it.reloads),
+        ("compressions", "Blocks compressed in RAM", it.compressions),
+        ("expansions", "Reads that found their block compressed", it.expansions),
+        ("damaged_in_ram", "Compressed blocks that failed their check", it.damaged_in_ram),
         ("busy_replies", "Requests pushed back", it.busy),
         ("scrubbed_blocks", "Stored blocks that the scrub has read", it.scrubbed),
         ("resync_blocks", "Blocks sent to resync partners", it.resync_copies),

@@ -78,6 +78,15 @@ impl Control {
         self.edit(volume, VolumeEdit::VictimCache(on))
     }
 
+    /// Lets a volume's blocks be compressed in storage RAM, or not.
+    pub fn set_compression(
+        &self,
+        volume: impl Into<VolumeRef>,
+        on: bool,
+    ) -> Result<Volume, ControlError> {
+        self.edit(volume, VolumeEdit::Compression(on))
+    }
+
     /// Limits a volume to a share of each server's RAM, or lifts its limit.
     pub fn set_ram_limit(
         &self,

@@ -46,6 +46,8 @@ pub struct Ledger {
     terms: FxHashMap<ShardId, Term>,
     holders: FxHashMap<Host, Holder>,
     copies: FxHashMap<BlockAddr, Vec<Copy>>,
+    /// The copies in which a bit was flipped.
+    pub damaged: FxHashSet<Token>,
 }
 
 impl Ledger {
@@ -142,7 +144,8 @@ impl Ledger {
             let lease = reported.get(&(row.addr, row.token));
             let known = lease.is_some_and(|&lease| self.is_live(host, lease, now));
             ensure(known, Promise::Counted, || format!("{host:?} did not report {row:?}"))?;
-            ensure(row.intact, Promise::Fresh, || format!("{host:?} holds damaged {row:?}"))?;
+            let is_sound = row.intact || self.damaged.contains(&row.token);
+            ensure(is_sound, Promise::Fresh, || format!("{host:?} holds damaged {row:?}"))?;
         }
         ensure(reported.len() == rows.len(), Promise::Counted, || {
             format!("{host:?} reported {reported:?} but holds {rows:?}")

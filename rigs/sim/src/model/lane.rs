@@ -62,7 +62,18 @@ impl Lane {
         at: &mut Surroundings<'_>,
         event: impl FnOnce(&mut Server, &mut ServerIo<'_>) -> T,
     ) -> T {
-        at.io(self.id, &mut self.links, |io| event(&mut self.server, io))
+        let result = at.io(self.id, &mut self.links, |io| event(&mut self.server, io));
+        self.use_spare_time(at.world);
+        result
+    }
+
+    fn use_spare_time(&mut self, world: &mut World) {
+        while self.server.is_compression_due() && world.dice.chance(world.config.spare_time) {
+            self.server.compress_next();
+            if world.dice.chance(world.config.ram_damage) {
+                world.ledger.damaged.extend(self.server.damage_compressed(world.dice.any()));
+            }
+        }
     }
 
     pub fn tick(&mut self, at: &mut Surroundings<'_>) {

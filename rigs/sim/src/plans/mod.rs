@@ -116,7 +116,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Verdict<Totals> {
     run(
         seed,
         trace,
-        |config| config.with_lanes(&mut Dice::new(!seed)),
+        |config| {
+            config
+                .with_lanes(&mut Dice::new(!seed))
+                .with_compression(&mut Dice::new(seed ^ 1 << 59))
+        },
         |load| {
             let load = load.with_contenders(&mut Dice::new(seed ^ 1 << 63));
             load.with_runs(&mut Dice::new(seed ^ 1 << 61))

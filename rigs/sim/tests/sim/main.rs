@@ -8,6 +8,8 @@ mod clocks;
 #[cfg(debug_assertions)]
 mod clones;
 #[cfg(debug_assertions)]
+mod compression;
+#[cfg(debug_assertions)]
 mod damage;
 mod disks;
 #[cfg(debug_assertions)]

@@ -37,6 +37,8 @@ pub enum VolumeEdit {
     FinishShrink,
     /// Turns its victim cache on or off.
     VictimCache(bool),
+    /// Lets its blocks be compressed in storage RAM, or not.
+    Compression(bool),
     /// Removes it. Its id is never used again.
     Delete,
     /// Sets or lifts its limit on storage RAM.
@@ -75,6 +77,7 @@ pub(super) fn apply(
         VolumeEdit::Resize(blocks) => resized(whole(old)?, blocks)?,
         VolumeEdit::FinishShrink => Volume { shrinking: false, ..old },
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..old },
+        VolumeEdit::Compression(compression) => Volume { compression, ..old },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
         VolumeEdit::Delete => attached_to(old, None)?,
         VolumeEdit::Attach { node, replacing } => {
@@ -116,6 +119,7 @@ pub(super) fn create(
         name: name.to_owned(),
         blocks,
         victim_cache: true,
+        compression: true,
         ram_limit: None,
         shrinking: false,
         importing,

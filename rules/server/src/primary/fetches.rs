@@ -17,7 +17,7 @@ impl Primary {
         if !self.is_quiet(addr) || !self.may_grant_now(cx, caller.sender.node, addr) {
             return cx.reply(caller, None, Reply::Skipped);
         }
-        match cx.host.ram.find(addr) {
+        match cx.open_in_ram(addr) {
             Some((slot, it)) if !is_scan && it.readership.is_none() => {
                 self.read_ram(cx, caller, Use::Fetch, slot, it);
             }

@@ -34,7 +34,7 @@ impl Primary {
             return;
         };
         let is_overtaken = !self.transits.writes(addr).is_empty();
-        let has_room = cx.host.ram.occupied() < cx.host.ram.capacity();
+        let has_room = cx.host.ram.has_room();
         let populates = (reason == Reason::Evicted || reason == Reason::Scanned && has_room)
             && cx.host.caches(addr);
         let bytes = bytes.filter(|_| populates || reason != Reason::Scanned);

@@ -47,7 +47,7 @@ pub(super) fn check(cx: &mut Cx<'_>, caller: Caller) {
 impl Primary {
     pub(super) fn read(&mut self, cx: &mut Cx<'_>, caller: Caller, wanted_for: Use) {
         let (addr, wants_grant) = (caller.addr, wanted_for == Use::Cache);
-        let found = cx.host.ram.find(addr);
+        let found = cx.open_in_ram(addr);
         if wants_grant {
             cx.host.ram.note_read(addr, found.is_some());
         }

@@ -26,35 +26,35 @@ struct Account {
     leads: usize,
     /// In pieces.
     want: usize,
-    /// For each volume that has a limit, in slots.
+    /// For each volume that has a limit, in frames.
     quotas: BTreeMap<VolumeId, Claim>,
 }
 
 /// The pieces of a server's RAM that no lane has just now, and what each lane wants.
 pub struct RamPool {
     spare: Vec<Arena>,
-    slots: usize,
+    frames: usize,
     pieces: usize,
-    piece_slots: usize,
+    piece_frames: usize,
     accounts: Vec<Account>,
 }
 
 impl RamPool {
-    /// Divides `slots` into pieces, and gives the arena that each of the `lanes` starts with and
+    /// Divides `frames` into pieces, and gives the arena that each of the `lanes` starts with and
     /// keeps. `allocate` is given a number of bytes. One lane gets all as one arena.
     pub fn new<E>(
-        slots: usize,
+        frames: usize,
         lanes: usize,
         mut allocate: impl FnMut(usize) -> Result<Arena, E>,
     ) -> Result<(Self, Vec<Arena>), E> {
-        let piece_slots = 1 << (slots / lanes / PIECES_PER_LANE).max(1).ilog2();
-        let pieces = if lanes == 1 { 0 } else { (slots / piece_slots).saturating_sub(lanes) };
-        let base = |lane| by_weight(slots - pieces * piece_slots, &vec![1; lanes], lane);
-        let mut allocate = |slots: usize| allocate(slots * BLOCK_SIZE);
+        let piece_frames = 1 << (frames / lanes / PIECES_PER_LANE).max(1).ilog2();
+        let pieces = if lanes == 1 { 0 } else { (frames / piece_frames).saturating_sub(lanes) };
+        let base = |lane| by_weight(frames - pieces * piece_frames, &vec![1; lanes], lane);
+        let mut allocate = |frames: usize| allocate(frames * BLOCK_SIZE);
         let bases = (0..lanes).map(|lane| allocate(base(lane))).collect::<Result<_, E>>()?;
-        let spare = (0..pieces).map(|_| allocate(piece_slots)).collect::<Result<_, E>>()?;
+        let spare = (0..pieces).map(|_| allocate(piece_frames)).collect::<Result<_, E>>()?;
         let accounts = vec![Account::default(); lanes];
-        Ok((Self { spare, slots, pieces, piece_slots, accounts }, bases))
+        Ok((Self { spare, frames, pieces, piece_frames, accounts }, bases))
     }
 
     /// The pieces that no lane has.
@@ -119,22 +119,22 @@ impl Server {
 
 impl Ram {
     pub(super) fn share(&mut self, pool: &mut RamPool, lane: usize) {
-        let claim = Claim { held: self.memory.slots(), used: self.occupied() };
+        let claim = Claim { held: self.frames.memory.frames(), used: self.frames.used() };
         let beyond_base =
-            claim.want(pool.slack(pool.slots)).saturating_sub(self.memory.slots_with(0));
-        pool.accounts[lane].want = beyond_base.div_ceil(pool.piece_slots);
+            claim.want(pool.slack(pool.frames)).saturating_sub(self.frames.memory.frames_with(0));
+        pool.accounts[lane].want = beyond_base.div_ceil(pool.piece_frames);
         let wants = Vec::from_iter(pool.accounts.iter().map(|it| it.want));
         let due = divide(pool.pieces, &pool.weights(), &wants)[lane];
-        while self.memory.pieces() < due
+        while self.frames.memory.pieces() < due
             && let Some(piece) = pool.spare.pop()
         {
-            self.memory.push(piece);
+            self.frames.memory.push(piece);
         }
-        self.target = self.memory.slots_with(due.min(self.memory.pieces()));
-        let needed = self.target.max(self.capacity);
-        pool.spare.extend(std::iter::from_fn(|| self.memory.pop_beyond(needed)));
+        self.target = self.frames.memory.frames_with(due.min(self.frames.memory.pieces()));
+        let needed = self.target.max(self.capacity());
+        pool.spare.extend(std::iter::from_fn(|| self.frames.memory.pop_beyond(needed)));
 
-        self.quotas.set_share(pool.slots, pool.weights(), lane);
+        self.quotas.set_share(pool.frames, pool.weights(), lane);
         pool.accounts[lane].quotas = self.quotas.claims().collect();
         self.quotas.share_limits(|volume, limit| pool.quota(lane, volume, limit));
         pool.accounts[lane].quotas = self.quotas.claims().collect();
@@ -152,14 +152,14 @@ impl Ram {
             return;
         }
         assert_eq!(self.high_water(), 0, "it has yet to serve");
-        self.quotas.set_share(pool.slots, pool.weights(), lane);
+        self.quotas.set_share(pool.frames, pool.weights(), lane);
         self.set_limits(volumes);
         self.share(pool, lane);
-        let even_share = pool.slots / pool.accounts.len();
+        let even_share = pool.frames / pool.accounts.len();
         // The history keeps its size, so it gets at least that of an even share.
         self.policy = RamPolicy::new(self.target.max(even_share));
-        self.policy.resize(self.capacity);
-        while self.capacity != self.target {
+        self.policy.resize(self.capacity());
+        while self.capacity() != self.target {
             self.approach_target(net);
         }
     }

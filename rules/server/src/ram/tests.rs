@@ -8,19 +8,19 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::{Proposal, Share, Volume};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{BLOCK_SIZE, LaneId, UNREAD, VolumeId};
+use onecopy_wire::{BLOCK_SIZE, LaneId, VolumeId, checksum};
 use rustc_hash::FxHashSet;
 use shuttle::rand::{Rng, thread_rng};
 
 use super::*;
 use crate::{ConnId, LaneMessage, LaneReport};
 
-const SHARDS: usize = 8;
-const VOLUME: VolumeId = VolumeId(1);
+pub const SHARDS: usize = 8;
+pub const VOLUME: VolumeId = VolumeId(1);
 
 /// The copies that were reported as installed, and not as removed.
 #[derive(Default)]
-struct Copies(FxHashSet<(BlockAddr, u64)>);
+pub struct Copies(FxHashSet<(BlockAddr, u64)>);
 
 impl ServerNet for Copies {
     fn to_node(&mut self, _: ConnId, _: &ToNode<'_>) {}
@@ -41,22 +41,26 @@ impl ServerNet for Copies {
     }
 }
 
-struct Lane {
-    index: usize,
-    ram: Ram,
-    copies: Copies,
-    last_token: u64,
+pub struct Lane {
+    pub index: usize,
+    pub ram: Ram,
+    pub copies: Copies,
+    pub last_token: u64,
 }
 
 impl Lane {
     fn evict(&mut self, addr: BlockAddr) {
-        self.last_token += 1;
-        let (token, version) = (Token(self.last_token), Version::ZERO);
-        let it = Resident { addr, version, token, checksum: UNREAD, readership: None };
         let mut bytes = [0; BLOCK_SIZE];
         bytes[..8].copy_from_slice(&addr.0.to_le_bytes());
+        self.evict_bytes(addr, &bytes);
+    }
+
+    pub fn evict_bytes(&mut self, addr: BlockAddr, bytes: &Block) {
+        self.last_token += 1;
+        let (token, version) = (Token(self.last_token), Version::ZERO);
+        let it = Resident { addr, version, token, checksum: checksum(bytes), readership: None };
         self.ram.policy.note_eviction(addr, 0);
-        self.ram.insert(&mut self.copies, LeaseKey { shard: ShardId(0), epoch: 0 }, it, &bytes);
+        self.ram.insert(&mut self.copies, LeaseKey { shard: ShardId(0), epoch: 0 }, it, bytes);
     }
 
     /// Says whether it was a hit.
@@ -69,28 +73,33 @@ impl Lane {
         true
     }
 
-    fn tick(&mut self, pool: Option<&mut RamPool>) {
+    pub fn tick(&mut self, pool: Option<&mut RamPool>) {
         self.ram.sweep(&mut self.copies, 64);
         pool.into_iter().for_each(|pool| self.ram.share(pool, self.index));
         assert_eq!(self.copies.0.len(), self.ram.occupied());
-        assert!(self.ram.occupied() <= self.ram.capacity);
-        assert!(self.ram.capacity <= self.ram.memory.slots());
+        assert!(self.ram.used_frames() <= self.ram.capacity());
+        assert!(self.ram.capacity() <= self.ram.frames.memory.frames());
     }
 }
 
-/// The shards are dealt round the lanes.
-fn server(slots: usize, lanes: usize, ram_limit: Option<Share>) -> (RamPool, Vec<Lane>) {
+pub fn volumes(ram_limit: Option<Share>) -> Volumes {
     let volume = Volume {
         id: VOLUME,
         name: String::new(),
         blocks: u64::MAX,
         victim_cache: true,
+        compression: true,
         ram_limit,
         shrinking: false,
         importing: false,
         attachment: None,
     };
-    let volumes = Volumes { revision: 1, last_id: VOLUME, by_id: [(VOLUME, volume)].into() };
+    Volumes { revision: 1, last_id: VOLUME, by_id: [(VOLUME, volume)].into() }
+}
+
+/// The shards are dealt round the lanes.
+pub fn server(slots: usize, lanes: usize, ram_limit: Option<Share>) -> (RamPool, Vec<Lane>) {
+    let volumes = volumes(ram_limit);
     let allocate = |bytes| Ok::<Arena, ()>(Box::new(vec![0; bytes]));
     let (mut pool, arenas) = RamPool::new(slots, lanes, allocate).unwrap();
     (0..lanes).for_each(|lane| pool.note_leads(lane, (lane..SHARDS).step_by(lanes).count()));

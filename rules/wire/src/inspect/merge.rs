@@ -25,6 +25,7 @@ impl ServerStatus {
         self.fails_reads |= lane.fails_reads;
         self.is_rereading |= lane.is_rereading;
         self.ram_capacity += lane.ram_capacity;
+        self.ram_used += lane.ram_used;
         self.ram_blocks += lane.ram_blocks;
         self.counters.add_lane(&lane.counters);
         self.activity.add_lane(&lane.activity);
@@ -53,6 +54,7 @@ impl Counters {
             ram_hits, version_checks, peer_hits, flash_reads, disk_reads, loans, writes, recalls,
             challenges, dropped_writes, evictions, late_notices, populations, declined, reloads,
             dropped_overload, dropped_overtaken, dropped_checksum, reclaims, busy, failed_reads,
+            compressions, expansions, damaged_in_ram,
             repairs, scrubbed, resync_copies, failovers, reads_ahead, reads_ahead_used,
             reads_ahead_wasted, reads_ahead_dropped
         }

@@ -38,9 +38,11 @@ pub struct ServerStatus {
     pub fails_reads: bool,
     /// Its disk has shown damage, and has yet to be read in full.
     pub is_rereading: bool,
-    /// Slots in its RAM.
+    /// The size of its RAM, in blocks.
     pub ram_capacity: u64,
-    /// Slots in use.
+    /// How much of that is in use.
+    pub ram_used: u64,
+    /// The blocks that it holds, which with compression are more.
     pub ram_blocks: u64,
     /// Totals since it started.
     pub counters: Counters,
@@ -178,6 +180,12 @@ pub struct Counters {
     pub dropped_overtaken: u64,
     /// Populations dropped because the bytes failed their checksum.
     pub dropped_checksum: u64,
+    /// Blocks compressed in RAM.
+    pub compressions: u64,
+    /// Reads that found their block compressed.
+    pub expansions: u64,
+    /// Those of them that found it damaged, and went to flash.
+    pub damaged_in_ram: u64,
     /// Hidden frames granted again.
     pub reclaims: u64,
     /// Requests pushed back.

@@ -234,6 +234,7 @@ impl World {
             fails_reads: false,
             is_rereading: false,
             ram_capacity: 1 << 20,
+            ram_used: 0,
             ram_blocks: 0,
             counters: Counters::default(),
             activity: Default::default(),
