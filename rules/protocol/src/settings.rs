@@ -40,13 +40,13 @@ impl Sharing {
 #[serde(rename_all = "kebab-case")]
 pub enum ReadAhead {
     /// In the node while most of a thread's misses are in runs, and otherwise at their servers.
+    #[default]
     Auto,
     /// In the node. An engine, or a node without a cache, has them staged.
     Fetch,
     /// At their servers.
     Stage,
     /// Nothing is read ahead.
-    #[default]
     Off,
 }
 
