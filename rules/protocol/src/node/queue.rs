@@ -96,13 +96,16 @@ pub(super) struct Queue<P> {
     pub is_turned_away: bool,
     /// Its request waits for room in its link's window.
     pub is_deferred: bool,
+    /// Its write was told to come again, and takes the room in the window that it has just left.
+    /// At the end of that line, it could miss its turn each time.
+    pub keeps_room: bool,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Self {
-        let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred]) =
+        let (waiters, in_flight, pipelined, [is_stalled, is_turned_away, is_deferred, keeps_room]) =
             Default::default();
-        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred }
+        Self { waiters, in_flight, pipelined, is_stalled, is_turned_away, is_deferred, keeps_room }
     }
 }
 

@@ -129,7 +129,7 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Conflict(version) => self.conflict(io, it, version),
             Reply::Again => {
                 it.not_ordered();
-                it.queue.is_stalled = true;
+                (it.queue.is_stalled, it.queue.keeps_room) = (true, true);
             }
             Reply::Claimed(version) => {
                 let blank = self.frames.page(&ZERO_BLOCK);

@@ -132,9 +132,9 @@ impl<F: Frames + ?Sized> Node<F> {
         addr: BlockAddr,
         queue: &mut Queue<F::Page>,
     ) -> bool {
-        let Some(direction) = Direction::of_operation(&queue.waiters[0].operation) else {
-            return false;
-        };
+        let needs_room = !std::mem::take(&mut queue.keeps_room);
+        let direction = Direction::of_operation(&queue.waiters[0].operation);
+        let Some(direction) = direction.filter(|_| needs_room) else { return false };
         let window = &mut self.link(server).window;
         let is_next =
             window.flows[direction as usize].deferred.is_empty() || window.next == Some(addr);
