@@ -135,6 +135,28 @@ The store never overwrites in place, so keeping a version only delays the freein
 Under `write-heavy` on tmpfs, the list's B-tree took about 2% of the two servers' samples, and the files grew from 558 to 559 MiB. Six pairs of runs on a
 busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 after, lower in five. That is too noisy for a figure, and may hide more than the 2%.
 
+## Reading copies back
+
+A repair that followed a passing error freed good bytes for a write that the disk might lose. So did a block that moved down from flash. The
+simulator could not see it, as it blamed whichever fault took the last copy. It now blames a server that frees a good copy for a lost write
+of the same version, even while another copy is left. That covers a third path: a resync that undid a write sent the version before, and the
+newcomer freed its own kept copy of it.
+
+| option | verdict |
+|---|---|
+| Store the repair, and keep the old bytes as a replaced version until a read succeeds | Needs a new journal entry, and reads that try two places. A disk that loses every repair grows without bound, unless one of several unread copies is chosen to go. |
+| Write to a spare slot, flush, read it, and only then name it in the journal | Built. Nothing changes until the read succeeds, a crash frees the slot, and the format stays. It costs a repair one more flush and one read. |
+
+The price is that a disk which fails all its reads is not repaired until it reads again. Its blocks stay owed, which is the truth. At first such
+a block also stayed lost, though another disk had just supplied it.
+
+A round of demotions reads its copies from the disk before it drops them from flash. The first try let the next lane begin its round meanwhile. Both then
+made room for the same excess, and flash fell to under half full.
+
+Each block that moves down costs one read of the disk, in the queue that callers use. Under `write-heavy` over 128 MiB, with 16 MiB of flash and a 5 ms disk,
+one pair of runs side by side gave 991 writes a second before and 603 after, and a mean read from the store of 13.6 and 21.0 ms. Those were debug builds on a
+very busy machine, where the old one also gave 2,800, so it shows only that the cost may be large. A server with no disk tier pays nothing.
+
 ## Wrong guesses
 
 - That any failure could count towards "this disk fails its reads". One lost block that is asked for again and again would then
@@ -157,8 +179,13 @@ busy machine gave 45,000 to 70,000 writes a second before and 37,000 to 56,000 a
   makes an acknowledged write vanish silently. A loss that is reported, and that an operator can mend, is the lesser harm.
 - The same needs only one crash: a mirror loses a write that the primary never stored, and takes over (10 of 20 timings). The primary's return shows that it did not
   acknowledge the write, but not that the new term never did, nor showed it. An undo would need a durable note of each inherited write that has not yet been read back,
-  and no answer from it until then.
-- A repair is not read back. One that follows a passing error, and that the disk then loses, leaves a bad copy in place of a good one until the next read or scrub.
+  and no answer from it until then. Without that note nothing is safe. A failed read does not show that none succeeded before, as bytes rot and a fresh write is
+  read from memory. A retry is told of success from its receipt, with no read at all. And the new term's position has passed the write, so floors and
+  witnesses no longer tell whether anyone saw it. Reading the inherited writes at the takeover does not settle it either, since the dead primary
+  may have acknowledged them: the survivor would still have to hold the block and its receipt back, durably, until that disk returns.
+- A block that came up from the disk leaves flash with no read, if that was in the present scrub period. Reading it again would double the disk's reads.
+- After flash has lost part of its journal, a start drops its copies of the versions that the disk has, without reading those. Their slots may have been used again.
+- A compaction does not read its pages back. Each has two copies, and a store that loses both resyncs from its partner.
 - A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.

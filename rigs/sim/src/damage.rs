@@ -4,6 +4,8 @@ use onecopy_wire::block::mix;
 use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use crate::Sim;
+use crate::check::Verdict;
+use crate::dice::Dice;
 use crate::model::image::{Cell, Harm};
 use crate::stamp::Stamp;
 use crate::timeline::Host;
@@ -39,6 +41,26 @@ pub struct Unreliability {
     misdirects_writes: f64,
 }
 
+/// What a disk does with a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Landed,
+    Lost,
+    Misdirected,
+}
+
+impl Unreliability {
+    pub fn fate_of_write(self, dice: &mut Dice) -> Fate {
+        if dice.chance(self.misdirects_writes) {
+            Fate::Misdirected
+        } else if dice.chance(self.loses_writes) {
+            Fate::Lost
+        } else {
+            Fate::Landed
+        }
+    }
+}
+
 impl Sim {
     pub(crate) fn wear(&mut self, at: usize, wear: Wear) {
         let chance = |percent| f64::from(percent) / 100.0;
@@ -65,28 +87,36 @@ impl Sim {
         }
     }
 
-    /// Lets the lasting faults strike the blocks that have just become durable.
-    pub(crate) fn spoil_writes(&mut self, at: usize, written: &[BlockAddr]) {
-        let Unreliability { loses_writes, misdirects_writes, .. } =
-            self.servers[at].disk.unreliability;
-        for &addr in written {
-            let is_misdirected = self.world.dice.chance(misdirects_writes);
-            if !is_misdirected && !self.world.dice.chance(loses_writes) {
-                continue;
+    /// Lets the lasting faults strike the writes that have just been flushed.
+    pub(crate) fn spoil_writes(&mut self, at: usize) -> Verdict {
+        for _ in 0..std::mem::take(&mut self.servers[at].disk.strays) {
+            self.overwrite_some_block(at);
+        }
+        for landing in std::mem::take(&mut self.servers[at].disk.landings) {
+            let fate = self.servers[at].disk.unreliability.fate_of_write(&mut self.world.dice);
+            if fate != Fate::Landed {
+                self.check_lost_write(at, &landing)?;
+                // Another page that ends in its own CRC, as half of all do.
+                self.harm(at, landing.addr, Harm::Replaced(Stamp::DIRTY));
             }
-            // Another page that ends in its own CRC, as half of all do.
-            self.harm(at, addr, Harm::Replaced(Stamp::DIRTY));
-            let stored = self.stored(at);
-            if is_misdirected && !stored.is_empty() {
-                let (_, victim, cell) = self.world.dice.pick(&stored);
-                // Format 1's CRC cannot see a wrong page, so no read could be promised.
-                let is_blind = cell.condition.is_unconfirmed;
-                self.harm(
-                    at,
-                    victim,
-                    if is_blind { Harm::Rotted } else { Harm::Replaced(Stamp::DIRTY) },
-                );
+            if fate == Fate::Misdirected {
+                self.overwrite_some_block(at);
             }
+        }
+        Ok(())
+    }
+
+    fn overwrite_some_block(&mut self, at: usize) {
+        let stored = self.stored(at);
+        if !stored.is_empty() {
+            let (_, victim, cell) = self.world.dice.pick(&stored);
+            // Format 1's CRC cannot see a wrong page, so no read could be promised.
+            let is_blind = cell.condition.is_unconfirmed;
+            self.harm(
+                at,
+                victim,
+                if is_blind { Harm::Rotted } else { Harm::Replaced(Stamp::DIRTY) },
+            );
         }
     }
 

@@ -159,7 +159,7 @@ impl Sim {
                 let changed = self.servers[server].on_input(&mut self.world, input);
                 self.check_good_copies(server)?;
                 changed.iter().try_for_each(|&addr| self.check_saved(addr))?;
-                self.spoil_writes(server, &changed);
+                self.spoil_writes(server)?;
             }
             (Host::Clone, input) => self.on_clone_input(input),
             (Host::Node(node), Input::Call) => return self.call_at_random(node),

@@ -146,6 +146,12 @@ pub enum Guard {
     DamagedDiskIsReread,
     /// 45: a repair never overwrites a later write.
     MendYieldsToWrite,
+    /// 45: a repair is flushed and read back before it replaces a block's bytes.
+    RepairIsReadBack,
+    /// 45: a resync's copy of a version that the newcomer has kept is stored as a repair.
+    ResyncSparesOwnCopy,
+    /// 45: a block leaves flash only once its copy has been read back from the disk behind.
+    DemotionIsReadBack,
     /// 44: a block that a disk owes is asked for until it is repaired.
     OwedIsAskedAgain,
     /// 48: an unacknowledged write that a crash tore is undone before its disk leads.

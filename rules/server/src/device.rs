@@ -264,7 +264,7 @@ impl Cx<'_> {
         self.disk.probe(tag);
     }
 
-    fn note_load(&mut self, load: Load) -> u64 {
+    pub fn note_load(&mut self, load: Load) -> u64 {
         let device = &mut self.host.device;
         if device.loads.is_empty() {
             device.loads_moved = self.now;

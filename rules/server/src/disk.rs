@@ -189,6 +189,13 @@ pub trait Disk {
     /// Starts to read a version that [`Self::replaced`] shows. The result comes back with `tag`.
     fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64);
 
+    /// Starts to write intact bytes to a spare place, flush them, and read them from the device. No
+    /// block changes, and a crash frees the place. The result comes back with `tag`.
+    ///
+    /// A copy of `addr` with those bytes that is staged while the result is handled takes that place,
+    /// and is not written again. Otherwise the place is freed.
+    fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64);
+
     /// Starts to read some of the store's own bookkeeping. The result comes back with `tag`, and
     /// says only whether it is [`Loaded::Unreadable`].
     fn probe(&mut self, tag: u64);

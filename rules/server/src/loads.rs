@@ -15,6 +15,12 @@ use crate::supply::supply_of;
 impl Shards {
     pub(crate) fn on_loaded(&mut self, cx: &mut Cx<'_>, tag: u64, loaded: Loaded<'_>) {
         let (load, is_overtaken) = cx.host.device.finish_load(cx.now, tag);
+        if let Purpose::ReadBack { is_confirmed } = load.purpose {
+            if let Some(shard) = self.of(load.addr) {
+                shard.on_read_back(cx, (load.addr, load.version), loaded, is_confirmed);
+            }
+            return;
+        }
         // The bytes that failed are no longer the block's.
         if is_overtaken && loaded.content().is_none() {
             let shard = self.id_of(load.addr);
@@ -63,6 +69,22 @@ impl Shard {
         self.end_search(cx, ended);
     }
 
+    fn on_read_back(
+        &mut self,
+        cx: &mut Cx<'_>,
+        wanted: Wanted,
+        it: Loaded<'_>,
+        is_confirmed: bool,
+    ) {
+        self.repairs.note_read_back(wanted);
+        let is_current = self.is_current(cx, wanted);
+        cx.finish_repair(self.entry.shard, wanted, it, (is_current, is_confirmed));
+        if let Role::Mirror(mirror) = &mut self.role {
+            mirror.on_read_back(cx, wanted);
+        }
+        self.walk_owed(cx);
+    }
+
     /// A block is owed from a read that fails until one that succeeds.
     fn note_read(&mut self, cx: &mut Cx<'_>, load: Load, loaded: Loaded<'_>) {
         let has_failed = loaded.content().is_none();
@@ -96,7 +118,7 @@ impl Shard {
         let wanted = (load.addr, load.version);
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
-            (Purpose::Trial | Purpose::Probe, _) => {}
+            (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
             (Purpose::Reread, _) => self.reread(cx),
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
@@ -152,6 +174,7 @@ impl Shard {
             Purpose::Compare(_)
             | Purpose::Supply { .. }
             | Purpose::SupplyReplaced { .. }
+            | Purpose::ReadBack { .. }
             | Purpose::Retry
             | Purpose::Trial
             | Purpose::Probe

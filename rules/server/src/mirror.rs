@@ -9,11 +9,12 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Time, Version, block::REGIONS};
+use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
 use crate::disk::Ticket;
 use crate::fence::PreviousTerm;
 use crate::host::Cx;
+use crate::repair::Wanted;
 
 /// What the primary is told once a record is durable.
 enum Ack {
@@ -40,6 +41,8 @@ pub(crate) struct Mirror {
     agrees_from: Option<Version>,
     previous_term: PreviousTerm,
     acks: VecDeque<(Ticket, Ack)>,
+    /// The resync's copies that are being stored as repairs.
+    reading_back: Vec<Wanted>,
     durable: Option<Version>,
     gap: Option<Gap>,
     /// The resync that it takes part in, or last did.
@@ -58,6 +61,7 @@ impl Mirror {
             agrees_from: Some(entry.start),
             previous_term,
             acks: VecDeque::new(),
+            reading_back: Vec::new(),
             durable: None,
             gap: None,
             attempt: 0,
@@ -126,6 +130,7 @@ impl Mirror {
             }
             ToMirror::SyncBegin { attempt, position, receipts, .. } => {
                 (self.attempt, self.agrees_from) = (attempt, None);
+                self.reading_back.clear();
                 // Only an open term resyncs, so its copies of earlier versions need keep nothing.
                 self.release_replaced(cx, self.start);
                 let (term, receipts) = (self.term, Some(receipts));
@@ -139,6 +144,11 @@ impl Mirror {
             }
             ToMirror::SyncCopy(Record::Copy { content: Some(_), .. }) if !cx.disk.has_room() => {
                 self.tell(cx, ToPrimary::Diverged);
+            }
+            ToMirror::SyncCopy(Record::Copy { addr, version, content: Some(content) })
+                if cx.would_move(self.shard, (addr, version)) =>
+            {
+                self.copy_as_repair(cx, (addr, version), content);
             }
             ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
                 Some(ticket) => self.acknowledge(ticket, Ack::Copy),
@@ -157,6 +167,32 @@ impl Mirror {
                 self.agrees_from = Some(cx.disk.state(self.shard).position);
                 self.acknowledge(cx.mark_complete(self.shard), Ack::Complete);
             }
+        }
+    }
+
+    /// A hole frees nothing, and its repair is read back. The copy is acknowledged after that.
+    fn copy_as_repair(&mut self, cx: &mut Cx<'_>, wanted: Wanted, content: Content<'_>) {
+        if !content.is_intact() || cx.host.device.is_swamped() {
+            return self.tell(cx, ToPrimary::Diverged);
+        }
+        self.reading_back.push(wanted);
+        let is_under_way = cx.begin_repair(self.shard, wanted, Some(content), true);
+        if cx.disk.version(self.shard, wanted.0) != wanted.1 {
+            cx.apply_hole(self.shard, wanted.0, wanted.1);
+        }
+        if !is_under_way {
+            self.on_read_back(cx, wanted);
+        }
+    }
+
+    /// A repair has been stored, or has failed and left its block owed.
+    pub fn on_read_back(&mut self, cx: &mut Cx<'_>, wanted: Wanted) {
+        if let Some(at) = self.reading_back.iter().position(|it| *it == wanted) {
+            self.reading_back.swap_remove(at);
+            // It changes nothing, and is durable after whatever the block got.
+            let state = cx.disk.state(self.shard);
+            let mark = state.mark_with(state.receipts.clone());
+            self.acknowledge(cx.stage(self.shard, &mark), Ack::Copy);
         }
     }
 

@@ -25,6 +25,10 @@ pub(crate) enum Purpose {
         to: ServerId,
         is_confirmed: bool,
     },
+    /// Of a repair's bytes, before they replace the block's.
+    ReadBack {
+        is_confirmed: bool,
+    },
     /// It is owed, and no other server has supplied it.
     Retry,
     /// To see whether the disk fails every read.

@@ -3,12 +3,14 @@
 //! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
 //! are only the searches under way. A version names its bytes, so any copy of it will do.
 
-use std::collections::BTreeMap;
+mod read_back;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::peer::{PeerMessage, Record, Supply};
+use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, Time, Version};
 use smallvec::SmallVec;
 
@@ -24,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const MAX_SEARCHES: usize = 1024;
 /// Past this many, the walk through the owed blocks waits.
 const WALK_BELOW: usize = 8;
+/// It also waits while this many repairs are being read back.
+const READ_BACK_BELOW: usize = 64;
 /// The pause between two walks doubles between these.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -70,6 +74,7 @@ struct Search {
 #[derive(Default)]
 pub(crate) struct Repairs {
     searches: BTreeMap<Wanted, Search>,
+    reading_back: BTreeSet<Wanted>,
     /// The last block that the walk through the owed ones has reached.
     walked: Option<BlockAddr>,
     next_walk: Time,
@@ -104,14 +109,18 @@ impl Repairs {
     pub fn walk(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         while cx.now >= self.next_walk
             && self.searches.len() < WALK_BELOW
+            && self.reading_back.len() < READ_BACK_BELOW
             && cx.disk.damage(entry.shard).owed > 0
             && cx.may_copy()
             && Guard::OwedIsAskedAgain.holds()
         {
             self.walked = cx.disk.owed(entry.shard, self.walked, 1).pop();
             if let Some(addr) = self.walked {
-                cx.host.resync_budget.spend(1.0);
-                self.search(cx, entry, (addr, cx.disk.version(entry.shard, addr)));
+                let wanted = (addr, cx.disk.version(entry.shard, addr));
+                if !self.reading_back.contains(&wanted) {
+                    cx.host.resync_budget.spend(1.0);
+                    self.search(cx, entry, wanted);
+                }
             } else {
                 let owed = cx.disk.damage(entry.shard).owed.try_into().unwrap_or(u32::MAX);
                 let longest = LONGEST_PAUSE + PAUSE_PER_BLOCK * owed;
@@ -119,6 +128,10 @@ impl Repairs {
                 self.next_walk = cx.now + self.pause;
             }
         }
+    }
+
+    pub fn note_read_back(&mut self, wanted: Wanted) {
+        self.reading_back.remove(&wanted);
     }
 
     /// Goes on without the answers that are overdue.
@@ -177,19 +190,17 @@ impl Repairs {
             Supply::Disputed | Supply::Nothing => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
-            let is_owed =
-                is_current && condition.flaw.is_some() || !Guard::MendYieldsToWrite.holds();
-            // A repair frees the kept version, which may be the only copy, and the disk may lose it.
+            // A repair frees the kept version, which may be the only copy.
             let is_elsewhere =
                 sender != cx.host.me.server || !Guard::HoleFilledFromElsewhere.holds();
-            if is_owed && is_elsewhere && cx.disk.has_room() {
-                let doubt = match supply {
-                    Supply::Unconfirmed(_) => " from a copy that only its old CRC vouches for",
-                    _ => "",
-                };
-                tracing::warn!(block = ?addr, from = sender.0, "repaired a damaged block{doubt}");
-                cx.apply(entry.shard, &Record::Copy { addr, version, content });
-                cx.host.counters.repairs += 1;
+            let is_confirmed = matches!(supply, Supply::Confirmed(_));
+            if cx.needs_repair(entry.shard, addr, is_current)
+                && is_elsewhere
+                && cx.disk.has_room()
+                && !self.reading_back.contains(&wanted)
+                && cx.begin_repair(entry.shard, wanted, content, is_confirmed)
+            {
+                self.reading_back.insert(wanted);
             }
             return Some((self.searches.remove(&wanted)?.loads, Ok(content)));
         }

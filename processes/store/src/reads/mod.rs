@@ -22,8 +22,10 @@ use crate::store::Filling;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owner {
     Caller,
-    /// A round that moves blocks from flash to the disk.
+    /// A round that moves blocks from flash to the disk, and reads them back there.
     Demotion,
+    /// A caller who has written bytes to a spare slot.
+    Spare,
     /// An operator, who gets even the bytes that a flaw bars.
     Operator,
     /// A caller who asks only whether the device answers.

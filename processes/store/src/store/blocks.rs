@@ -22,6 +22,8 @@ pub enum Filling {
         is_lost: bool,
     },
     Bytes(Arc<Buffer>, Sum),
+    /// Bytes that are on the device already.
+    Spare(Location),
 }
 
 /// A change to what is noted of a block's version.
@@ -145,6 +147,7 @@ impl Store {
                 let hole = Place::hole(version, self.last_place(shard, addr).location());
                 (Place { flaw: hole.flaw.map(|flaw| Flaw { is_lost, ..flaw }), ..hole }, None)
             }
+            Filling::Spare(location) => (Place::sound(version, Body::At(location)), None),
             Filling::Bytes(buffer, sum) => (empty, Some((buffer, sum))),
         }
     }

@@ -39,8 +39,9 @@ impl Store {
                 return self.stage_entry(&Entry::State { shard: shard.into(), state });
             }
         };
-        let (filling, keeps) =
-            (self.filling(version, content), self.may_be_undone(shard, addr, version));
+        let spare = content.filter(|_| id.is_none()).and_then(|it| self.spares.take(addr, it));
+        let filling = spare.map_or_else(|| self.filling(version, content), Filling::Spare);
+        let keeps = self.may_be_undone(shard, addr, version);
         self.stage_block(shard, (addr, version), filling, id, keeps)
     }
 

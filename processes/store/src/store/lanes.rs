@@ -38,6 +38,7 @@ impl Store {
             slots: Slots::default(),
             buffers: Buffers::default(),
             taken_in: None,
+            spares: Default::default(),
             releases: Releases::default(),
             reads: Reads::new(slow_tier, loader),
             blank: ShardState::default(),

@@ -6,6 +6,7 @@ mod lanes;
 mod pairing;
 mod releases;
 mod slots;
+mod spares;
 mod turn;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -22,6 +23,7 @@ use onecopy_server_rules::disk::{Intact, ShardState, Ticket};
 use onecopy_wire::{ShardId, Time, VolumeId};
 use releases::Releases;
 use slots::Slots;
+use spares::Spares;
 
 use crate::buffers::Buffers;
 use crate::catalog::Catalog;
@@ -71,6 +73,7 @@ pub struct Store {
     /// The block that is about to be staged.
     taken_in: Option<Intact>,
     releases: Releases,
+    spares: Spares,
     reads: Reads,
     /// The state of a shard that has no record.
     blank: ShardState,
@@ -154,17 +157,18 @@ impl Store {
 
     /// The next read that is due. Give it back with [`Self::recycle`].
     pub fn next_read(&mut self, now: Time) -> Option<FinishedRead> {
-        self.reads.take(now)
+        self.reads.take(now).inspect(|read| self.offer_spare(read))
     }
 
     /// Takes back a read's buffer.
     pub fn recycle(&mut self, read: FinishedRead) {
+        self.free_spare();
         read.into_buffer().into_iter().for_each(|buffer| self.buffers.give(buffer));
     }
 
     /// Whether a read or write is under way.
     pub fn is_busy(&self) -> bool {
-        self.reads.is_busy() || self.durable < self.staged
+        self.reads.is_busy() || self.spares.is_busy() || self.durable < self.staged
     }
 
     /// The file system: "tmpfs", "ext4" and so on.

@@ -100,6 +100,7 @@ impl Store {
             self.durable = ticket;
         }
         self.slots.note_durable(commit, &mut self.buffers);
+        self.read_spares(commit);
     }
 
     /// Blocks until the closed groups are durable and the reserve is whole, as far as can be.

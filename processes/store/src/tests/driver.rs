@@ -10,7 +10,7 @@ use onecopy_wire::{BlockAddr, Time, Version, VolumeId};
 use rand::Rng;
 
 use super::medium::Medium;
-use super::model::{Change, Model, SHARDS, bytes, commit_all};
+use super::model::{Change, Model, SHARDS, bytes, commit_all, shards};
 use crate::{Store, StoreOptions, Tiers};
 
 pub fn block(number: u64) -> BlockAddr {
@@ -38,9 +38,10 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Every write counts as committed from the start.
     pub fn new(mut store: Tiers, model: Model) -> Self {
-        commit_all(&mut store);
+        if model.keeping.is_none() {
+            commit_all(&mut store);
+        }
         let (in_doubt, unpublished, reads, staged, now) = Default::default();
         let (durable, counter) = (model.clone(), 0);
         Self { store, now, model, durable, in_doubt, unpublished, reads, staged, counter }
@@ -67,6 +68,12 @@ impl Driver {
     }
 
     pub fn change(&mut self, change: Change) {
+        // A server never undoes a write that it has yet to publish.
+        while let (Change::Copy(addr, (Version::ZERO, _)), Some(_)) = (change, &self.model.keeping)
+            && let Some(at) = self.unpublished.iter().position(|it| it.1 == addr)
+        {
+            self.publish(at);
+        }
         self.model.stage(change);
         if let Some(ticket) = change.with_record(|shard, record| self.store.stage(shard, record)) {
             assert_eq!(ticket, Ticket(self.staged.0 + 1));
@@ -189,17 +196,31 @@ impl Driver {
         assert!(self.model.resembles(&self.store), "the states or digests differ");
         self.model.assert_listed_by(&self.store);
         self.model.blocks.clone().into_keys().for_each(|addr| self.read(addr));
+        self.reads.extend(self.model.read_replaced(&mut self.store, &mut self.counter));
         self.wait();
+    }
+
+    /// Commits what is durable and published, if its commits come late.
+    pub fn commit(&mut self) {
+        let unpublished = self.unpublished.iter().map(|it| it.2);
+        let unfinished = self.in_doubt.iter().map(|it| it.1).chain(unpublished);
+        self.model.commit(&mut self.durable, &mut self.store, shards(), unfinished);
     }
 
     /// Does one thing to about `3 * blocks` blocks, dense and scattered.
     pub fn random_step(&mut self, rng: &mut impl Rng, blocks: u64) {
+        let commits_late = self.model.keeping.is_some();
+        if commits_late && rng.random_ratio(1, 20) {
+            return self.commit();
+        }
         let volume = rng.random_range(1..=3);
         let stride = [1, 7, BlockAddr::MAX_BLOCKS / blocks - 1][volume - 1];
         let addr = BlockAddr::new(VolumeId(volume as u32), rng.random_range(0..blocks) * stride);
         let number = self.fresh_number();
         let start =
             [1 << 44, 1 << 44, 2 << 44, 4095 << 44, !0 << 57, 1 << 40][rng.random_range(0..6)];
+        // Commits need versions that rise.
+        let start = if commits_late { (number % (1 << 20) / 1000) << 44 } else { start };
         let value = (Version(start + number), rng.random_bool(0.9).then_some(number));
         match rng.random_range(0..1000) {
             0..300 => self.change(Change::Write(addr, value)),

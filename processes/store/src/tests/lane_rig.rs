@@ -29,7 +29,9 @@ impl Lane {
     pub fn all(tiers: Tiers, models: [Model; SHARDS], life: u64) -> Vec<Self> {
         let lanes = tiers.into_lanes(SHARDS, |shard| shard.0 as usize).unwrap();
         let lane = |((mut tiers, model), number): ((Tiers, Model), u32)| {
-            commit_all(&mut tiers);
+            if model.keeping.is_none() {
+                commit_all(&mut tiers);
+            }
             let (in_doubt, reads) = Default::default();
             let (shard, counter) = (ShardId(number), life << 40 | u64::from(number) << 32);
             Self { tiers, shard, durable: model.clone(), model, in_doubt, reads, counter }
@@ -80,7 +82,16 @@ impl Lane {
         !self.reads.is_empty() || !self.in_doubt.is_empty()
     }
 
+    /// Commits what is durable, if its commits come late.
+    pub fn commit(&mut self) {
+        let (shard, unfinished) = ([self.shard].into_iter(), self.in_doubt.iter().map(|it| it.1));
+        self.model.commit(&mut self.durable, &mut self.tiers, shard, unfinished);
+    }
+
     pub fn random_step(&mut self, rng: &mut SmallRng, blocks: u64, now: Time) {
+        if self.model.keeping.is_some() && rng.random_ratio(1, 20) {
+            return self.commit();
+        }
         match rng.random_range(0..10) {
             0..4 => self.set(rng.random_range(0..blocks), rng.random_bool(0.7)),
             4..7 => self.read(rng.random_range(0..blocks)),
@@ -115,5 +126,6 @@ impl Lane {
     pub fn read_all(&mut self) {
         let numbers = Vec::from_iter(self.model.blocks.keys().map(|addr| addr.block()));
         numbers.into_iter().for_each(|number| self.read(number));
+        self.reads.extend(self.model.read_replaced(&mut self.tiers, &mut self.counter));
     }
 }

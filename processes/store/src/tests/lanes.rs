@@ -21,6 +21,10 @@ fn on(medium: &std::sync::Arc<Medium>, options: StoreOptions) -> Vec<Lane> {
     Lane::all(medium.open_with(options).unwrap(), Default::default(), 0)
 }
 
+fn for_each_kind(test: impl Fn([Model; SHARDS])) {
+    Model::kinds().into_iter().for_each(|it| test(std::array::from_fn(|_| it.clone())));
+}
+
 /// Polls only the lanes whose deadlines have come, which must be enough to finish everything.
 fn settle(lanes: &mut [Lane], now: &mut Time) {
     for _ in 0..1_000_000 {
@@ -45,13 +49,18 @@ fn restart(lanes: &[Lane], tiers: Tiers, life: u64) -> Vec<Lane> {
 
 #[test]
 fn a_power_cut_leaves_a_prefix_of_each_lane_while_they_take_turns_at_compactions() {
+    for_each_kind(cut_power_during_compactions);
+}
+
+fn cut_power_during_compactions(empty: [Model; SHARDS]) {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
-    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    let (mut lanes, mut now) = (Lane::all(medium.open().unwrap(), empty, 0), Time::ZERO);
     let (mut start, mut compactions) = (0, 0);
     lanes.iter_mut().for_each(|lane| (0..1500).for_each(|it| lane.set(1000 + it * 16, false)));
     while compactions < 2 {
         // The last lane only ever works for the compaction.
         let (lane, is_idle) = (&mut lanes[rng.random_range(0..SHARDS)], ShardId(2));
+        lane.commit();
         if lane.shard != is_idle {
             (0..rng.random_range(0..60)).for_each(|_| lane.set(rng.random_range(0..9), false));
             lane.set(rng.random_range(0..9), true);
@@ -74,13 +83,17 @@ fn a_power_cut_leaves_a_prefix_of_each_lane_while_they_take_turns_at_compactions
 
 #[test]
 fn lanes_on_threads_behave_as_maps_and_sleep_only_when_they_may() {
+    for_each_kind(work_on_threads);
+}
+
+fn work_on_threads(empty: [Model; SHARDS]) {
     let slowed = StoreOptions { read_latency: Duration::from_micros(50), ..Default::default() };
     let one_tier = TierOptions { flash: slowed, ..Default::default() };
     let two_tiers = TierOptions { flash_blocks: Some(FLASH_BLOCKS), ..one_tier };
     for (dir, options) in
         iter::zip(directories(), [one_tier; 2]).chain(iter::zip(directories(), [two_tiers; 2]))
     {
-        let lanes = Lane::all(Tiers::open(dir.path(), options).unwrap(), Default::default(), 0);
+        let lanes = Lane::all(Tiers::open(dir.path(), options).unwrap(), empty.clone(), 0);
         let models = work_until_all_rest(lanes);
         let tiers = Tiers::open(dir.path(), options).unwrap();
         assert!((0..).zip(&models).all(|(shard, it)| it.resembles_in(&tiers, ShardId(shard))));
@@ -227,9 +240,13 @@ fn the_disk_needs_rereading_until_no_lane_does() {
 
 #[test]
 fn lanes_share_the_flash_cache_and_lose_nothing_in_a_crash_at_any_step_of_their_rounds() {
+    for_each_kind(crash_during_rounds);
+}
+
+fn crash_during_rounds(empty: [Model; SHARDS]) {
     let ([_, dir], mut rng) = (directories(), SmallRng::seed_from_u64(1));
     let open = || Tiers::open(dir.path(), tier_rig::options()).unwrap();
-    let (mut lanes, mut now) = (Lane::all(open(), Default::default(), 0), Time::ZERO);
+    let (mut lanes, mut now) = (Lane::all(open(), empty, 0), Time::ZERO);
     for life in 1..=20 {
         // In some lives one lane writes alone, and the others must make room for it.
         let busy = if life % 4 == 0 { 1 } else { SHARDS };
@@ -239,6 +256,8 @@ fn lanes_share_the_flash_cache_and_lose_nothing_in_a_crash_at_any_step_of_their_
             lanes[rng.random_range(0..SHARDS)].poll(now);
         }
         if life % 2 == 0 {
+            settle(&mut lanes, &mut now);
+            lanes.iter_mut().for_each(Lane::commit);
             settle(&mut lanes, &mut now);
             let on_flash: usize = lanes.iter().map(|it| it.tiers.flash.index().block_count()).sum();
             assert!((FLASH_BLOCKS / 2..=FLASH_BLOCKS).contains(&on_flash), "{on_flash} on flash");

@@ -2,6 +2,7 @@
 
 mod crash;
 mod driver;
+mod keeping;
 mod lane_rig;
 mod medium;
 mod model;
@@ -20,6 +21,7 @@ mod lanes;
 mod migration;
 mod power;
 mod random;
+mod read_back;
 mod replaced;
 mod salvage;
 mod scrub;

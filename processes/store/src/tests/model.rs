@@ -10,6 +10,8 @@ use onecopy_wire::{
     BLOCK_SIZE, Block, BlockAddr, Content, NodeId, ShardId, Term, Version, VolumeId, crc32c,
 };
 
+use super::keeping::Keeping;
+
 pub const SHARDS: usize = 3;
 
 pub fn shards() -> impl Iterator<Item = ShardId> {
@@ -81,10 +83,13 @@ impl Change {
 pub struct Model {
     pub blocks: BTreeMap<BlockAddr, Value>,
     states: [ShardState; SHARDS],
+    /// `None` if every write counts as committed from the start.
+    pub keeping: Option<Keeping>,
 }
 
 impl Model {
     pub fn stage(&mut self, change: Change) {
+        self.keeping.iter_mut().for_each(|it| it.stage(change));
         change.with_record(|shard, record| self.states[shard.0 as usize].note(record));
     }
 
@@ -92,7 +97,8 @@ impl Model {
         match change {
             Change::Copy(addr, (Version::ZERO, _)) => _ = self.blocks.remove(&addr),
             Change::Write(addr, new) | Change::Copy(addr, new) => {
-                self.blocks.insert(addr, new);
+                let old = self.blocks.insert(addr, new);
+                self.keeping.iter_mut().for_each(|it| it.note_replaced(addr, old, new.0));
             }
             Change::Mark(..) => {}
             Change::Drop(volume) => self.blocks.retain(|addr, _| addr.volume() != volume),

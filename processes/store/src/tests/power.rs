@@ -41,8 +41,12 @@ fn live(
 }
 
 fn crash_again_and_again(seed: u64, blocks: u64, lives: usize, steps: usize) {
+    Model::kinds().into_iter().for_each(|it| crash_from(it, seed, blocks, lives, steps));
+}
+
+fn crash_from(empty: Model, seed: u64, blocks: u64, lives: usize, steps: usize) {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut allowed = Allowed { durable: Model::default(), in_doubt: Vec::new() };
+    let mut allowed = Allowed { durable: empty, in_doubt: Vec::new() };
     let (mut image, mut counter) = (Image::default(), 0);
     for _ in 0..lives {
         let medium = Medium::of(image);
@@ -77,15 +81,16 @@ fn a_power_cut_leaves_a_prefix_in_a_long_life() {
 }
 
 /// Has a catalog that takes a compaction several commits, and a journal that is `short_by` writes from one.
-fn about_to_compact(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
-    let limit = short_by.map_or(u64::MAX, |short_by| about_to_compact(None).2 - short_by);
+fn about_to_compact(empty: &Model, short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
+    let limit = short_by.map_or(u64::MAX, |short_by| about_to_compact(empty, None).2 - short_by);
     let medium = Medium::of(Image::default());
-    let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Model::default());
+    let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), empty.clone());
     (0..6000).for_each(|number| driver.set(BlockAddr::new(VolumeId(4), number), number % 200 == 0));
     let mut end = 0;
     for count in (0..limit).step_by(10) {
         (0..10).for_each(|number| driver.set(block(number), false));
         driver.wait();
+        driver.commit();
         let before = std::mem::replace(&mut end, medium.image().newest_head().end.offset);
         if count > 0 && end - before > 4096 {
             return (medium, driver, count);
@@ -96,8 +101,8 @@ fn about_to_compact(short_by: Option<u64>) -> (Arc<Medium>, Driver, u64) {
 
 #[test]
 fn a_power_cut_leaves_a_prefix_while_the_journal_is_compacted() {
-    for seed in 0..4 {
-        let (medium, mut driver, _) = about_to_compact(Some(30));
+    for (seed, empty) in (0..4).flat_map(|seed| Model::kinds().map(|it| (seed, it))) {
+        let (medium, mut driver, _) = about_to_compact(&empty, Some(30));
         let mut rng = SmallRng::seed_from_u64(seed);
         let (mut head, mut steps, mut commits_after) = (medium.image().newest_head(), 0, 0);
         medium.take_steps();
@@ -116,7 +121,7 @@ fn a_power_cut_leaves_a_prefix_while_the_journal_is_compacted() {
 
 #[test]
 fn a_block_that_is_never_published_outlives_a_compaction() {
-    let (medium, mut driver, _) = about_to_compact(Some(30));
+    let (medium, mut driver, _) = about_to_compact(&Model::default(), Some(30));
     driver.change(Change::Copy(block(999), (Version(1), Some(0))));
     (0..100).for_each(|_| driver.write([0]));
     let image = medium.image();

@@ -11,7 +11,7 @@ use super::driver::{Driver, open_flash};
 use super::model::Model;
 use crate::StoreOptions;
 
-fn behaves_as_a_map(dir: &TempDir) {
+fn behaves_as_a_map(dir: &TempDir, empty: Model) {
     // Reads wait long in this queue, while their blocks are overwritten.
     // Short, so that some waits end while polling and others asleep.
     let poll = Duration::from_micros(50);
@@ -23,7 +23,7 @@ fn behaves_as_a_map(dir: &TempDir) {
         scrub_period: Duration::from_secs(1),
     };
     let mut rng = SmallRng::seed_from_u64(1);
-    let (mut model, mut counter) = (Model::default(), 0);
+    let (mut model, mut counter) = (empty, 0);
     for blocks in [4, 600, 40, 600] {
         let mut driver = Driver::restarted(counter, open_flash(dir.path(), options), model);
         driver.assert_contents();
@@ -39,10 +39,10 @@ fn behaves_as_a_map(dir: &TempDir) {
 
 #[test]
 fn behaves_as_a_map_on_disk() {
-    behaves_as_a_map(&directories()[0]);
+    Model::kinds().into_iter().for_each(|it| behaves_as_a_map(&directories()[0], it));
 }
 
 #[test]
 fn behaves_as_a_map_on_tmpfs() {
-    behaves_as_a_map(&directories()[1]);
+    Model::kinds().into_iter().for_each(|it| behaves_as_a_map(&directories()[1], it));
 }

@@ -40,7 +40,9 @@ impl Rig {
     }
 
     pub fn of(mut tiers: Tiers, model: Model, counter: u64) -> Self {
-        commit_all(&mut tiers);
+        if model.keeping.is_none() {
+            commit_all(&mut tiers);
+        }
         let (in_doubt, unpublished, reads) = Default::default();
         let (now, durable) = (Time(counter << 32), model.clone());
         Self { tiers, now, model, durable, in_doubt, unpublished, reads, counter }
@@ -49,12 +51,25 @@ impl Rig {
     /// Holds `blocks` blocks, in complete shards.
     pub fn filled(dir: &Path, blocks: u64) -> Self {
         let mut rig = Self::open(dir, Model::default(), 0);
-        shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), true)));
-        rig.write(0..blocks);
+        rig.fill(blocks);
         rig
     }
 
+    pub fn fill(&mut self, blocks: u64) {
+        shards().for_each(|shard| self.stage(Change::Mark(shard, Version(1), true)));
+        self.write(0..blocks);
+    }
+
     pub fn stage(&mut self, change: Change) {
+        // A server never undoes a write that it has yet to publish.
+        while let (Change::Copy(addr, (Version::ZERO, _)), Some(_)) = (change, &self.model.keeping)
+            && self
+                .unpublished
+                .iter()
+                .any(|it| matches!(it.1, Change::Write(of, _) | Change::Copy(of, _) if of == addr))
+        {
+            self.publish_oldest();
+        }
         self.model.stage(change);
         let ticket = change.with_record(|shard, record| self.tiers.stage(shard, record)).unwrap();
         self.in_doubt.push((ticket, change));
@@ -125,10 +140,15 @@ impl Rig {
         assert!(self.model.resembles(&self.tiers), "the states or digests differ");
         self.model.assert_listed_by(&self.tiers);
         self.model.blocks.clone().into_keys().for_each(|addr| self.read(addr));
+        self.reads.extend(self.model.read_replaced(&mut self.tiers, &mut self.counter));
         self.settle();
     }
 
     pub fn random_step(&mut self, rng: &mut SmallRng) {
+        if self.model.keeping.is_some() && rng.random_ratio(1, 20) {
+            let unfinished = self.in_doubt.iter().chain(&self.unpublished).map(|it| it.1);
+            return self.model.commit(&mut self.durable, &mut self.tiers, shards(), unfinished);
+        }
         self.counter += 1;
         let addr = block(rng.random_range(0..150));
         let value = (Version(self.counter), rng.random_bool(0.9).then_some(self.counter));

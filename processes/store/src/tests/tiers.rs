@@ -32,14 +32,19 @@ fn disk_file(dir: &TempDir) -> PathBuf {
 
 #[test]
 fn a_crash_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
+    Model::kinds().into_iter().for_each(crash_at_any_step);
+}
+
+fn crash_at_any_step(empty: Model) {
     let (dir, mut rng) = (directory(), SmallRng::seed_from_u64(1));
-    let mut rig = Rig::filled(dir.path(), 100);
+    let mut rig = Rig::open(dir.path(), empty, 0);
+    rig.fill(100);
     for _ in 0..300 {
         (0..rng.random_range(1..400)).for_each(|_| rig.random_step(&mut rng));
         assert!(rig.model.resembles(&rig.tiers), "the digests differ");
         let Rig { tiers, durable: mut model, in_doubt, counter, .. } = rig;
         drop(tiers);
-        rig = Rig::open(dir.path(), Model::default(), counter);
+        rig = Rig::open(dir.path(), model.clone(), counter);
         let mut in_doubt = in_doubt.into_iter();
         while !model.resembles(&rig.tiers) {
             model.apply(in_doubt.next().expect("it holds a prefix").1);

@@ -50,6 +50,8 @@ pub struct Backing {
     /// As flash found them, but a block that was new to flash replaced the disk's.
     pub torn: BTreeMap<ShardId, Vec<Torn>>,
     pub round: Option<Round>,
+    /// No round begins before this, as the disk gave nothing of the last one back.
+    pub next_round: Option<Time>,
     pub promotions: Promotions,
     pub purge: Purge,
     pub unpublished: FxHashMap<Ticket, BlockAddr>,
@@ -87,6 +89,7 @@ impl Backing {
             shadows: Shadows::default(),
             torn: BTreeMap::new(),
             round: None,
+            next_round: None,
             promotions: Promotions::default(),
             purge: Purge::default(),
             unpublished: FxHashMap::default(),
@@ -217,6 +220,7 @@ impl Backing {
         self.disk.poll(now)?;
         self.purge.may_find_discards |= flash.take_has_released();
         self.purge_some(flash);
+        self.next_round.take_if(|time| *time <= now);
         self.demote(flash, now);
         self.share.count(self.residents.len());
         while self.may_acknowledge(flash) {
@@ -232,7 +236,8 @@ impl Backing {
             || self.must_seek_discards(flash)
             || self.may_acknowledge(flash)
             || self.can_read_favoured();
-        if has_work { Some(Time::ZERO) } else { self.disk.deadline() }
+        let times = [has_work.then_some(Time::ZERO), self.next_round, self.disk.deadline()];
+        times.into_iter().flatten().min()
     }
 
     pub fn next_read(&mut self, flash: &mut Store, now: Time) -> Option<FinishedRead> {
@@ -240,7 +245,7 @@ impl Backing {
             match read.request.owner {
                 Owner::Caller if !self.falls_through(&read) => return Some(read),
                 Owner::Caller => {}
-                Owner::Probe => return Some(read),
+                Owner::Probe | Owner::Spare => return Some(read),
                 Owner::Operator if !may_be_kept_below(&read) => return Some(read),
                 Owner::Operator => {
                     let Request { owner, shard, addr, .. } = read.request;
@@ -254,7 +259,9 @@ impl Backing {
             if matches!(read.request.owner, Owner::Operator | Owner::Probe) {
                 return Some(read);
             }
-            if let Some(tag) = self.promote(flash, &read) {
+            if read.request.owner == Owner::Demotion {
+                self.note_read_back(&read);
+            } else if let Some(tag) = self.promote(flash, &read) {
                 read.tag = tag;
                 return Some(read);
             }

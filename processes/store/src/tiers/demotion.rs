@@ -1,5 +1,9 @@
-//! Makes room on flash: copies the coldest blocks to the disk in a round, then drops them.
+//! Makes room on flash: copies the coldest blocks to the disk in a round, reads them back from
+//! there, and then drops them.
 
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::disk::{Cause, Flaw, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version};
 
@@ -12,6 +16,8 @@ use crate::{FinishedRead, Store};
 /// The most blocks in a round, and the most that are passed over for each.
 const ROUND_BLOCKS: usize = 256;
 const SECOND_CHANCES: usize = 16;
+/// The pause after a round of which the disk gave nothing back.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -22,12 +28,18 @@ enum Step {
     Copying(usize),
     /// Until this is durable on the disk.
     Syncing(Ticket),
+    /// This many copies are being read from the disk.
+    ReadingBack(usize),
 }
 
 pub struct Round {
     stamp: Stamp,
     step: Step,
     victims: Vec<Option<BlockAddr>>,
+    /// The indices of those whose bytes it has written to the disk.
+    copied: Vec<u64>,
+    /// How many of those the disk did not give back.
+    failures: usize,
 }
 
 impl Round {
@@ -48,6 +60,9 @@ impl Backing {
 
     /// The lanes with the most on flash make room, and any whose writes wait for it.
     fn wants_round(&self, flash: &Store) -> bool {
+        if self.next_round.is_some() {
+            return false;
+        }
         if self.disk.is_full() {
             return self.is_discard_next(flash);
         }
@@ -62,7 +77,7 @@ impl Backing {
         match self.round.as_ref().map(|round| round.step) {
             None => self.share.is_first(flash).unwrap_or_else(|| self.wants_round(flash)),
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
-            Some(Step::Copying(reads)) => reads == 0,
+            Some(Step::Copying(reads) | Step::ReadingBack(reads)) => reads == 0,
             Some(Step::Syncing(ticket)) => ticket <= self.disk.durable(),
         }
     }
@@ -81,6 +96,11 @@ impl Backing {
             Step::Copying(_) => Step::Syncing(round.stamp.end(&mut self.disk)),
             Step::Syncing(_) => {
                 round.stamp.rely_on(flash);
+                Step::ReadingBack(self.read_back(&round))
+            }
+            Step::ReadingBack(_) => {
+                let has_failed = round.failures > 0 && round.failures == round.copied.len();
+                self.next_round = has_failed.then(|| now + RETRY_PAUSE);
                 self.share.leave_line(flash);
                 return self.drop_victims(flash, round.victims);
             }
@@ -98,13 +118,15 @@ impl Backing {
         let victims =
             if self.disk.is_full() { self.choose_discards(flash) } else { self.choose_victims() };
         let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
-        self.round = Some(Round { stamp, step: Step::Announcing(ticket), victims });
+        let step = Step::Announcing(ticket);
+        self.round = Some(Round { stamp, step, victims, copied: Vec::new(), failures: 0 });
     }
 
     /// Passes a victim that has been read from flash on to the disk. One that could not be read is
     /// owed from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
     pub fn copy_down(&mut self, flash: &mut Store, read: &FinishedRead) {
-        let Some(Round { step: Step::Copying(reads), victims, .. }) = &mut self.round else {
+        let Some(Round { step: Step::Copying(reads), victims, copied, .. }) = &mut self.round
+        else {
             unreachable!("a round waits for its reads")
         };
         *reads = reads.checked_sub(1).expect("each read finishes once");
@@ -113,11 +135,36 @@ impl Backing {
         }
         let Request { shard, addr, place, .. } = read.request;
         if let Some(filling) = read.filling() {
+            copied.extend(matches!(filling, Filling::Bytes(..)).then_some(read.tag));
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |_, disk| disk.put(shard, block, filling));
         } else if self.residents[&addr].clean_in.is_some() {
             let flaw = Flaw { cause: Cause::Unreadable, is_lost: false };
             self.amend(flash, shard, addr, Amendment::Flaw(Some(flaw)));
+        }
+    }
+
+    /// Starts to read the round's copies from the disk, and says how many there are.
+    fn read_back(&mut self, round: &Round) -> usize {
+        let mut reads = 0;
+        for &tag in round.copied.iter().filter(|_| Guard::DemotionIsReadBack.holds()) {
+            let Some(addr) = round.victims[tag as usize] else { continue };
+            self.disk.read_for(Owner::Demotion, self.residents[&addr].shard, addr, tag);
+            reads += 1;
+        }
+        reads
+    }
+
+    /// A victim that the disk does not give back stays on flash, and is copied again in its turn.
+    pub fn note_read_back(&mut self, read: &FinishedRead) {
+        let Some(Round { step: Step::ReadingBack(reads), victims, failures, .. }) = &mut self.round
+        else {
+            unreachable!("a round waits for its reads")
+        };
+        *reads = reads.checked_sub(1).expect("each read finishes once");
+        if let Some(addr) = victims[read.tag as usize].filter(|_| read.has_failed()) {
+            *failures += 1;
+            self.residents.get_mut(&addr).expect("a victim is resident").clean_in = None;
         }
     }
 

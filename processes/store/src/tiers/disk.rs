@@ -77,6 +77,10 @@ impl Disk for Tiers {
         }
     }
 
+    fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
+        self.flash.write_and_read_back(shard, addr, it, tag);
+    }
+
     fn probe(&mut self, tag: u64) {
         // The disk behind flash holds most blocks, so it is the one to doubt.
         self.backing.as_mut().map_or(&mut self.flash, |backing| &mut backing.disk).probe(tag);

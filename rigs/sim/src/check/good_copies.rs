@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
+use crate::model::disk::Landing;
 use crate::model::image::Cell;
 
 /// A scrub with this period has found all damage before an audit gives up.
@@ -83,6 +84,17 @@ impl Sim {
             })?;
         }
         Ok(())
+    }
+
+    /// A disk may lose any write, so a server that has traded a good copy for one is to blame. It
+    /// counts even if another copy is left, since the fault that takes that one would be excused.
+    pub(crate) fn check_lost_write(&self, at: usize, landing: &Landing) -> Verdict {
+        let Landing { addr, has_moved } = *landing;
+        ensure(has_moved.is_none(), Promise::Saved, || {
+            format!(
+                "s{at} gave up a good copy of {addr:?} {has_moved:?} for one that its disk lost"
+            )
+        })
     }
 
     /// The blocks of which no holder, present or former, has a good copy.

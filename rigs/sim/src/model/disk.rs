@@ -13,7 +13,7 @@ use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::peer::Record;
-use onecopy_wire::{BlockAddr, Checksum, LaneId, ShardId, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, LaneId, ShardId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::image::{Cell, Harm, Image};
@@ -28,10 +28,19 @@ struct Staged {
     block: Option<(BlockAddr, Cell)>,
     /// Whether what the block was is kept.
     may_be_undone: bool,
+    /// Its bytes have been written and read back already.
+    is_read_back: bool,
     /// Commits that were noted after it, and become durable with it.
     releases: Vec<(ShardId, RangeInclusive<Version>)>,
     /// Conditions that were noted after it, and become durable with it.
     notes: Vec<(ShardId, BlockAddr, Condition)>,
+}
+
+/// A write that has just been flushed, and that the disk may turn out to have lost.
+pub struct Landing {
+    pub addr: BlockAddr,
+    /// Its version, if it has freed a good copy of that.
+    pub has_moved: Option<Version>,
 }
 
 #[derive(Default)]
@@ -47,6 +56,13 @@ pub struct SimDisk {
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
+    /// For the faults to take: the latest sync's writes, and how many spare ones went astray.
+    pub landings: Vec<Landing>,
+    pub strays: usize,
+    /// The block whose spare bytes have just been read back.
+    pub spare: Option<BlockAddr>,
+    /// The reads that are of spare bytes.
+    spare_reads: BTreeMap<(LaneId, u64), ShardId>,
     /// It has no room while this many records are not durable.
     pub reserve: Option<usize>,
     /// The lane that is using it.
@@ -104,16 +120,24 @@ impl SimDisk {
     pub fn sync(&mut self, ticket: Ticket) -> Vec<BlockAddr> {
         let count = (ticket.0 - self.ticket_after(0).0) as usize;
         let mut changed = Vec::new();
+        self.landings.clear();
         if count > 0 {
             self.last_writes.clear();
         }
         for staged in Vec::from_iter(self.unsynced.drain(..count)) {
-            let Staged { shard, record, block, may_be_undone, releases, notes } = staged;
+            let Staged { shard, record, block, may_be_undone, is_read_back, releases, notes } =
+                staged;
             let image = self.durable.shard_mut(shard);
             image.state.note(&record);
             if let Some((addr, cell)) = block {
                 let old = image.set(addr, cell);
                 let ended = image.note_replaced(addr, cell, may_be_undone.then_some(old));
+                let mut freed = ended.iter().map(|it| it.cell).chain([old]);
+                let has_moved = cell.is_good()
+                    && cell.stamp.is_some()
+                    && freed.any(|it| it.version == cell.version && it.is_good());
+                let landing = Landing { addr, has_moved: has_moved.then_some(cell.version) };
+                self.landings.extend((!is_read_back).then_some(landing));
                 self.give_up(ended);
                 if old.is_good() && old.stamp.is_some() && cell.version <= old.version {
                     self.given_up.push((addr, old.version));
@@ -184,7 +208,17 @@ impl SimDisk {
             self.unpublished.insert(self.last_ticket, (shard, addr, cell));
         }
         let (releases, notes) = Default::default();
-        self.unsynced.push_back(Staged { shard, record, block, may_be_undone, releases, notes });
+        let is_read_back =
+            matches!(record, Record::Copy { addr, .. } if self.spare.take() == Some(addr));
+        self.unsynced.push_back(Staged {
+            shard,
+            record,
+            block,
+            may_be_undone,
+            is_read_back,
+            releases,
+            notes,
+        });
         self.last_ticket
     }
 
@@ -287,6 +321,15 @@ impl Disk for SimDisk {
 
     fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
         self.start_read(addr, self.find_replaced(shard, addr, version).expect("it is kept"), tag);
+    }
+
+    fn write_and_read_back(&mut self, shard: ShardId, addr: BlockAddr, it: Content<'_>, tag: u64) {
+        self.check_owner(shard);
+        let cell = Cell::of(Version::ZERO, Some(it));
+        let refusal = || format!("a spare copy of {addr:?} is damaged, or has no room");
+        self.judge(ensure(cell.is_good() && self.has_room(), Promise::Contract, refusal));
+        self.spare_reads.insert((self.lane, tag), shard);
+        self.start_read(addr, cell, tag);
     }
 
     fn probe(&mut self, tag: u64) {

@@ -163,6 +163,7 @@ impl ServerHost {
             }
             Input::Lane(lane, input) => {
                 self.process.as_mut().expect("it runs").tell(world, &mut self.disk, lane, input);
+                self.disk.spare = None;
             }
             Input::Map(update) => self.tell_lanes(world, &LaneInput::Map(update)),
             Input::Tick => self.tell_lanes(world, &LaneInput::Tick),

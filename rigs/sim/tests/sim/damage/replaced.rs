@@ -16,7 +16,7 @@ const WRITER: Host = Host::Node(0);
 const WRITE: Op = Op::Write(Placement::Uncached);
 
 /// The mirror takes over without the block's later writes. Their writers can reach nobody.
-fn after_a_takeover(config: Config) -> Verdict<(Sim, Version, OpId)> {
+pub fn after_a_takeover(config: Config) -> Verdict<(Sim, Version, OpId)> {
     let mut sim = Sim::healthy(config)?;
     let version = sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Cut(S0, S1)])?;
@@ -29,13 +29,13 @@ fn after_a_takeover(config: Config) -> Verdict<(Sim, Version, OpId)> {
 }
 
 /// Starts the old primary, and waits until it is in sync.
-fn resync(sim: &mut Sim) -> Verdict {
+pub fn resync(sim: &mut Sim) -> Verdict {
     sim.inject(&[Rejoin(S0), Cut(WRITER, S0), Start(S0)])?;
     sim.run_to(|sim| sim.in_sync().len() == 2)
 }
 
 /// Both disks end with the version, and a caller reads it.
-fn finish_at(mut sim: Sim, version: Version) -> Verdict {
+pub fn finish_at(mut sim: Sim, version: Version) -> Verdict {
     sim.finish()?;
     assert_eq!(sim.good_holders(BLOCK), [0, 1]);
     assert_eq!(sim.read(1, BLOCK)?.0, version);
@@ -154,7 +154,11 @@ fn the_only_copy_is_not_moved_within_a_disk_that_loses_writes() {
         assert_eq!(sim.read(1, BLOCK)?.0, version);
         sim.finish()
     };
-    needs(Guard::HoleFilledFromElsewhere, Promise::Saved, || for_each_timing(20, scenario));
+    // Either check is enough.
+    let timings = || for_each_timing(20, scenario);
+    timings().unwrap();
+    Guard::HoleFilledFromElsewhere
+        .without(|| needs(Guard::RepairIsReadBack, Promise::Saved, timings));
 }
 
 #[test]

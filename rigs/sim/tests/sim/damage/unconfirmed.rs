@@ -82,7 +82,7 @@ fn a_confirmed_copy_replaces_an_unconfirmed_one_that_differs() -> Verdict {
 #[test]
 fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
     for (liar, honest, promise) in [(0, 1, Promise::Saved), (1, 0, Promise::Fresh)] {
-        needs(Guard::UnconfirmedIsCompared, promise, || {
+        let scenario = || {
             let mut sim = with_wrong_pages(config(), liar)?;
             sim.excuse(&[Failure::Corrupt]);
             sim.inject(&[Wear(0, Migrate), Wear(1, Migrate)])?;
@@ -93,6 +93,9 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
             sim.run_for(ms(30_000))?;
             assert_eq!([0, 1].map(|at| damage(&mut sim, at).lost), [BLOCKS / 2; 2]);
             sim.finish()
-        });
+        };
+        scenario().unwrap();
+        // A disk that reads nothing also fails to read a repair back.
+        Guard::RepairIsReadBack.without(|| needs(Guard::UnconfirmedIsCompared, promise, scenario));
     }
 }

@@ -1,0 +1,57 @@
+//! A disk loses the very write that was to replace its good copy.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Wear::*;
+use onecopy_sim::{Host, Op, Promise, ms};
+use onecopy_wire::session::Placement;
+
+use super::replaced::{after_a_takeover, finish_at, resync};
+use crate::guards::needs;
+use crate::script::*;
+
+#[test]
+fn a_lost_repair_does_not_cost_the_copy_behind_a_passing_error() {
+    needs(Guard::RepairIsReadBack, Promise::Saved, || {
+        for_each_timing(20, |config| {
+            let mut sim = onecopy_sim::Sim::healthy(config)?;
+            let version = sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[Wear(0, FailReads(100)), Wear(0, LoseWrites(100))])?;
+            sim.perform(1, BLOCK, Op::Scan)?;
+            sim.run_for(ms(200))?;
+            sim.inject(&[Wear(1, Rot(100)), Wear(0, FailReads(0)), Wear(0, LoseWrites(0))])?;
+            assert_eq!(sim.read(1, BLOCK)?.0, version);
+            sim.finish()
+        })
+    });
+}
+
+#[test]
+fn a_block_stays_owed_until_its_disk_holds_the_repair() -> onecopy_sim::Verdict {
+    let mut sim = onecopy_sim::Sim::healthy(config())?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Wear(0, Rot(100)), Wear(0, LoseWrites(100))])?;
+    sim.perform(1, BLOCK, Op::Scan)?;
+    sim.run_for(ms(2000))?;
+    assert_eq!(sim.counters(0).repairs, 0);
+    sim.inject(&[Wear(0, LoseWrites(0))])?;
+    sim.run_to(|sim| sim.good_holders(BLOCK) == [0, 1])?;
+    finish_at(sim, version)
+}
+
+#[test]
+fn a_lost_copy_of_a_resync_does_not_cost_the_version_that_the_newcomer_has_kept() {
+    for guard in [Guard::ResyncSparesOwnCopy, Guard::RepairIsReadBack] {
+        needs(guard, Promise::Saved, || {
+            for_each_timing(10, |config| {
+                let (mut sim, version, _) = after_a_takeover(config)?;
+                sim.inject(&[Crash(Host::Node(0)), Wear(0, LoseWrites(100))])?;
+                resync(&mut sim)?;
+                sim.run_for(ms(200))?;
+                sim.inject(&[Wear(1, Rot(100)), Wear(0, LoseWrites(0))])?;
+                assert_eq!(sim.read(1, BLOCK)?.0, version);
+                finish_at(sim, version)
+            })
+        });
+    }
+}
