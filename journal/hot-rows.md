@@ -78,3 +78,8 @@ went to the end of the next. Now a turn lasts while its holder's writes are arri
 resent write spoiling its turn, so the turn is asked for only once such writes have ended.
 
 Seeds 109,703 and 112,703 were the checker's fault. After an accepted loss it forgot a version, and then met a write made from it, which had survived on the other disk.
+
+## A turn that lapsed in the window
+
+Seed 5141 starved three nodes for 27 s. Each had room for one write on its link, and wrote two blocks. A write that was given its turn went to the
+end of the window's line, behind the write that waited for the other block's turn, and so its own turn lapsed. It now keeps the room that it has just left.
