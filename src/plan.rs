@@ -18,13 +18,14 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
 }
 
 fn heading(
-    &Report { ref load, accesses, skipped, data, nodes, cache, servers, .. }: &Report,
+    &Report { ref load, accesses, skipped, data, nodes, cache, servers, ratio, .. }: &Report,
 ) -> String {
     let [accesses, skipped] = [accesses, skipped].map(|count| HumanCount(count as u64));
     let (data, cache) = (ByteSize(data), ByteSize(cache));
     format!(
         "{load}: {accesses} accesses to {data}, after {skipped} to warm up\n\
-         database nodes: {nodes}, with {cache} of cache each; storage servers: {servers}"
+         database nodes: {nodes}, with {cache} of cache each; storage servers: {servers}, \
+         whose RAM compresses {ratio:.2} to 1"
     )
 }
 

@@ -21,11 +21,13 @@ pub use self::report::{Counts, Report, Row};
 
 /// Replays the load under each policy, for each size of RAM.
 pub fn predict(options: &Options) -> Result<Report> {
+    let ratio = options.ratio()?;
     let load = Load::new(options)?;
     let cache_blocks = options.cache_blocks(load.nodes, load.blocks.len())?;
     let next_reads = Belady::next_reads(&load);
     let row = |ram_blocks: usize| {
-        let layout = Layout::new(&load, options.servers, cache_blocks, ram_blocks)?;
+        let held = (ram_blocks as f64 * ratio) as usize;
+        let layout = Layout::new(&load, options.servers, cache_blocks, held)?;
         let replays: [&(dyn Fn() -> Counts + Sync); _] = [
             &|| replay(&load, Classic::inclusive(&layout)),
             &|| replay(&load, Classic::demote(&layout)),
@@ -33,8 +35,8 @@ pub fn predict(options: &Options) -> Result<Report> {
             &|| replay(&load, Belady::new(&layout, &next_reads)),
         ];
         let counts: Vec<_> = replays.par_iter().map(|replay| replay()).collect();
-        Ok(Row::new(&layout, counts.try_into().expect("one for each replay")))
+        Ok(Row::new(&layout, ram_blocks, counts.try_into().expect("one for each replay")))
     };
     let rows = options.ram_blocks(load.blocks.len())?.into_par_iter().map(row);
-    Ok(Report::new(&load, options.servers, cache_blocks, rows.collect::<Result<_>>()?))
+    Ok(Report::new(&load, options.servers, cache_blocks, ratio, rows.collect::<Result<_>>()?))
 }

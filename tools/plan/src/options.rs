@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use clap::value_parser;
 use onecopy_bench::Workload;
+use onecopy_bench::pages::Pages;
 use onecopy_cluster::parse_size;
 use onecopy_cluster::units::{Amount, parse_amount};
+use onecopy_server_rules::ram_bytes;
 use onecopy_wire::BLOCK_SIZE;
 
 /// The flags of `onecopy plan`.
@@ -40,6 +42,12 @@ pub struct Options {
     #[arg(long, value_name = "SIZE|SHARE", value_parser = parse_amount, value_delimiter = ',')]
     #[arg(default_value = "0%,2.5%,5%,10%,15%,23%,35%,50%,75%")]
     pub ram: Vec<Amount>,
+    /// How many times more blocks compression fits in storage RAM, from 1 to 4 [default: 1]
+    #[arg(long, value_name = "R", value_parser = parse_ratio)]
+    pub ratio: Option<f64>,
+    /// Take that ratio from a sample of this raw image of 8KiB pages
+    #[arg(long, value_name = "IMAGE", conflicts_with = "ratio")]
+    pub pages: Option<PathBuf>,
     /// The share of the accesses that only warms the caches [default: 20%, or 0% of a trace]
     #[arg(long, value_name = "SHARE", value_parser = parse_amount)]
     pub skip: Option<Amount>,
@@ -49,6 +57,13 @@ pub struct Options {
 }
 
 impl Options {
+    pub(crate) fn ratio(&self) -> Result<f64> {
+        let Some(image) = &self.pages else { return Ok(self.ratio.unwrap_or(1.0)) };
+        let pages = Pages::sample(image)?;
+        let taken: usize = pages.blocks().iter().map(ram_bytes).sum();
+        Ok(size_of_val(pages.blocks()) as f64 / taken as f64)
+    }
+
     pub(crate) fn cache_blocks(&self, nodes: u32, data: usize) -> Result<usize> {
         blocks_each("--cache", self.cache, nodes, data)
     }
@@ -61,6 +76,11 @@ impl Options {
         sizes.dedup();
         Ok(sizes)
     }
+}
+
+fn parse_ratio(text: &str) -> Result<f64, &'static str> {
+    let ratio = text.trim().trim_end_matches('x').parse().ok();
+    ratio.filter(|it| (1.0..=4.0).contains(it)).ok_or("write a number from 1 to 4, like 1.8")
 }
 
 fn blocks_each(flag: &str, amount: Amount, machines: u32, data: usize) -> Result<usize> {

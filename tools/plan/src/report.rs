@@ -24,6 +24,8 @@ pub struct Report {
     pub cache: u64,
     /// Storage servers.
     pub servers: u32,
+    /// How many blocks storage RAM holds in the room of one, under every policy.
+    pub ratio: f64,
     /// One for each size of RAM, the smallest first.
     pub rows: Vec<Row>,
 }
@@ -95,10 +97,10 @@ impl Row {
     /// What people call the policies, in the order of [`Self::counts`].
     pub const POLICIES: [&str; 4] = ["inclusive LRU", "DEMOTE", "onecopy", "Belady"];
 
-    pub(crate) fn new(layout: &Layout<'_>, counts: [Counts; 4]) -> Self {
+    pub(crate) fn new(layout: &Layout<'_>, ram_blocks: usize, counts: [Counts; 4]) -> Self {
         let [inclusive_lru, demote, onecopy, belady] = counts;
-        let ram_share = (layout.ram_blocks * layout.servers) as f64 / layout.blocks.len() as f64;
-        Self { ram: bytes(layout.ram_blocks), ram_share, inclusive_lru, demote, onecopy, belady }
+        let ram_share = (ram_blocks * layout.servers) as f64 / layout.blocks.len() as f64;
+        Self { ram: bytes(ram_blocks), ram_share, inclusive_lru, demote, onecopy, belady }
     }
 
     /// Each policy's counts.
@@ -108,7 +110,13 @@ impl Row {
 }
 
 impl Report {
-    pub(crate) fn new(load: &Load, servers: u32, cache_blocks: usize, rows: Vec<Row>) -> Self {
+    pub(crate) fn new(
+        load: &Load,
+        servers: u32,
+        cache_blocks: usize,
+        ratio: f64,
+        rows: Vec<Row>,
+    ) -> Self {
         Self {
             load: load.name.clone(),
             accesses: load.accesses.len() - load.skipped,
@@ -117,6 +125,7 @@ impl Report {
             nodes: load.nodes,
             cache: bytes(cache_blocks),
             servers,
+            ratio,
             rows,
         }
     }

@@ -100,3 +100,21 @@ fn the_plot_has_each_policy_and_the_name_as_text() {
     assert!(Row::POLICIES.iter().all(|name| svg.contains(name)));
     assert!(svg.contains("&lt;a&gt;&amp;"));
 }
+
+#[test]
+fn compressed_ram_holds_as_much_as_more_ram() {
+    let load = "--workload larkspur --size 32MiB";
+    let twice = plan(&format!("{load} --ram 2MiB")).rows[0];
+    let compressed = plan(&format!("{load} --ram 1MiB --ratio 2")).rows[0];
+    assert_eq!((compressed.ram, compressed.counts()), (1 << 20, twice.counts()));
+
+    let ratio_of = |image: &[u8]| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, image).unwrap();
+        plan(&format!("{load} --ram 1MiB --pages {}", file.path().display())).ratio
+    };
+    let random = Vec::from_iter((0..4096).flat_map(|word| mix(word).to_le_bytes()));
+    assert_eq!(ratio_of(&random), 1.0);
+    let made = ratio_of(onecopy_bench::pages::Pages::made(1).blocks().as_flattened());
+    assert!((1.4..2.2).contains(&made), "demo's pages should shrink as a database's do: {made}");
+}
