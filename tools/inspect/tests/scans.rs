@@ -65,6 +65,20 @@ fn a_mirror_that_is_dropped_during_the_audit_has_not_diverged() {
 }
 
 #[test]
+fn disks_that_differ_are_not_clean_for_a_primary_that_then_falls_silent() {
+    let fake = Fake::start(3, 2, 1000);
+    let primary = fake.change(|world| {
+        let [primary, mirror] = world.map.shards[4].home;
+        world.outdated_disk = Some((mirror, ShardId(4)));
+        world.gives_one_status = Some(primary);
+        primary
+    });
+    let audit = audit(&fake.file);
+    let missed = Vec::from_iter(audit.unreachable.iter().map(|it| it.node.clone()));
+    assert!(!audit.is_clean() && missed == [format!("server {primary}")], "{audit:?}");
+}
+
+#[test]
 fn two_copies_in_different_slices_are_found_even_if_no_primary_answers() {
     let fake = Fake::start(6, 1, 60_000);
     // The node gives a slice the same number of frames as each server, and holds six times as many.

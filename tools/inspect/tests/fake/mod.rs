@@ -38,6 +38,9 @@ pub struct World {
     pub outdated_disk: Option<(ServerId, ShardId)>,
     /// That disk leaves its shard as soon as it is compared.
     pub drops_outdated_disk: bool,
+    /// It gives no status once that disk has been compared.
+    pub gives_one_status: Option<ServerId>,
+    has_compared: bool,
     /// The blocks that each server cannot read, and whether they are lost.
     pub owed: BTreeMap<(ServerId, BlockAddr), bool>,
     /// Blocks that move to their other place, under a new token, after every question.
@@ -156,6 +159,9 @@ impl World {
 
     fn answer(&mut self, server: ServerId, query: Query) -> Answer {
         match query {
+            Query::Status if self.has_compared && self.gives_one_status == Some(server) => {
+                Answer::Unavailable("a lane is silent".into())
+            }
             Query::Status => Answer::Status(Box::new(self.status(server))),
             Query::Ram(scope) => self.frames(Place::Ram(server), scope),
             Query::Frames(node, scope) => self.frames(Place::Node(node), scope),
@@ -168,6 +174,7 @@ impl World {
             }
             Query::Digests(shard) => {
                 let is_outdated = self.outdated_disk == Some((server, shard));
+                self.has_compared |= is_outdated;
                 if is_outdated && self.drops_outdated_disk {
                     let entry = &mut self.map.shards[shard.0 as usize];
                     (entry.mirror, entry.revision) = (None, entry.revision + 1);
