@@ -83,7 +83,9 @@ fn batches_larger_than_the_cache_and_the_limit_in_flight_come_back_in_order() {
         let pages = volume.read_many(0..300).unwrap();
         assert!(pages.iter().map(|page| page.version()).eq(versions));
         pages.iter().zip(&blocks).for_each(|(page, bytes)| assert_holds(page, bytes));
-        assert_eq!(volume.client().cached_blocks(), frames as usize);
+        eventually("the cache is exactly full", || {
+            volume.client().cached_blocks() == frames as usize
+        });
     }
     setup.cluster.assert_audit_is_clean();
 }

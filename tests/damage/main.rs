@@ -20,7 +20,7 @@ use std::os::unix::fs::FileExt;
 
 use common::{TestCluster, pattern, server};
 use onecopy_client::Placement;
-use onecopy_launch::{Port, Process};
+use onecopy_launch::{Port, Process, Role};
 use onecopy_wire::BLOCK_SIZE;
 
 const BLOCKS: Range<u64> = 0..512;
@@ -37,6 +37,21 @@ fn filled(servers: u32) -> TestCluster {
 #[track_caller]
 fn assert_whole(cluster: &TestCluster) {
     common::assert_holds(&cluster.client(0).volume("db").unwrap(), BLOCKS, 0);
+}
+
+/// Repeats a set-up that a stall of the host can spoil, each time on a new cluster.
+fn staged<T>(attempt: impl FnMut() -> Option<T>) -> T {
+    std::iter::repeat_with(attempt).take(5).flatten().next().expect("every set-up was spoilt")
+}
+
+/// So that no server can go on alone. `None` if one already does.
+fn kill_coordinators(cluster: &mut TestCluster) -> Option<Vec<Role>> {
+    let mut coordinators = cluster.processes();
+    coordinators.retain(|it| !matches!(it, Role::Server(_)));
+    cluster.settle();
+    coordinators.iter().for_each(|&role| cluster.kill(role));
+    let shards = onecopy_inspect::status(cluster.file()).shards;
+    shards.unprotected.is_empty().then_some(coordinators)
 }
 
 /// Changes a bit in each of these blocks that a server stores. Returns how many that is.

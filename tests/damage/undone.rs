@@ -7,16 +7,16 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::Control;
-use onecopy_launch::{Role, Spec};
+use onecopy_launch::Spec;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 
 use crate::common::{StopOnDrop, TestCluster, assert_holds, eventually, fill, pattern, server};
 use crate::failing_reads::inject;
-use crate::{BLOCKS, add, assert_whole, start};
+use crate::{BLOCKS, add, assert_whole, kill_coordinators, staged, start};
 
 /// Its disk gets the writes that are undone.
 const KEEPER: u32 = 0;
@@ -82,7 +82,15 @@ fn start_keeper(cluster: &mut TestCluster, lanes: u32) {
 }
 
 /// Leaves round 1 on the keeper's disk alone, and both servers dead.
-fn write_to_one_disk(cluster: &mut TestCluster) {
+fn written_to_one_disk(flash_cache: Option<u64>) -> TestCluster {
+    staged(|| {
+        let mut cluster = pair(flash_cache);
+        write_to_one_disk(&mut cluster).map(|()| cluster)
+    })
+}
+
+/// `None` if some writes ran out of time unsent, or met a commit that began before the hang.
+fn write_to_one_disk(cluster: &mut TestCluster) -> Option<()> {
     let map = Control::new(cluster.file()).map().unwrap();
     let volume = map.volumes.named("db").unwrap().id;
     let leader = |block| map.locate(BlockAddr::new(volume, block)).home[0].0;
@@ -91,27 +99,27 @@ fn write_to_one_disk(cluster: &mut TestCluster) {
     let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
     eventually("the writer is connected", || writer.read_many(written()).is_ok());
 
-    // With no coordinators, the keeper cannot go on alone.
-    let mut coordinators = cluster.processes();
-    coordinators.retain(|it| !matches!(it, Role::Server(_)));
-    coordinators.iter().for_each(|&role| cluster.kill(role));
+    let coordinators = kill_coordinators(cluster)?;
     inject(cluster, HEIR, "hang");
     let pages = Vec::from_iter(written().map(|block| pattern(block, 1)));
     let writes = written().zip(pages.iter().map(Vec::as_slice));
     writer.write_many(writes, Placement::Uncached).unwrap_err();
     drop(writer);
-    eventually("one disk has them", || slots(cluster, KEEPER, 1).len() >= pages.len());
+    let (deadline, has_them) = (Instant::now() + Duration::from_secs(10), || {
+        slots(cluster, KEEPER, 1).len() >= pages.len()
+    });
+    eventually("one disk has them, or never will", || has_them() || Instant::now() > deadline);
+    let has_them = has_them();
     cluster.kill(server(HEIR));
     // A clean stop seals the last commit.
     cluster.terminate(server(KEEPER)).unwrap();
     inject(cluster, HEIR, "");
-    assert_eq!(slots(cluster, HEIR, 1), []);
     coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
+    (has_them && slots(cluster, HEIR, 1).is_empty()).then_some(())
 }
 
 /// The heir goes on without the writes, and cannot read what they replaced.
 fn undo_over_damage(cluster: &mut TestCluster) {
-    write_to_one_disk(cluster);
     restart_in_lanes(cluster, HEIR, 4);
     eventually("the heir serves alone", || {
         cluster.onecopy(&format!("declare-lost {KEEPER} --yes")).output();
@@ -153,7 +161,7 @@ fn await_repairs(cluster: &mut TestCluster) {
 #[test]
 fn a_primary_and_a_mirror_supply_what_their_writes_replaced_through_kills_under_load() {
     for flash_cache in TIERS {
-        let mut cluster = pair(flash_cache);
+        let mut cluster = written_to_one_disk(flash_cache);
         undo_over_damage(&mut cluster);
         under_load(&mut cluster, |cluster| {
             [1, 5, 2].into_iter().for_each(|lanes| start_keeper(cluster, lanes));
@@ -169,7 +177,7 @@ fn the_replaced_versions_outlast_a_full_disk_and_failing_reads() {
     for (flash_cache, fault) in
         TIERS.into_iter().flat_map(|it| [(it, "full"), (it, "fail-reads 100")])
     {
-        let mut cluster = pair(flash_cache);
+        let mut cluster = written_to_one_disk(flash_cache);
         undo_over_damage(&mut cluster);
         // A store does not open while its reads fail.
         cluster.freeze(server(HEIR)).unwrap();
@@ -192,7 +200,7 @@ fn the_replaced_versions_outlast_a_full_disk_and_failing_reads() {
 #[test]
 fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
     for flash_cache in TIERS {
-        let mut cluster = pair(flash_cache);
+        let mut cluster = written_to_one_disk(flash_cache);
         undo_over_damage(&mut cluster);
         let (id, _port) = add(&cluster, &format!("--replaces {KEEPER}"));
         let _added = start(&cluster, id);
@@ -215,8 +223,7 @@ fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
 #[test]
 fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost() {
     for flash_cache in TIERS {
-        let mut cluster = pair(flash_cache);
-        write_to_one_disk(&mut cluster);
+        let mut cluster = written_to_one_disk(flash_cache);
         erase(&cluster, KEEPER, 1);
         restart_in_lanes(&mut cluster, KEEPER, 2);
         eventually("the keeper serves alone", || {

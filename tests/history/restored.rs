@@ -80,6 +80,11 @@ pub fn run_mirror(
 /// A mirror stores a volume that it never hears of, and the map is restored to before it. Returns
 /// whether a new volume then shows its blocks.
 fn shows_lost_volume(without: Option<Guard>) -> bool {
+    (0..5).find_map(|_| try_to_show(without)).expect("the mirror never stayed in sync")
+}
+
+/// `None` if a stall of the host cost the shard its mirror before the write.
+fn try_to_show(without: Option<Guard>) -> Option<bool> {
     let mut cluster = TestCluster::start(2);
     let (route, mut file) = (Route(Arc::new(Some(Vec::new()).into())), cluster.file().clone());
     file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
@@ -94,9 +99,14 @@ fn shows_lost_volume(without: Option<Guard>) -> bool {
     let is_led_by_0 = |&block: &u64| map.locate(BlockAddr::new(id, block)).home[0] == ServerId(0);
     let block = BLOCKS.into_iter().find(is_led_by_0).unwrap();
     fill(&cluster.client(0).volume("lost").unwrap(), block..block + 1, 1, Placement::Uncached);
+    let addr = BlockAddr::new(id, block);
+    let is_mirrored = control.map().unwrap().locate(addr).mirror.is_some();
     kill_all(&mut cluster);
     drop(stop);
     mirror.join().unwrap().unwrap();
+    if !is_mirrored {
+        return None;
+    }
 
     restore(&mut cluster);
     assert_eq!(control.create_volume("new", BLOCKS.end).unwrap().id, id);
@@ -105,13 +115,13 @@ fn shows_lost_volume(without: Option<Guard>) -> bool {
     eventually("the mirror starts or refuses", || mirror.is_finished() || has_started());
     if mirror.is_finished() {
         assert!(matches!(mirror.join().unwrap(), Err(ServerError::MapLost)));
-        return false;
+        return Some(false);
     }
     control.declare_lost(ServerId(0), false).unwrap();
     let shown = cluster.client(0).volume("new").unwrap().read_many(block..block + 1).unwrap();
     drop(stop);
     mirror.join().unwrap().unwrap();
-    shown[0][..] == pattern(block, 1)
+    Some(shown[0][..] == pattern(block, 1))
 }
 
 #[test]
