@@ -26,17 +26,20 @@ struct Hearers {
 }
 
 /// Names the coordinators, partners and nodes that go on hearing from `server`, if any do. It waits
-/// a few seconds, so that the last words of one that has just stopped do not count.
+/// a few seconds, so that the last words of one that has just stopped do not count. One silent round
+/// is not enough, as a hearer may only have been slow to answer.
 pub fn who_hears(file: &ClusterFile, server: ServerId) -> Option<String> {
     let (control, began) = (Control::new(file), Instant::now());
-    Hearers::ask(file, &control, server);
+    let mut was_silent = Hearers::ask(file, &control, server).names().is_none();
     loop {
         thread::sleep(PAUSE);
         let is_last = began.elapsed() > LATELY + PAUSE;
         let names = Hearers::ask(file, &control, server).names();
-        if is_last || names.is_none() {
+        let is_certain = if names.is_some() { is_last } else { was_silent };
+        if is_certain {
             return names;
         }
+        was_silent = names.is_none();
     }
 }
 
