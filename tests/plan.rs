@@ -19,7 +19,7 @@ fn small_cluster() -> TestCluster {
 #[test]
 fn a_recorded_node_gets_the_flash_reads_that_plan_predicts() {
     let cluster = small_cluster();
-    cluster.onecopy("volume create db --size 32MiB").ok();
+    cluster.onecopy("volume create db --size 32MiB --no-compression").ok();
     let path = cluster.dir().join("trace.csv");
     let recording = Recording::new(File::create(&path).unwrap()).unwrap();
     // `plan` does not model read-ahead.
@@ -53,7 +53,7 @@ fn a_limited_volume_leaves_room_for_the_others() {
     let cluster = TestCluster::with(&Spec { servers: Some(2), ram, threads, ..Spec::default() });
     let client = cluster.client(MIB);
     let [greedy, modest] = ["greedy", "modest"].map(|name| {
-        cluster.onecopy(&format!("volume create {name} --size 32MiB")).ok();
+        cluster.onecopy(&format!("volume create {name} --size 32MiB --no-compression")).ok();
         client.volume(name).unwrap()
     });
     fill(&greedy, 0..1024, 0, Placement::Evict);

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod compression;
 mod hung;
 mod load;
 mod ram;

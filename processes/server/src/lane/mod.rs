@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
-use onecopy_net::{Inbox, LinkEvent, LinkId, Poller};
+use onecopy_net::{Chore, Inbox, LinkEvent, LinkId, Poller};
 use onecopy_os::{LeaseClock, clock};
 use onecopy_protocol::timing::TICK;
 use onecopy_server_rules::disk::Ticket;
@@ -59,6 +59,19 @@ impl Machine {
             self.lease_clock.accept(jump);
         }
         event(&mut self.server, &mut io)
+    }
+}
+
+/// What a lane does while it waits.
+struct Compression<'a>(&'a mut Server);
+
+impl Chore for Compression<'_> {
+    fn is_due(&self) -> bool {
+        self.0.is_compression_due()
+    }
+
+    fn step(&mut self) {
+        self.0.compress_next();
     }
 }
 
@@ -140,9 +153,10 @@ impl Lane {
 
     /// Waits for something to do.
     fn wait(&mut self) -> io::Result<()> {
-        let Machine { net, store, .. } = &mut self.machine;
+        let Machine { server, net, store, .. } = &mut self.machine;
         let roughly = self.next_tick.min(net.links.deadline());
-        let ready = self.poller.wait_exactly(store.deadline().unwrap_or(Time::NEVER), roughly)?;
+        let exactly = store.deadline().unwrap_or(Time::NEVER);
+        let ready = self.poller.wait_doing(exactly, roughly, &mut Compression(server))?;
         net.links.begin_round(ready);
         Ok(())
     }
