@@ -18,7 +18,7 @@ use crate::rig::{Cli, Process};
 pub const BLOCK: usize = 8192;
 pub const VOLUME: &str = "promises";
 /// The blocks that every caller uses.
-const BLOCKS: u64 = 2048;
+pub const BLOCKS: u64 = 2048;
 /// Those that pass from dead writers to their successors.
 pub const INHERITED: Range<u64> = BLOCKS..BLOCKS + 512;
 /// Those that one node writes in a known order.
@@ -29,8 +29,10 @@ pub const WHOLE: Range<u64> = FIRST_WHOLE..COLD.end;
 /// Blocks come in stripes of this many, which share a shard.
 pub const STRIPE: u64 = 16;
 /// The blocks before this one are used by the sector.
-const FIRST_WHOLE: u64 = 2;
+pub const FIRST_WHOLE: u64 = 2;
 const SECTORS: u64 = FIRST_WHOLE * 16;
+/// A value with this bit fills its block with runs of equal words.
+pub const COMPRESSIBLE: u64 = 1 << 62;
 
 pub fn block(number: u64) -> Register {
     Register { offset: number * BLOCK as u64, length: BLOCK }
@@ -44,18 +46,20 @@ pub fn hot_blocks() -> impl Iterator<Item = u64> {
     (0..16).map(|stripe| FIRST_WHOLE + STRIPE * stripe)
 }
 
-fn hot_block() -> u64 {
+pub fn hot_block() -> u64 {
     hot_blocks().choose(&mut rand::rng()).unwrap()
 }
 
-fn some_block() -> u64 {
+pub fn some_block() -> u64 {
     if random_bool(0.4) { hot_block() } else { random_range(FIRST_WHOLE..BLOCKS) }
 }
 
 /// The value, then words that depend on both the value and their place in the volume. Three blocks
 /// in four end in their own CRC-32C, so that the CRC of the whole is the same for all of them.
 pub fn bytes_of(register: Register, value: u64) -> Vec<u8> {
-    let word = |at: u64| if at == 0 { value } else { value.wrapping_mul(register.offset + at + 1) };
+    let run = if value & COMPRESSIBLE == 0 { 1 } else { 32 << (value % 7) };
+    let place = |at: u64| register.offset + at / run * run + 1;
+    let word = |at: u64| if at == 0 { value } else { value.wrapping_mul(place(at)) };
     let words = (0..register.length as u64).step_by(8);
     let mut bytes = Vec::from_iter(words.flat_map(|at| word(at).to_le_bytes()));
     if register.length == BLOCK && !value.is_multiple_of(4) {

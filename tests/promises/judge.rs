@@ -69,6 +69,8 @@ pub struct Record {
     pub audits: Vec<Value>,
     /// How many copies each answer of `where` listed.
     pub copies: Vec<usize>,
+    /// What callers found wrong themselves.
+    pub broken: Vec<String>,
 }
 
 impl Record {
@@ -79,6 +81,7 @@ impl Record {
         self.finals.extend(part.finals);
         self.copies.extend(part.copies);
         self.audits.extend(part.audits);
+        self.broken.extend(part.broken);
     }
 }
 
@@ -160,6 +163,7 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
         }
     }
     broken.truncate(20);
+    broken.extend(record.broken.iter().take(3).cloned());
     let verdicts = histories.values().map(|calls| {
         late::check_overwrites(calls, &record.forerunners)?;
         linearize(calls, &record.swaps, &late::deadlines(calls, &record.finals))

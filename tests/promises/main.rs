@@ -4,6 +4,7 @@
 //! ```sh
 //! cargo test --test promises    # every fault, once
 //! PROMISES_ROUNDS=4 PROMISES_SEED=$RANDOM cargo test --test promises -- --show-output    # 12 minutes
+//! PROMISES_BUSY=1 cargo test --test promises -- --include-ignored --show-output promises_hold
 //! ```
 //!
 //! | promise | what checks it |
@@ -27,6 +28,8 @@
 //! | Restarts, drains, re-mirroring, new credentials, new coordinators and changed bits cost only a wait | `upkeep`, encrypted and with a disk behind flash |
 //! | No late write, and final reads, after a kill, a hang-up or a timeout | `succession` runs through every fault, and `late` judges it. |
 //! | A node's calls on a block take effect in the order started | `order` runs through every fault. |
+//! | Deadlines, pipelined writes, `update`, read-ahead and compressed RAM change none of this | `busy`, with `PROMISES_BUSY=1`. `evidence` counts how often the load met each. |
+//! | A lane fails over alone, and a restart may change `threads` | `lanes` |
 //! | One good copy is never lost, and no read gives other bytes | `damage`. Most blocks end in their own CRC-32C. |
 //! | No cache answers for a deleted volume | `deleted` |
 //! | A lone server that is set back refuses, though no node is left | `lone` |
@@ -34,6 +37,7 @@
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
 
+mod busy;
 mod callers;
 mod crowd;
 mod cut_off;
@@ -41,8 +45,10 @@ mod damage;
 mod deleted;
 mod deposed;
 mod detached;
+mod evidence;
 mod faults;
 mod judge;
+mod lanes;
 mod late;
 mod load;
 mod lone;
@@ -66,6 +72,7 @@ use crowd::Crowd;
 use damage::Damage;
 use faults::Fault;
 use judge::{Outage, now};
+use lanes::LaneFault;
 use load::Load;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -104,6 +111,13 @@ fn promises_hold_through_damage() {
     }
 }
 
+#[test]
+#[ignore = "takes minutes, and is meant for PROMISES_BUSY=1"]
+fn promises_hold_through_faults_of_lanes() {
+    succession::play_if_asked();
+    check(Rig::start(SERVERS), LaneFault::ALL.repeat(rounds()), LaneFault::inject);
+}
+
 /// Injects each fault under load, aimed at a random server, and judges the record.
 fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outage) {
     let seed = setting("PROMISES_SEED").unwrap_or(1);
@@ -116,6 +130,10 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
     let crowd = Crowd::gather(&mut load, &sockets);
     succession::start(&mut load, &mut rig, &sockets[0]);
     order::start(&mut load, &rig);
+    if setting("PROMISES_BUSY").is_some() {
+        busy::start(&mut load, &rig);
+        evidence::watch_servers(&mut load, &rig.cli);
+    }
 
     let mut dice = StdRng::seed_from_u64(seed);
     let (mut outages, mut broken) = (Vec::new(), Vec::new());
@@ -138,6 +156,7 @@ fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outa
     }
 
     broken.extend(judge::judge(&record, &outages, &shards));
+    evidence::print();
     assert!(broken.is_empty(), "{}\nlogs are in {}", broken.join("\n"), rig.keep().display());
 }
 

@@ -104,6 +104,7 @@ pub struct Rig {
     pub caller: Caller,
     dir: TempDir,
     settings: &'static str,
+    threads: [usize; SERVERS],
     members: Vec<(Process, SocketAddr)>,
     running: HashMap<Process, Child>,
 }
@@ -113,7 +114,7 @@ impl Rig {
     pub fn beside(cli: Cli) -> Self {
         let (dir, switch) = (TempDir::new().unwrap(), Switch::default());
         let (caller, members, running) = (Caller::new(Heir), Vec::new(), HashMap::new());
-        Self { cli, switch, caller, dir, settings: "", members, running }
+        Self { cli, switch, caller, dir, settings: "", threads: [3, 2, 1, 4], members, running }
     }
 
     pub fn start(servers: usize) -> Self {
@@ -141,7 +142,7 @@ impl Rig {
             let table =
                 format!("[[{role}]]\nid = {id}\naddress = \"{}\"\n", route(member, address));
             match member {
-                Server(_) => format!("{table}threads = {}\n", [3, 2, 1, 4][id % 4]),
+                Server(_) => format!("{table}threads = {}\n", self.threads[id % SERVERS]),
                 _ => table,
             }
         });
@@ -166,6 +167,12 @@ impl Rig {
         let draft = self.path(process, "draft");
         fs::write(&draft, self.cluster_file(route)).unwrap();
         fs::rename(draft, self.path(process, "toml")).unwrap();
+    }
+
+    /// For the server's next start.
+    pub fn set_threads(&mut self, id: usize, threads: usize) {
+        self.threads[id] = threads;
+        self.write_file_of(Server(id));
     }
 
     pub fn address(&self, process: Process) -> SocketAddr {
