@@ -96,7 +96,10 @@ fn hurry(caller: &mut Caller, nodes: &[(Process, Volume); 2]) {
     let ((node, volume), start) = (&nodes[0], now());
     caller.node = Doomed;
     let outcome = write(caller, &volume.with_timeout(limit), number);
-    note_most("ms that a call ran past its deadline", (now() - start).saturating_sub(limit).as_millis() as u64);
+    note_most(
+        "ms that a call ran past its deadline",
+        (now() - start).saturating_sub(limit).as_millis() as u64,
+    );
     count("short writes of unknown outcome", matches!(outcome, Outcome::MayHaveWritten(_)).into());
     let (writer, start) = (&nodes[random_range(0..2)], now());
     if random_bool(0.6) {
@@ -141,7 +144,8 @@ fn run_queue(caller: &mut Caller, volume: &Volume) {
         let (number, value, start, version) = &mut calls[done.tag as usize];
         let page = done.result.as_ref().ok().and_then(|it| it.clone().into_page());
         // A hit need not wait for the writes before it.
-        let is_hit = page.as_ref().is_some_and(|it| matches!(it.source(), Source::Local | Source::Ahead));
+        let is_hit =
+            page.as_ref().is_some_and(|it| matches!(it.source(), Source::Local | Source::Ahead));
         *version = done.result.as_ref().ok().filter(|_| !is_hit).map(|it| it.version());
         let read = || page.map_or(Outcome::ReadFailed, |it| decode(block(*number), &it[..]));
         let outcome = value.map_or_else(read, kind_of(done.result));
@@ -183,9 +187,9 @@ fn update(caller: &mut Caller, volume: &Volume) {
             count("updates", 1);
         }
         (run, result) => {
- let value = run.map_or_else(new_value, |it| it.2);
- note(caller, number, start, kind_of(result)(value));
-}
+            let value = run.map_or_else(new_value, |it| it.2);
+            note(caller, number, start, kind_of(result)(value));
+        }
     }
     caller.node = node;
     sleep(Duration::from_micros(random_range(0..4000)));

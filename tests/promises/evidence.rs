@@ -41,9 +41,15 @@ pub fn watch_servers(load: &mut Load, cli: &Cli) {
             let lanes = || server["lanes"].as_array().into_iter().flatten();
             let reading = lanes().filter(|it| it["reads"].as_u64() > Some(0)).count();
             note_most("most lanes of a server that served reads", reading as u64);
-            count("sightings of a hung lane", lanes().filter(|it| it["hung"] == true).count() as u64);
+            count(
+                "sightings of a hung lane",
+                lanes().filter(|it| it["hung"] == true).count() as u64,
+            );
             let capacity = number("ram_capacity").max(1);
-            note_most("most blocks in RAM, in % of its size", 100 * number("ram_blocks") / capacity);
+            note_most(
+                "most blocks in RAM, in % of its size",
+                100 * number("ram_blocks") / capacity,
+            );
         }
         sleep(Duration::from_millis(500));
     });

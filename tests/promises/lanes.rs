@@ -20,10 +20,8 @@ pub enum LaneFault {
     FreezeLaneKillLeader,
     /// One lane after another, each for about a lease.
     StallLanes,
-    /// A new dial cures it.
+    /// Some of its connections stall, and new ones work.
     CutOpenLinks,
-    /// Each new dial may be cut too.
-    CutSomeLinks,
     /// Killed, and started with another number of threads.
     KillAndRecut,
     /// The same, before its partners have taken over.
@@ -33,9 +31,8 @@ pub enum LaneFault {
 
 impl LaneFault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 8] = [
-        FreezeLane, KillAndRecut, CutSomeLinks, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader,
-        CutOpenLinks,
+    pub const ALL: [Self; 7] = [
+        FreezeLane, KillAndRecut, CutOpenLinks, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader,
     ];
 
     pub fn inject(self, rig: &mut Rig, id: usize) -> Outage {
@@ -52,7 +49,6 @@ impl LaneFault {
             StallLanes => (0..4).for_each(|_| {
                 freeze_lane(rig, server, Duration::from_millis(random_range(300..1600)));
             }),
-            CutSomeLinks => harm(rig, Harm::CutSome, HOLD, between(server, |_| true)),
             CutOpenLinks => harm(rig, Harm::CutSomeOlder(start), HOLD, between(server, |_| true)),
             KillAndRecut | RecutAtOnce => {
                 rig.kill(&[server]);

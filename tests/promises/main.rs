@@ -53,6 +53,7 @@ mod late;
 mod load;
 mod lone;
 mod nbd;
+mod one_way;
 mod order;
 mod planted;
 mod refusals;

@@ -183,7 +183,9 @@ impl Succession {
     /// Gives the values that were acknowledged to it, or nothing if it could not connect.
     fn kill_writer(&mut self, first_value: u64) -> Option<Vec<u64>> {
         let mut command = Command::new(env::current_exe().unwrap());
-        command.args(["--exact", &self.test, "--nocapture", "--include-ignored"]).env(WRITER, &self.doomed_file);
+        command
+            .args(["--exact", &self.test, "--nocapture", "--include-ignored"])
+            .env(WRITER, &self.doomed_file);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut writer = command.spawn().unwrap();
         let mut lines = BufReader::new(writer.stdout.take().unwrap()).lines().map_while(Result::ok);

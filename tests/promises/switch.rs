@@ -21,10 +21,10 @@ pub enum Harm {
     Snap,
     /// Now and then a bit changes.
     Garble,
-    /// Some connections are cut, one way or both, and the rest go on.
-    CutSome,
-    /// The same, but those made after this time are spared.
+    /// Some of the connections that were made before this time are cut, one way or both.
     CutSomeOlder(Duration),
+    /// Every connection that was made before this time is cut.
+    CutOlder(Duration),
 }
 
 #[derive(Clone, Default)]
@@ -96,14 +96,14 @@ impl Switch {
         let (mut buffer, is_unlucky) = (vec![0; 1 << 16], random_bool(0.2));
         let made = now();
         let is_held = || match self.harm_on(from, to) {
-            Some(Harm::CutSomeOlder(since)) => made < since,
-            harm => harm == Some(Harm::CutSome),
+            Some(Harm::CutOlder(since)) => made < since,
+            Some(Harm::CutSomeOlder(since)) => is_unlucky && made < since,
+            _ => false,
         };
         loop {
             let length = source.read(&mut buffer).unwrap_or(0);
             self.wait(from, to);
-            if is_unlucky && is_held() { println!("held {from:?} {to:?} made {made:.2?} at {:.2?}", now()); }
-            while is_unlucky && is_held() {
+            while is_held() {
                 thread::sleep(Duration::from_millis(20));
             }
             if length == 0 {

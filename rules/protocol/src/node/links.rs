@@ -77,9 +77,14 @@ impl Link {
         {
             self.time = self.time.max(time);
         }
-        // A server also tells the time to a node that it cannot hear.
-        if !matches!(message, ToNode::Time(_)) {
-            self.heard();
+        // Only an answer shows that the connection works both ways.
+        match message {
+            ToNode::Reply { .. }
+            | ToNode::Renewed { .. }
+            | ToNode::Attended(_)
+            | ToNode::Challenge { .. } => self.heard(),
+            ToNode::Time(_) => {}
+            _ => self.calm_until = Time::ZERO,
         }
     }
 
