@@ -43,6 +43,27 @@ work, the step comes out of a thirty-second of the time.
 Compression starts when RAM is nearly full, and then works off the whole queue. Stopping at a reserve of free frames looks thriftier, but a
 burst larger than the reserve evicts, and the pause after it wins back only the reserve.
 
+Compressing on arrival was two lines in `insert`, which took up to two blocks off the same queue. The worst case for both is `ram-hits` with
+190 MiB of payment pages, one node and two one-lane servers, as every hit expands a block and every eviction needs one compressed. Each figure is one run of 1 to 1.5 s.
+
+| | mean hit at depth 1, µs | reads a second at depth 64 | of those, hits |
+|---|---|---|---|
+| before, with 256 MiB of RAM | 18.1, 18.7, 30.5, 17.5 | 244k, 245k, 128k, 248k | 100% |
+| **later**, with 128 MiB | 23.8, 29.6, 28.8, 29.0 | 183k, 183k, 177k, 86k | 68 to 71% |
+| on arrival, with 128 MiB | 31.3, 39.0 | 75k, 61k | 100% |
+
+On arrival keeps the ratio flat out, and gives up more than half the rate for it. Later lets the ratio fall to 1 instead. Its misses here went to tmpfs.
+
+## What it came to
+
+`larkspur` on four servers holds 1.80 times the payment pages and 1.35 times TPC-C's. At 100,000 accesses a second, the share of misses that
+hit RAM rose from 39% to 51% with payments. Flat out it made 352k accesses a second against 332k, at a ratio of 1.2 to 1.6. With random blocks,
+`ram-hits` made 186k and 203k reads a second against 193k and 216k, which this host cannot tell apart.
+
+**The price of a hit is over its goal of 3 µs**: 5 to 11 µs in the worst case above, and 4 µs in one run of `larkspur`, whose median fell by as much. Expanding and
+checking take 3 to 4. The rest is probably the wait for a step that is under way, as one takes as long as the gap between two requests; it was not profiled. `lz4_flex` cannot pause
+within a block. Halves of a block would halve that wait and lose some ratio, and have not been tried.
+
 ## Wrong guesses
 
 - That random pages are best told apart in spare time. Cold, the samples are eight cache misses; on arrival the bytes are in the cache. And a
