@@ -22,6 +22,8 @@ pub enum LaneFault {
     StallLanes,
     /// Some of its connections stall, and new ones work.
     CutOpenLinks,
+    /// Each new dial may stall too. Dials repeat every 2 s, so this can take over 5 s, and fail.
+    CutSomeLinks,
     /// Killed, and started with another number of threads.
     KillAndRecut,
     /// The same, before its partners have taken over.
@@ -31,8 +33,9 @@ pub enum LaneFault {
 
 impl LaneFault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 7] = [
-        FreezeLane, KillAndRecut, CutOpenLinks, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader,
+    pub const ALL: [Self; 8] = [
+        FreezeLane, KillAndRecut, CutSomeLinks, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader,
+        CutOpenLinks,
     ];
 
     pub fn inject(self, rig: &mut Rig, id: usize) -> Outage {
@@ -50,6 +53,9 @@ impl LaneFault {
                 freeze_lane(rig, server, Duration::from_millis(random_range(300..1600)));
             }),
             CutOpenLinks => harm(rig, Harm::CutSomeOlder(start), HOLD, between(server, |_| true)),
+            CutSomeLinks => {
+                harm(rig, Harm::CutSomeOlder(Duration::MAX), HOLD, between(server, |_| true));
+            }
             KillAndRecut | RecutAtOnce => {
                 rig.kill(&[server]);
                 sleep(if matches!(self, KillAndRecut) { HOLD } else { Duration::ZERO });
