@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -23,6 +24,16 @@ impl Onecopy {
         let mut command = Command::new(BINARY);
         command.args(line.split_whitespace()).env_remove("ONECOPY_CLUSTER");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        // Tests that run in the background or under `nohup` would pass on that they ignore these.
+        let heed_signals = || {
+            for signal in [libc::SIGINT, libc::SIGHUP] {
+                // SAFETY: the default action runs no code of ours.
+                unsafe { libc::signal(signal, libc::SIG_DFL) };
+            }
+            Ok(())
+        };
+        // SAFETY: `heed_signals` neither allocates nor takes a lock.
+        unsafe { command.pre_exec(heed_signals) };
         Self { command, input: Vec::new() }
     }
 
