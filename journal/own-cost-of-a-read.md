@@ -48,9 +48,21 @@ RAM hits as mean / p50 in µs. The host took much CPU time during the first roun
 
 So a release build is now fat, and takes over twice as long. Huge pages gave nothing.
 
+## Copies by `rep movsb`
+
+One more copy of a block had [cost a quarter of the wait](cheaper-messages.md#copies) on Zen 3, and we suspected that instruction. So the peak ran with and without
+`GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=1000000`, which has glibc copy with vectors. Three runs each in turn, on a Zen 3, as median and range:
+
+| | thousands of reads/s | RAM hit, mean, ms | µs of work for a read, node | servers |
+|---|--:|--:|--:|--:|
+| without | 394 (375 to 444) | 21 (9.0 to 29) | 31.9 (27.6 to 33.2) | 52.4 (41.4 to 56.3) |
+| with | 404 (373 to 434) | 14 (9.0 to 28) | 30.6 (28.6 to 33.8) | 51.0 (42.5 to 57.0) |
+
+It settles nothing: the host took 14% of the CPU time, and the ranges are the same. A trial in slices of one run would stand such a host.
+
 ## What is left
 
-In those runs a request was sent 84 to 137 µs late, and a hit waited 500 to 960. So the node's core is no longer the only queue: the servers' 20 cores spent
+In the compiler's runs a request was sent 84 to 137 µs late, and a hit waited 500 to 960. So the node's core is no longer the only queue: the servers' 20 cores spent
 only about an eighth of their samples yielding. Both profiles are flat. The kernel has 62 to 69%, our copies of blocks 4 to 7%, and no other function of ours over 4%.
 
 We would next read blocks straight into frames, skip the recall of a loan while the holder answers more slowly than flash, and try a profile-guided build.

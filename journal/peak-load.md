@@ -75,7 +75,7 @@ At 228,000 reads a second, with the cores divided:
 
 ## What is left
 
-The profile is in [Performance](../docs/performance.md#goals-that-are-missed). It is flat, and two thirds of it is
+The profile is in [the figures of 0.2.0](figures-of-0.2.0.md#goals-that-were-missed-and-what-we-meant-to-try). It is flat, and two thirds of it is
 the kernel's. A read makes about 2.6 TCP messages, counting its share of writes and recalls, and one `send` takes about
 9 µs here, half of it the receiver's side of TCP. That is far more than between two threads that only talk to each
 other. We put it down to 432 pairs of sockets moving between processor caches, but had no hardware counters to show it.
