@@ -83,3 +83,10 @@ Seeds 109,703 and 112,703 were the checker's fault. After an accepted loss it fo
 
 Seed 5141 starved three nodes for 27 s. Each had room for one write on its link, and wrote two blocks. A write that was given its turn went to the
 end of the window's line, behind the write that waited for the other block's turn, and so its own turn lapsed. It now keeps the room that it has just left.
+
+## A hung disk under a hot row
+
+In seed 2572 an update took 5.001 s. It had waited 0.3 s for its turn when the primary's disk hung. With a slow clock the server took 2.8 s to give up, the fence
+lasted 1.3 s, and the row's line took 0.6 s to drain. The mirror also waited 0.75 s before it took over, but that lies inside the fence, so hurrying it would gain
+nothing. A disk is now given 2.25 s and not 2.5, at the price of a failover for a stall between the two. The longest wait in 12,000 seeds is then 4.84 s,
+so the margin is still small.

@@ -16,7 +16,7 @@ pub const SUSPECT: Duration = Duration::from_millis(750);
 /// A session is not renewed while a recall has been unanswered for this long.
 pub const RECALL_PATIENCE: Duration = Duration::from_millis(500);
 /// A disk with work to do that finishes none for this long has failed.
-pub const DISK_PATIENCE: Duration = Duration::from_millis(2500);
+pub const DISK_PATIENCE: Duration = Duration::from_millis(2250);
 /// A connection that has been silent for this long is dialled again.
 pub const REDIAL: Duration = Duration::from_secs(2);
 /// How often the machines' `tick` must be called.
