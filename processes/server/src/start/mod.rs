@@ -132,7 +132,8 @@ fn prepare_lanes(
 ) -> io::Result<(Vec<Mailbox>, Vec<Parts>)> {
     let lanes = arenas.len();
     let prepare = |(lane, arena)| {
-        let poller = Poller::new(file.poll)?;
+        // Each gets only its part of the requests, and should stay awake at the load that one would.
+        let poller = Poller::new(file.poll.saturating_mul(lanes as u32))?;
         let (mailbox, letters) = Mailbox::new(poller.waker());
         let copy_log = CopyLog::lane_from_env(Owner::Server(me), lane, lanes)?;
         Ok((mailbox, Parts { poller, letters, arena, copy_log }))
