@@ -146,7 +146,8 @@ fn alerts_follow_damage() {
         let fault = cluster.data_dir(server(0)).join("fault");
         fs::write(&fault, "fail-reads 100").unwrap();
         assert_holds(&volume, 0..1024, 1);
-        ["DiskFailing", "DamagedBlocks"].into_iter().for_each(|alert| prometheus.expect(alert));
+        // A repair counts only once it has been read back, which this disk cannot do yet.
+        ["DiskFailing", "RepairsStalled"].into_iter().for_each(|alert| prometheus.expect(alert));
         fs::remove_file(&fault).unwrap();
         expect_only(&["DamagedBlocks", "DiskErrors"]);
     }
