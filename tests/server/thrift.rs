@@ -36,7 +36,10 @@ fn ram_hits_and_evictions_allocate_nothing() {
     // Heartbeats and leases do allocate, so look for a lap that none falls into.
     let hits = || status(cluster.file(), FIRST).unwrap().counters.ram_hits;
     eventually("a lap of RAM hits has allocated nothing", || {
-        let (hits_before, before) = (hits(), allocations());
+        let hits_before = hits();
+        // The server allocates as it ends that query's connection, which is after it has answered.
+        thread::sleep(Duration::from_millis(10));
+        let before = allocations();
         volume.read_many(0..BLOCKS).unwrap();
         allocations() == before && hits() > hits_before + BLOCKS / 8
     });
