@@ -62,3 +62,16 @@ With one lane the front cost nothing that we could see: 186 and 222 thousand rea
 did 262 to 282 in those runs, on the busy Zen 5.
 
 A lane that was stopped for 4 s at 100,000 reads a second delayed no call by more than 0.9 s, with no error and no wrong answer.
+
+## How long a lane polls
+
+With eight lanes in each of two servers, a lone caller's hit took 93 µs at p50 on a Zen 3, where 0.2.0 took 33. Nobody had timed that with the default threads.
+Each lane got a sixteenth of the requests, so the gap outlasted its 500 µs of polling, and it slept. A lane now polls for `poll` times the number of lanes.
+Three runs in turn on a busy Zen 5, development builds:
+
+| | p50, µs | p99 | servers' cores |
+|---|--:|--:|--:|
+| 500 µs (855f6a6) | 55 to 69 | 168 to 199 | 5.9 to 6.8 |
+| **times the lanes** (0e5e782) | 29 to 30 | 79 to 81 | 16 |
+
+The wait is the product's number, so we pay the cores. Letting one lane serve all shards while the load is light would save both, and is not built.
