@@ -1,6 +1,6 @@
 //! Data that an earlier version stored still opens, whole.
 //!
-//! Each archive in `tests/stored` is the directory of a stopped cluster, without its credentials.
+//! Each archive in `tests/stored` is the directory of a stopped or killed cluster, without its credentials.
 //! When a format changes, add one with `cargo test --test stored_data -- --ignored`, and keep the rest.
 
 mod common;
@@ -8,12 +8,16 @@ mod common;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
-use common::{BINARY, TestCluster, assert_holds, files, fill, scratch, server};
+use common::{BINARY, TestCluster, assert_holds, files, fill, pattern, scratch, server};
 use onecopy_client::{Client, Options, Placement};
 use onecopy_launch::{LocalCluster, Spec};
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+/// Where an archive has its hosts' notes, which belong among the credentials.
+const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
 const WRITTEN: Range<u64> = 0..400;
 const REWRITTEN: Range<u64> = 400..450;
@@ -35,6 +39,13 @@ fn assert_whole(cluster: &LocalCluster) {
     assert!(client.volume("deleted").is_err());
 }
 
+fn put_back_host_notes(dir: &Path) {
+    if dir.join(NOTES).exists() {
+        let prepared = LocalCluster::prepare(Path::new(BINARY), dir, &Spec::default()).unwrap();
+        fs::rename(dir.join(NOTES), prepared.file().credentials.join("state")).unwrap();
+    }
+}
+
 #[test]
 fn every_block_of_every_archive_reads_back_from_either_server() {
     let archives = files(Path::new(ARCHIVES));
@@ -42,6 +53,7 @@ fn every_block_of_every_archive_reads_back_from_either_server() {
     for archive in archives {
         let dir = scratch();
         tar(dir.path(), &["--extract", "--no-same-owner", "--file", archive.to_str().unwrap()]);
+        put_back_host_notes(dir.path());
         let mut cluster =
             LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
         for id in [0, 1] {
@@ -54,30 +66,51 @@ fn every_block_of_every_archive_reads_back_from_either_server() {
 }
 
 #[test]
-#[ignore = "writes a new archive"]
+#[ignore = "writes new archives"]
 fn archive_this_version() {
+    let version = env!("CARGO_PKG_VERSION");
+    let mut stopped = filled();
+    stopped.stop();
+    archive(&stopped, version);
+
+    let mut killed = filled();
+    killed.onecopy("volume create busy --size 8MiB").ok();
+    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+    let busy = Client::connect(killed.file(), options).unwrap().volume("busy").unwrap();
+    fill(&busy, 0..64, 0, Placement::Uncached);
+    thread::scope(|scope| {
+        scope.spawn(|| (0..64).cycle().find(|&it| busy.write(it, &pattern(it, 1)).is_err()));
+        thread::sleep(Duration::from_millis(100));
+        killed.processes().into_iter().rev().for_each(|role| killed.kill(role));
+    });
+    archive(&killed, &format!("{version}-killed"));
+}
+
+fn filled() -> TestCluster {
     let (servers, ram) = (Some(2), Some(1 << 20));
-    let mut cluster =
-        TestCluster::with(&Spec { servers, ram, flash_cache: ram, ..Spec::default() });
+    let cluster = TestCluster::with(&Spec { servers, ram, flash_cache: ram, ..Spec::default() });
     cluster.onecopy("volume create deleted --size 1MiB").ok();
     cluster.onecopy("volume create db --size 64TiB").ok();
     let client = cluster.client(0);
     fill(&client.volume("deleted").unwrap(), 0..20, 0, Placement::Uncached);
-    cluster.onecopy("volume delete deleted").ok();
+    cluster.onecopy("volume delete deleted --yes").ok();
     let volume = client.volume("db").unwrap();
     for (blocks, round) in [(WRITTEN.start..DISCARDED.end, 0), (REWRITTEN, 1), (FAR, 0)] {
         fill(&volume, blocks, round, Placement::Uncached);
     }
     volume.discard_range(DISCARDED).unwrap();
     assert_whole(&cluster);
-    cluster.stop();
+    cluster
+}
+
+fn archive(cluster: &TestCluster, name: &str) {
     // Saving it takes this machine's path out of it.
     cluster.file().save(cluster.file_path()).unwrap();
-
-    let archive = format!("{ARCHIVES}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    fs::rename(cluster.file().credentials.join("state"), cluster.dir().join(NOTES)).unwrap();
+    let archive = format!("{ARCHIVES}/{name}.tar.gz");
     assert!(!Path::new(&archive).exists(), "raise the version, and keep the old archive");
-    let stored =
-        ["cluster.toml", "server-0", "server-1", "coordinator-0", "coordinator-1", "coordinator-2"];
+    let servers = ["cluster.toml", NOTES, "server-0", "server-1"];
+    let coordinators = ["coordinator-0", "coordinator-1", "coordinator-2"];
     let options = ["--create", "--gzip", "--sparse", "--numeric-owner", "--file", &archive];
-    tar(cluster.dir(), &[&options[..], &stored[..]].concat());
+    tar(cluster.dir(), &[&options[..], &servers[..], &coordinators[..]].concat());
 }
