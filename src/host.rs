@@ -1,12 +1,18 @@
 //! A host as an operator types it: `HOST[:PORT][=DOMAIN]`.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, bail, ensure};
 use onecopy_cluster::Address;
 
 pub const SERVER_PORT: u16 = 7400;
 pub const COORDINATOR_PORT: u16 = 7300;
+/// What the first column of a table of hosts is called.
+const HEADINGS: [&str; 9] =
+    ["host", "hosts", "hostname", "name", "server", "servers", "address", "ip", "node"];
+/// With the label that follows it, each of these is one domain, as in "rack 1".
+const PLACES: [&str; 4] = ["rack", "row", "room", "zone"];
 
 #[derive(Clone)]
 pub struct Host {
@@ -16,6 +22,19 @@ pub struct Host {
 }
 
 impl Host {
+    fn new(address: &str, domain: &str) -> Result<Self> {
+        let address = address.to_lowercase();
+        let (name, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+            Some((name, port)) => (name, Some(port)),
+            None => (address.as_str(), None),
+        };
+        let port = port.map(str::parse).transpose().ok().with_context(|| {
+            format!("{address:?} is no host; write HOST or HOST:PORT, and IPv6 in brackets")
+        })?;
+        let domain = Some(domain.to_lowercase()).filter(|it| !it.is_empty());
+        Ok(Self { name: name.into(), port, domain })
+    }
+
     /// At the port that was typed, or else at `usual`.
     pub fn address(&self, usual: u16) -> Result<Address> {
         format!("{}:{}", self.name, self.port.unwrap_or(usual)).parse().map_err(Error::msg)
@@ -26,26 +45,82 @@ impl FromStr for Host {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let is_gap = |c: char| c.is_whitespace() || c == '=' || c == ',';
-        let text = text.trim().to_lowercase();
-        let (address, domain) = text.split_once(is_gap).unwrap_or((&text, ""));
-        let domain = Some(domain.trim_matches(is_gap).to_owned()).filter(|it| !it.is_empty());
-        let (name, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
-            Some((name, port)) => (name, Some(port)),
-            None => (address, None),
-        };
-        let port = port.map(str::parse).transpose().ok().with_context(|| {
-            format!("{address:?} is no host; write HOST or HOST:PORT, and IPv6 in brackets")
-        })?;
-        Ok(Self { name: name.into(), port, domain })
+        let (address, domain) = text.trim().split_once(is_gap).unwrap_or((text.trim(), ""));
+        Self::new(address, domain.trim_matches(is_gap))
     }
+}
+
+fn is_gap(c: char) -> bool {
+    c.is_whitespace() || "=,;".contains(c)
 }
 
 /// One host a line, with `#` before comments.
 pub fn list(text: &str) -> Result<Vec<Host>> {
-    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']);
-    let lines = lines.map(|line| line.split('#').next().unwrap_or_default().trim());
-    lines.filter(|line| !line.is_empty()).map(str::parse).collect()
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    let mut hosts = Vec::new();
+    for (number, line) in (1..).zip(text.split(['\r', '\n'])) {
+        let context = || format!("line {number}, {:?}", line.trim());
+        hosts.extend(host_on(line).with_context(context)?);
+    }
+    Ok(hosts)
+}
+
+/// A further column must not become part of the domain, which would split one rack in two.
+fn host_on(line: &str) -> Result<Option<Host>> {
+    let line = line.to_lowercase();
+    match columns(&line)?[..] {
+        [] => Ok(None),
+        [heading, ..] if HEADINGS.contains(&heading) => {
+            bail!("this looks like a heading; put # before it, or if it is a host, add its port")
+        }
+        [address] => Host::new(address, "").map(Some),
+        [address, domain] => Host::new(address, domain).map(Some),
+        [address, place, name] if PLACES.contains(&place) && is_label(name) => {
+            Host::new(address, &format!("{place} {name}")).map(Some)
+        }
+        _ => bail!(
+            "a line has a host and at most its domain; remove the other columns, and put a domain \
+             of several words in \"quotes\""
+        ),
+    }
+}
+
+fn is_label(word: &str) -> bool {
+    word.len() == 1 || word.contains(|c: char| c.is_ascii_digit())
+}
+
+fn columns(line: &str) -> Result<Vec<&str>> {
+    let (mut columns, mut rest) = (Vec::new(), line.trim_start_matches(is_gap));
+    while !rest.is_empty() && !rest.starts_with('#') {
+        let (column, after) = match rest.chars().next().filter(|it| matches!(it, '"' | '\'')) {
+            Some(quote) => rest[1..].split_once(quote).context("a quote is not closed")?,
+            None => rest.split_at(rest.find(|c| is_gap(c) || c == '#').unwrap_or(rest.len())),
+        };
+        columns.extend(Some(column.trim()).filter(|it| !it.is_empty()));
+        rest = after.trim_start_matches(is_gap);
+    }
+    Ok(columns)
+}
+
+/// Fails if two domains, such as "rack1" and "rack-01", are probably one.
+pub fn check_spellings<'a>(domains: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    let mut seen = BTreeMap::new();
+    for domain in domains {
+        let first = *seen.entry(words_and_numbers(domain)).or_insert(domain);
+        ensure!(
+            first == domain,
+            "the domains {first:?} and {domain:?} look like one, which could then hold both copies \
+             of a block; spell them alike, or if they differ, rename one"
+        );
+    }
+    Ok(())
+}
+
+fn words_and_numbers(domain: &str) -> Vec<String> {
+    let letters = Vec::from_iter(domain.chars());
+    let kind = |c: &char| (c.is_alphabetic(), c.is_numeric());
+    let runs = letters.chunk_by(|a, b| kind(a) == kind(b)).filter(|run| run[0].is_alphanumeric());
+    runs.map(|run| run.iter().skip_while(|&&c| c == '0').collect()).collect()
 }
 
 #[cfg(test)]

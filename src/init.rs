@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use onecopy_cluster::{Address, ClusterFile};
 
 use crate::global::Global;
@@ -37,11 +37,14 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     let path = global.cluster.as_deref().unwrap_or(Path::new("cluster.toml"));
     let shown = path.display();
     ensure!(!path.exists(), "{shown} exists, and its cluster needs it; choose another --cluster");
-    let list = match &options.hosts {
-        Some(list) => fs::read_to_string(list).with_context(|| format!("cannot read {list:?}"))?,
-        None => options.servers.join("\n"),
+    let servers = match &options.hosts {
+        Some(list) => (fs::read_to_string(list).map_err(Error::from))
+            .and_then(|text| host::list(&text))
+            .with_context(|| format!("cannot read {list:?}"))?,
+        None => parse_all(&options.servers)?,
     };
-    let mut file = plan(&host::list(&list)?, host::list(&options.coordinators.join("\n"))?)?;
+    host::check_spellings(servers.iter().filter_map(|host| host.domain.as_deref()))?;
+    let mut file = plan(&servers, parse_all(&options.coordinators)?)?;
     options.settings.spec().apply(&mut file);
     for (address, metrics) in file.addresses_mut() {
         *metrics = address.for_metrics(options.expose_metrics);
@@ -71,6 +74,11 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
          {table}\n\nPrometheus needs {keys}/metrics.token."
     );
     global.print(&file, text)
+}
+
+fn parse_all(arguments: &[String]) -> Result<Vec<Host>> {
+    let lines = arguments.iter().flat_map(|it| it.lines());
+    lines.filter(|it| !it.trim().is_empty()).map(str::parse).collect()
 }
 
 fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::file_lock;
 use crate::global::Global;
-use crate::host::{Host, SERVER_PORT};
+use crate::host::{Host, SERVER_PORT, check_spellings};
 use crate::output::{confirm, or_dash, remark};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -83,6 +83,13 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     if known.is_none() {
         file.servers.push(entry.clone());
         file.validate()?;
+        if let Some(new) = entry.plain_domain() {
+            let others =
+                Vec::from_iter(members.by_id.values().filter_map(|it| it.domain.as_deref()));
+            if !others.contains(&new.as_str()) {
+                others.iter().try_for_each(|old| check_spellings([old, new.as_str()]))?;
+            }
+        }
     }
     let (info, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
     let authority = (info.is_none() || !is_listed).then(|| file.authority()).transpose()?;

@@ -45,6 +45,32 @@ fn a_list_saved_on_windows_spreads_the_coordinators_over_its_racks() {
 }
 
 #[test]
+fn a_list_never_splits_a_rack() {
+    let dir = scratch();
+    let (list, path) = (dir.path().join("hosts"), dir.path().join("cluster.toml"));
+    let init = |text: &str| {
+        fs::write(&list, text).unwrap();
+        Onecopy::new("init --hosts").arg(&list).cluster(&path)
+    };
+    for (text, cause) in [
+        ("a rack1 ssd\nb rack1 hdd\nc rack2 ssd", "line 1, \"a rack1 ssd\""),
+        ("a,r1\r\nb,r1,hdd\r\nc,r2", "line 2"),
+        ("a=r1\nb=r1 2\nc=r2", "remove the other columns"),
+        ("a rack 1 ssd\nb rack 1 hdd\nc rack 2 ssd", "remove the other columns"),
+        ("a rack1\nb Rack-01\nc rack2", "look like one"),
+        ("Host,Rack\na,1\nb,1\nc,2", "a heading"),
+        ("a \"r1\nb r1\nc r2", "not closed"),
+    ] {
+        init(text).fails(cause);
+        assert!(!path.exists(), "{text}");
+    }
+    init("\"a\",\"US east #1\",\nb;'us east #1' # new\n,,\nc r1-11\nd r11-1").ok();
+    let file = ClusterFile::load(&path).unwrap();
+    let domains = Vec::from_iter(file.servers.iter().flat_map(|entry| entry.domain.as_deref()));
+    assert_eq!(domains, ["us east #1", "us east #1", "r1-11", "r11-1"]);
+}
+
+#[test]
 fn a_list_that_makes_no_safe_cluster_writes_no_file() {
     let dir = scratch();
     let path = dir.path().join("cluster.toml");
