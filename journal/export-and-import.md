@@ -42,7 +42,7 @@ A stream cannot be taken back, and a raw image has no end mark.
 |---|---|
 | A framed format | No. An image would stop being something that `qemu-img` or `dd` can use. |
 | A trailer that says "failed" | No help after SIGKILL. |
-| Require `--size` of every piped import | The only cure for any producer, but it breaks every script that follows 0.2.0's manual. It is offered. |
+| Require `--size` of every piped import | The only cure for any producer, but it breaks every script that follows 0.2.0's manual. It came [later](135-cut-streams.md). |
 | Refuse a pipe that ends inside a block | Breaks the documented rounding, and a killed writer mostly stops at a page boundary anyway. |
 | Hold one byte back | Chosen. The first write is 4,095 bytes and the rest are whole pages, so a pipe holds 4,095 modulo 4,096 whenever the writer dies, also after a compressor. The import refuses that one length unless `--size` states it. |
 
@@ -53,15 +53,10 @@ killed exporter left 515,711 bytes in a Unix socket.
   each write. With `>>` that needs `O_APPEND` off for the while.
 - **A socket** gets one page a call, marked `MSG_EOR` so that TCP does not split it to fill up a buffer.
 
-`export | head -c 819200 | import` stays open: the importer gets just the bytes of a whole image of that size. Refusing a stream that equals
-the start of another volume would refuse honest images, and looking for an exporter in the process group fails across `ssh` or a
-file. So the import says that it took the size from the stream's end.
-
 ## Import
 
 The map marks the volume `importing`, and one last order gives it its size and lifts the mark. Importing under a hidden name and
-renaming would have needed no new field, but would not have reserved the name, nor explained itself in `volume list`. A piped import
-starts at the largest size, so the old doubling and final shrink are gone.
+renaming would have needed no new field, but would not have reserved the name, nor explained itself in `volume list`.
 
 Only the library checks the mark. A handle comes from a look-up, the mark is never set again, and so no server has to.
 

@@ -23,13 +23,17 @@ pub fn remark(text: impl Display) {
 }
 
 /// Whether a person is there to answer a question.
-pub fn is_interactive() -> bool {
+fn is_interactive() -> bool {
     io::stdin().is_terminal() && io::stderr().is_terminal()
 }
 
 /// Fails unless the user answers yes.
 pub fn confirm(question: &str) -> Result<()> {
-    ensure!(is_interactive(), "nothing was changed; to go ahead, repeat the command with --yes");
+    ensure!(
+        is_interactive(),
+        "there is no terminal to ask \"{question}\", so nothing was changed; to go ahead, repeat \
+         the command with --yes"
+    );
     write!(io::stderr(), "{question} [y/N] ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;

@@ -48,7 +48,8 @@ fn an_image_of_any_length_goes_through_pipes() {
     let mut image = Vec::from_iter((0..2500).flat_map(|block| pattern(block, 1)));
     image[3 * BLOCK_SIZE..700 * BLOCK_SIZE].fill(0);
     image.extend(b"a last, short block");
-    let imported = cluster.onecopy("volume import db -").stdin(&image).json();
+    let import = cluster.onecopy(&format!("volume import db - --size {}", image.len()));
+    let imported = import.stdin(&image).json();
     assert_eq!((&imported["blocks"], &imported["data_blocks"]), (&2501.into(), &1804.into()));
     image.resize(2501 * BLOCK_SIZE, 0);
     assert!(cluster.onecopy("volume export db -").bytes() == image);
@@ -59,7 +60,7 @@ fn an_image_of_any_length_goes_through_pipes() {
     File::create(&hollow).unwrap().write_all_at(b"x", 5).unwrap();
     assert_eq!(cluster.onecopy("volume import tiny").arg(&hollow).json()["data_blocks"], 1);
 
-    cluster.onecopy("volume import other -").fails("is empty");
+    cluster.onecopy("volume import other - --size 1MiB").fails("is empty");
     cluster.onecopy("volume import other").arg(cluster.dir()).fails("cannot read");
     cluster.onecopy("volume export db /dev/full").fails("cannot write the image");
     cluster.onecopy("volume export other -").fails("other");
@@ -90,7 +91,7 @@ fn a_long_trim_visits_only_the_data_and_space_goes_back_to_the_file_system() {
     eventually("the trim gives space back", || used() < full - (40 << 20));
     assert_holds(&deleted, 0..10_000, 1);
 
-    cluster.onecopy("volume delete deleted").ok();
+    cluster.onecopy("volume delete deleted --yes").ok();
     eventually("the deletion gives space back", || used() < 56 << 20);
     fill(&trimmed, 0..10_000, 2, Placement::Uncached);
     assert_holds(&trimmed, 0..10_000, 2);

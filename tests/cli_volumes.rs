@@ -30,7 +30,7 @@ fn a_volume_is_made_written_grown_and_deleted() {
     assert!(cluster.onecopy("read db 255").json()["hex"].as_str().unwrap().starts_with("3c626c"));
     assert!(cluster.onecopy("volume list").ok().contains("2.0 MiB"));
 
-    cluster.onecopy("volume delete db").ok();
+    cluster.onecopy("volume delete db --yes").ok();
     cluster.onecopy("read db 122").fails("there is no volume");
     cluster.onecopy("volume create db --size 1MiB").ok();
     assert_eq!(cluster.onecopy("read db 122").bytes(), ZERO_BLOCK);
@@ -45,7 +45,7 @@ fn a_deleted_volume_leaves_every_cache() {
     common::fill(&volume, 0..256, 0, Placement::Evict);
     common::assert_holds(&volume, 0..64, 0);
     assert_eq!(cluster.onecopy("audit").json()["copies"], 256);
-    cluster.onecopy("volume delete db").ok();
+    cluster.onecopy("volume delete db --yes").ok();
     eventually("no copy is left", || cluster.onecopy("audit").json()["copies"] == 0);
     assert!(volume.read(0).is_err());
 }
@@ -112,7 +112,7 @@ fn a_volume_of_64_tib_is_thin_and_shrinks_at_once() {
     let stored = common::files(cluster.dir()).into_iter().map(|it| it.metadata().unwrap().len());
     assert!(stored.sum::<u64>() < 1024 * MIB);
     cluster.processes().into_iter().for_each(|role| cluster.thaw(role).unwrap());
-    cluster.onecopy("volume resize vast --size 1MiB").ok();
+    cluster.onecopy("volume resize vast --size 1MiB --yes").ok();
     cluster.onecopy("volume resize vast --size 64TiB").ok();
     assert_eq!(cluster.onecopy(&format!("read vast {}", spread[3])).bytes(), ZERO_BLOCK);
 }
@@ -129,7 +129,7 @@ fn an_interrupted_shrink_is_finished_and_leaves_no_old_block_in_any_cache() {
     cluster.onecopy("volume resize db --size 16MiB").fails("last shrink");
     assert!(cluster.onecopy("status").ok().contains("shrink-unfinished"));
 
-    assert_eq!(cluster.onecopy("volume resize db --size 1MiB").json()["shrinking"], false);
+    assert_eq!(cluster.onecopy("volume resize db --size 1MiB --yes").json()["shrinking"], false);
     cluster.onecopy("volume resize db --size 16MiB").ok();
     eventually("the node sees the new size", || volume.blocks() == 2048);
     common::assert_holds(&volume, 0..128, 0);
@@ -162,13 +162,13 @@ fn a_shrink_that_slept_through_its_end_discards_nothing_written_since() {
         status["servers"][map.shards[0].home[0].0 as usize]["busy"].as_u64().unwrap()
     };
     let before = busy();
-    let mut sleeper = cluster.onecopy("volume resize db --size 1MiB").spawn();
+    let mut sleeper = cluster.onecopy("volume resize db --size 1MiB --yes").spawn();
     eventually("it is turned away", || busy() > before);
     let signal = |signal| common::process::send_signal(&sleeper, signal);
     signal(Signal::STOP);
     std::fs::remove_file(fault).unwrap();
 
-    cluster.onecopy("volume resize db --size 1MiB").ok();
+    cluster.onecopy("volume resize db --size 1MiB --yes").ok();
     cluster.onecopy("volume resize db --size 1GiB").ok();
     fill(1);
     signal(Signal::CONT);
@@ -235,4 +235,28 @@ fn audit_and_where_raise_no_false_alarm_under_load() {
         done.store(true, Ordering::Relaxed);
         checked.unwrap();
     });
+}
+
+#[test]
+fn without_a_terminal_only_a_yes_destroys_data() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    cluster.onecopy("write db 100").stdin(&pattern(100, 0)).ok();
+    for line in
+        ["volume resize db --size 200", "volume resize db --size 512KiB", "volume delete db"]
+    {
+        cluster.onecopy(line).stdin(b"yes\n").fails("repeat the command with --yes");
+    }
+    cluster.onecopy("volume resize db --size 1MiB").ok();
+    assert_eq!(cluster.onecopy("read db 100").bytes(), pattern(100, 0));
+}
+
+#[test]
+fn a_growth_that_another_has_overtaken_shrinks_nothing() {
+    let cluster = TestCluster::start(2);
+    let control = Control::new(cluster.file());
+    let seen = control.create_volume("db", 100).unwrap();
+    assert_eq!(control.grow_volume(&seen, 300).unwrap().unwrap().blocks, 300);
+    assert_eq!(control.grow_volume(&seen, 200).unwrap(), None);
+    assert_eq!(control.volume("db").unwrap().blocks, 300);
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, IsTerminal, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
 use tempfile::{NamedTempFile, TempPath};
 
 use super::stream::Stream;
+use crate::output::confirm;
 
 pub const BUFFER: usize = 1 << 20;
 
@@ -23,7 +25,7 @@ pub enum Destination {
 
 impl Destination {
     /// `-` is standard output.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, may_overwrite: bool) -> Result<Self> {
         if path == Path::new("-") {
             ensure!(
                 !io::stdout().is_terminal(),
@@ -38,6 +40,9 @@ impl Destination {
             return Ok(Self::NewFile(draft));
         }
         ensure!(!path.is_file(), "{path:?} exists; remove it, or choose another name");
+        if !may_overwrite && path.metadata().is_ok_and(|it| it.file_type().is_block_device()) {
+            confirm(&format!("Overwrite the device {}?", path.display()))?;
+        }
         let out = File::options().write(true).open(path);
         Ok(Self::Stream(Stream::new(out.with_context(|| format!("cannot open {path:?}"))?)?))
     }

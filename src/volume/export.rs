@@ -33,6 +33,9 @@ pub struct Options {
     /// Put zeros in place of lost blocks, and list those. If there are any, it still exits 1
     #[arg(long)]
     salvage: bool,
+    /// Overwrite a block device without asking. With no terminal, that needs this
+    #[arg(long, short)]
+    yes: bool,
 }
 
 struct Export<'a> {
@@ -45,7 +48,7 @@ struct Export<'a> {
 
 pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
     let volume = crate::block::open(file, &options.name)?;
-    let out = Destination::open(&options.image)?;
+    let out = Destination::open(&options.image, options.yes)?;
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
     let export = Export { options, volume, out, data_blocks: 0, lost_blocks: Vec::new() };
@@ -55,7 +58,11 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     })?;
     match may_print {
         true => copied.print("exported", global)?,
-        false => remark(copied.text("exported")),
+        false => remark(format!(
+            "{}\nto import it from a pipe, pass --size {}",
+            copied.text("exported"),
+            copied.bytes()
+        )),
     }
     match name_some("block", &copied.lost_blocks) {
         Some(lost) => Err(anyhow!("the image is not whole: it has zeros in place of lost {lost}")),

@@ -26,7 +26,7 @@ pub struct Options {
     name: String,
     /// A file, a pipe or a device; or - for standard input
     image: PathBuf,
-    /// Fail unless the image has exactly this size, such as when a pipe ends early
+    /// Fail unless the image has exactly this size. A pipe needs it, as it may end early
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
     /// Never compress its blocks in storage RAM
@@ -38,6 +38,11 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
     let Options { name, image, size, no_compression } = options;
     let cannot_read = || format!("cannot read {image:?}");
     let mut source = Source::open(image).with_context(cannot_read)?;
+    ensure!(
+        size.is_some() || !source.is_stream().with_context(cannot_read)?,
+        "a stream that is cut short looks like a whole image, so no volume was made; \
+         give the image's size with --size, or import a file"
+    );
     let first = source.next_batch().with_context(cannot_read)?;
     ensure!(source.position > 0, "{image:?} is empty, so no volume was made");
     source.length().map(|length| check_length(length, *size)).transpose()?;
@@ -51,9 +56,7 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
         .with_context(|| format!("{name} was not imported"))?;
     let volume = control.finish_import(&volume, source.position.div_ceil(BLOCK));
     let volume = volume.with_context(|| format!("the import of {name} has not finished"))?;
-    let mut copied = Copied::of(volume, data_blocks, Vec::new());
-    copied.stream_ended_at = (size.is_none() && source.is_stream()).then_some(source.position);
-    Ok(copied)
+    Ok(Copied::of(volume, data_blocks, Vec::new()))
 }
 
 /// Returns how many blocks held data.

@@ -20,7 +20,7 @@ use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::{Share, Volume};
 
 use crate::global::Global;
-use crate::output::{confirm, is_interactive, size};
+use crate::output::{confirm, size};
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -49,7 +49,7 @@ pub enum Command {
         /// Its new size, rounded up to whole 8 KiB blocks. All past it is discarded
         #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
         blocks: u64,
-        /// At a terminal, do not ask before shrinking
+        /// Shrink without asking. With no terminal, a shrink needs this
         #[arg(long, short)]
         yes: bool,
     },
@@ -95,7 +95,7 @@ pub enum Command {
     Delete {
         /// The volume
         name: String,
-        /// At a terminal, do not ask first
+        /// Go ahead without asking. With no terminal, it needs this
         #[arg(long, short)]
         yes: bool,
     },
@@ -136,24 +136,32 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("changed", control.set_ram_limit(&control.volume(&name)?, limit)?)
         }
         Command::Resize { name, blocks, yes } => {
-            let volume = control.volume(&name)?;
-            if !yes && is_interactive() && blocks < volume.blocks && !volume.importing {
-                confirm(&format!("Discard all of {name} past its first {}?", size(blocks)))?;
-            }
-            ("resized", shrink::finish(&file, &control, control.resize_volume(&volume, blocks)?)?)
+            let resized = resize(&control, &control.volume(&name)?, blocks, yes)?;
+            ("resized", shrink::finish(&file, &control, resized)?)
         }
         Command::Detach { name, take_over } => {
             ("detached", detach(&file, control.volume(&name)?, take_over)?)
         }
         Command::Delete { name, yes } => {
             let volume = control.volume(&name)?;
-            if !yes && is_interactive() {
+            if !yes {
                 confirm(&format!("Delete {name} and all its data?"))?;
             }
             ("deleted", delete::run(&file, &control, &volume)?)
         }
     };
     show::one(done, &volume, global)
+}
+
+fn resize(control: &Control, volume: &Volume, blocks: u64, is_agreed: bool) -> Result<Volume> {
+    // A size of zero is refused, so there is nothing to ask.
+    if !is_agreed && blocks > 0 {
+        if let Some(grown) = control.grow_volume(volume, blocks)? {
+            return Ok(grown);
+        }
+        confirm(&format!("Discard all of {} past its first {}?", volume.name, size(blocks)))?;
+    }
+    Ok(control.resize_volume(volume, blocks)?)
 }
 
 /// It attaches first: only an attachment that has started knows that no older one trusts its buffers.

@@ -33,9 +33,6 @@ pub struct Copied {
     data_blocks: u64,
     /// What an export has put zeros in place of.
     pub lost_blocks: Vec<u64>,
-    /// In bytes, if an import had nothing but the end of its input to take the size from.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub stream_ended_at: Option<u64>,
 }
 
 /// `done` says what has become of it, such as "created".
@@ -101,19 +98,18 @@ impl Row {
 
 impl Copied {
     pub fn of(volume: Volume, data_blocks: u64, lost_blocks: Vec<u64>) -> Self {
-        Self { volume: Row::of(&volume), data_blocks, lost_blocks, stream_ended_at: None }
+        Self { volume: Row::of(&volume), data_blocks, lost_blocks }
+    }
+
+    /// The image's exact length.
+    pub fn bytes(&self) -> u64 {
+        self.volume.size
     }
 
     pub fn text(&self, done: &str) -> String {
         let Row { ref name, blocks, .. } = self.volume;
         let (size, data) = (size(blocks), size(self.data_blocks));
-        let mut text = format!("{done} {name}: {size}, of which {data} is data");
-        if let Some(bytes) = self.stream_ended_at {
-            text += &format!(
-                "\nthe stream ended after {bytes} bytes, which was taken for the image's size; \
-                 --size has that checked"
-            );
-        }
+        let text = format!("{done} {name}: {size}, of which {data} is data");
         match &self.lost_blocks[..] {
             [] => text,
             lost => format!("{text}\nlost blocks: {}", runs(lost)),

@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, IsTerminal, Read};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -52,9 +53,10 @@ impl Source {
         self.opened.as_ref().filter(|_| self.skips_holes).map(Metadata::len)
     }
 
-    /// Whether only the end of the input tells its length, whatever made it end.
-    pub fn is_stream(&self) -> bool {
-        self.opened.is_none()
+    /// Whether its end may be that of the program that feeds it, and not that of the image.
+    pub fn is_stream(&self) -> io::Result<bool> {
+        let kind = self.input.metadata()?.file_type();
+        Ok(kind.is_fifo() || kind.is_socket() || kind.is_char_device())
     }
 
     /// `None` at the end. Zeros fill up the last block.

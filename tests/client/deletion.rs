@@ -129,7 +129,7 @@ fn no_cache_answers_once_the_command_has_deleted_the_volume() {
     (0..200).for_each(|block| cache(&volume, block));
     relays.cut();
 
-    setup.cluster.onecopy(&format!("volume delete {NAME}")).ok();
+    setup.cluster.onecopy(&format!("volume delete {NAME} --yes")).ok();
     assert!(!engine.holds(grant.unwrap()));
     assert!((0..200).all(|block| volume.cached(block).is_none()));
     assert!(is_unknown(volume.read(0)) && is_unknown(engine.take(0, buffer)));
@@ -153,6 +153,6 @@ fn deleting_fails_aloud_if_a_server_cannot_hear_of_it() {
     relays.cut();
     setup
         .cluster
-        .onecopy(&format!("volume delete {NAME}"))
+        .onecopy(&format!("volume delete {NAME} --yes"))
         .fails("is deleted, but server 0 cannot hear");
 }

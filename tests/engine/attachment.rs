@@ -76,8 +76,8 @@ fn nobody_else_uses_an_attached_volume_until_it_is_detached() {
     }
     assert!(matches!(setup.open(Access::Exclusive), Err(Error::Attached(_))));
     setup.cluster.onecopy("volume detach data").fails("running engine");
-    setup.cluster.onecopy("volume delete data").fails("attached");
-    setup.cluster.onecopy("volume resize data --size 1MiB").fails("attached");
+    setup.cluster.onecopy("volume delete data --yes").fails("attached");
+    setup.cluster.onecopy("volume resize data --size 1MiB --yes").fails("attached");
     let listed = setup.cluster.onecopy("volume list").json();
     assert_eq!(listed[0]["attached_to"], engine.id().to_string());
 

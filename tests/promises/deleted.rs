@@ -46,7 +46,7 @@ fn nothing_answers_for_a_deleted_volume() {
         let is_deleted = AtomicBool::new(false);
         thread::scope(|scope| {
             let reader = scope.spawn(|| answers_afterwards(&volume, &is_deleted));
-            let deleted = rig.cli.run("volume delete v");
+            let deleted = rig.cli.run("volume delete v --yes");
             is_deleted.store(true, SeqCst);
             deleted.unwrap();
             assert!(!reader.join().unwrap(), "a cache answered, in round {value}");
@@ -67,6 +67,6 @@ fn nothing_answers_for_a_deleted_volume() {
             decode(block(0), &client.volume("v").unwrap().read(0).unwrap()[..]),
             Outcome::Read(0)
         );
-        rig.cli.ok("volume delete v");
+        rig.cli.ok("volume delete v --yes");
     }
 }

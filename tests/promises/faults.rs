@@ -123,7 +123,7 @@ fn fill_disk(rig: &Rig, server: Process) {
     let error = (0..100).find_map(|turn| volume.write_many(burst(turn), Placement::Uncached).err());
     assert!(matches!(error, Some(Error::Failed { cause: Failure::DiskFull, .. })), "{error:?}");
     sleep(Duration::from_secs(1));
-    rig.cli.ok("volume delete flood");
+    rig.cli.ok("volume delete flood --yes");
     rig.limit_files(server, None);
 }
 

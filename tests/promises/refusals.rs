@@ -144,7 +144,7 @@ fn coordinators_that_lost_the_map_erase_nothing() {
     rig.cli.ok("volume create trial --size 1MiB");
     [Server(0), Server(1)].into_iter().for_each(|process| rig.spawn(process));
     sleep(Duration::from_secs(2));
-    rig.cli.ok("volume delete trial");
+    rig.cli.ok("volume delete trial --yes");
     sleep(Duration::from_secs(2));
 
     // The servers may have refused by stopping.

@@ -47,7 +47,7 @@ fn a_flood_into_full_disks_fails_clearly_while_reads_go_on_and_deleting_it_ends_
     });
     assert_holds(&kept, 0..128, 0);
 
-    cluster.onecopy("volume delete flooded").ok();
+    cluster.onecopy("volume delete flooded --yes").ok();
     cluster.settle();
     let writable = |block| kept.write(block, &pattern(block, 1)).is_ok();
     eventually("there is space again", || (0..128).all(writable));

@@ -96,7 +96,7 @@ fn blocks_that_are_lost_on_both_disks_are_listed_and_the_rest_is_saved() {
     volume.discard(700).unwrap();
     let listed = json!([{ "name": "db", "id": volume.id(), "lost_blocks": [701, 2047] }]);
     eventually("two are left", || cluster.onecopy("lost-blocks").json()["volumes"] == listed);
-    cluster.onecopy("volume delete db").ok();
+    cluster.onecopy("volume delete db --yes").ok();
     cluster.settle();
     cluster.onecopy("audit").ok();
 }

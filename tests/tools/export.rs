@@ -92,7 +92,7 @@ fn a_shrink_an_engine_or_a_deletion_fails_it() {
     let mut cluster = TestCluster::start(2);
     let volume = filled(&cluster);
     let regrown = export(&mut cluster, "", |cluster, _| {
-        cluster.onecopy("volume resize db --size 12MiB").ok();
+        cluster.onecopy("volume resize db --size 12MiB --yes").ok();
         cluster.onecopy("volume resize db --size 32MiB").ok();
     });
     assert_cut_short(&regrown, "no single moment");
@@ -107,7 +107,7 @@ fn a_shrink_an_engine_or_a_deletion_fails_it() {
 
     volume.discard_range(400..WRITTEN.end).unwrap();
     let deleted = export(&mut cluster, "", |cluster, _| {
-        cluster.onecopy("volume delete db").ok();
+        cluster.onecopy("volume delete db --yes").ok();
         cluster.onecopy("volume create db --size 32MiB").ok();
         eventually("the servers know", || volume.scan(0).is_err());
     });

@@ -11,13 +11,16 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::common::process::send_signal;
-use crate::common::{TestCluster, assert_holds, eventually, server};
+use crate::common::{Onecopy, TestCluster, assert_holds, eventually, server};
 use crate::{WRITTEN, assert_fails, filled, image};
 
+pub fn piped_import(cluster: &TestCluster, name: &str, blocks: u64) -> Onecopy {
+    cluster.onecopy(&format!("volume import {name} - --size {}", blocks * BLOCK_SIZE as u64))
+}
+
 /// An import of `name` that has stored most of what is [`WRITTEN`], and waits for its pipe.
-pub fn stalled_import(cluster: &TestCluster, name: &str) -> (Child, ChildStdin) {
-    let mut import =
-        spawn_tied(cluster.onecopy(&format!("volume import {name} -")).command).unwrap();
+pub fn stalled_import(cluster: &TestCluster, name: &str, blocks: u64) -> (Child, ChildStdin) {
+    let mut import = spawn_tied(piped_import(cluster, name, blocks).command).unwrap();
     let mut pipe = import.stdin.take().unwrap();
     pipe.write_all(&image(WRITTEN, 0)).unwrap();
     (import, pipe)
@@ -50,7 +53,7 @@ fn assert_closed(cluster: &TestCluster) {
 
 #[track_caller]
 fn assert_imports_anew(cluster: &TestCluster) {
-    let imported = cluster.onecopy("volume import db -").stdin(&image(0..600, 1)).json();
+    let imported = piped_import(cluster, "db", 600).stdin(&image(0..600, 1)).json();
     assert_eq!((&imported["blocks"], &imported["importing"]), (&json!(600), &json!(false)));
     // Nothing of the earlier import lies past the end.
     cluster.onecopy("volume resize db --size 16MiB").ok();
@@ -63,7 +66,7 @@ fn assert_imports_anew(cluster: &TestCluster) {
 fn after_any_signal_nothing_opens_it_until_it_is_imported_again() {
     let cluster = TestCluster::start(2);
     for signal in [Signal::KILL, Signal::INT, Signal::TERM, Signal::HUP] {
-        let (mut import, _pipe) = stalled_import(&cluster, "db");
+        let (mut import, _pipe) = stalled_import(&cluster, "db", WRITTEN.end);
         assert_closed(&cluster);
         send_signal(&import, signal);
         assert!(!import.wait().unwrap().success());
@@ -71,7 +74,7 @@ fn after_any_signal_nothing_opens_it_until_it_is_imported_again() {
         if signal == Signal::KILL {
             assert_imports_anew(&cluster);
         }
-        cluster.onecopy("volume delete db").ok();
+        cluster.onecopy("volume delete db --yes").ok();
         assert_eq!(cluster.onecopy("volume list").json(), json!([]));
     }
 }
@@ -79,7 +82,7 @@ fn after_any_signal_nothing_opens_it_until_it_is_imported_again() {
 #[test]
 fn one_that_loses_the_cluster_stays_closed_through_a_restart() {
     let mut cluster = TestCluster::start(2);
-    let (import, pipe) = stalled_import(&cluster, "db");
+    let (import, pipe) = stalled_import(&cluster, "db", WRITTEN.end);
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
     drop(pipe);
     assert_fails(&import.wait_with_output().unwrap(), "has not finished");
@@ -98,13 +101,13 @@ fn a_pipe_from_a_killed_export_makes_no_volume() {
     cluster.onecopy("volume resize db --size 1TiB").ok();
     for signal in [Signal::KILL, Signal::TERM] {
         let mut export = cluster.onecopy("volume export db -").spawn();
-        let mut import = cluster.onecopy("volume import copy -").command;
+        let mut import = cluster.onecopy("volume import copy - --size 1TiB").command;
         import.stdin(export.stdout.take().unwrap());
         let import = spawn_tied(import).unwrap();
         eventually("it has begun", || cluster.onecopy("volume list").ok().contains("copy"));
         send_signal(&export, signal);
         export.wait().unwrap();
-        assert_fails(&import.wait_with_output().unwrap(), "export that failed");
+        assert_fails(&import.wait_with_output().unwrap(), "--size says");
         assert!(!cluster.onecopy("volume list").ok().contains("copy"));
     }
 }
@@ -140,11 +143,18 @@ fn a_file_that_is_cut_while_it_is_read_makes_no_volume() {
 }
 
 #[test]
-fn a_size_that_only_the_streams_end_gave_is_stated() {
+fn a_stream_needs_its_size_and_a_file_does_not() {
     let (cluster, image) = (TestCluster::start(2), image(0..100, 0));
-    let import = |line| cluster.onecopy(&format!("volume import {line}")).stdin(&image);
-    let said = import("a -").ok();
-    assert!(said.contains("the stream ended after 819200 bytes"), "{said}");
-    assert_eq!(import("b -").json()["stream_ended_at"], 819_200);
-    assert_eq!(import("c - --size 819200").json().get("stream_ended_at"), None);
+    for line in ["volume import db -", "volume import db /dev/stdin"] {
+        cluster.onecopy(line).stdin(&image[..60 * BLOCK_SIZE]).fails("give the image's size");
+    }
+    assert_eq!(cluster.onecopy("volume list").json(), json!([]));
+
+    let path = cluster.dir().join("image");
+    fs::write(&path, &image).unwrap();
+    let mut redirected = cluster.onecopy("volume import db -").command;
+    assert!(redirected.stdin(File::open(&path).unwrap()).output().unwrap().status.success());
+    let export = cluster.onecopy("volume export db -").output();
+    assert!(export.stdout == image);
+    assert!(String::from_utf8_lossy(&export.stderr).contains("pass --size 819200"));
 }

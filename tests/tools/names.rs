@@ -9,13 +9,13 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use crate::common::process::send_signal;
 use crate::common::{TestCluster, assert_holds, eventually, server};
-use crate::import::stalled_import;
+use crate::import::{piped_import, stalled_import};
 use crate::{WRITTEN, assert_fails, filled, image};
 
 const SUCCESSOR: std::ops::Range<u64> = 0..5000;
 
 fn import_successor(cluster: &TestCluster, name: &str) {
-    cluster.onecopy(&format!("volume import {name} -")).stdin(&image(SUCCESSOR, 1)).ok();
+    piped_import(cluster, name, SUCCESSOR.end).stdin(&image(SUCCESSOR, 1)).ok();
 }
 
 #[track_caller]
@@ -29,9 +29,9 @@ fn assert_successor_is_whole(cluster: &TestCluster, name: &str) {
 fn an_import_that_hung_in_its_pipe() {
     let cluster = TestCluster::start(2);
     for (name, is_deleted_first, more) in [("a", true, 0), ("b", false, 0), ("c", true, 100)] {
-        let (import, mut pipe) = stalled_import(&cluster, name);
+        let (import, mut pipe) = stalled_import(&cluster, name, WRITTEN.end + more);
         if is_deleted_first {
-            cluster.onecopy(&format!("volume delete {name}")).ok();
+            cluster.onecopy(&format!("volume delete {name} --yes")).ok();
         }
         import_successor(&cluster, name);
         // It may have met the deletion already, and ended.
@@ -56,7 +56,7 @@ fn a_command_that_waited_for_a_yes() {
         let mut asking = spawn_tied(command).unwrap();
         keyboard.read_exact(&mut [0]).unwrap();
 
-        cluster.onecopy("volume delete db").ok();
+        cluster.onecopy("volume delete db --yes").ok();
         import_successor(&cluster, "db");
         keyboard.write_all(b"y\n").unwrap();
         assert_eq!(asking.wait().unwrap().code(), Some(1));
@@ -69,11 +69,11 @@ fn a_shrink_that_slept() {
     let cluster = TestCluster::start(2);
     filled(&cluster);
     cluster.freeze_together((0..2).map(server)).unwrap();
-    let shrink = cluster.onecopy("volume resize db --size 1MiB").spawn();
+    let shrink = cluster.onecopy("volume resize db --size 1MiB --yes").spawn();
     eventually("it has begun", || cluster.onecopy("volume list").ok().contains("shrinking"));
     send_signal(&shrink, Signal::STOP);
     (0..2).for_each(|id| cluster.thaw(server(id)).unwrap());
-    cluster.onecopy("volume delete db").ok();
+    cluster.onecopy("volume delete db --yes").ok();
     import_successor(&cluster, "db");
     let control = onecopy_cluster::Control::new(cluster.file());
     control.resize_volume(&control.volume("db").unwrap(), WRITTEN.end).unwrap();
@@ -94,7 +94,7 @@ fn a_benchmark_that_cleans_up() {
     eventually("it has begun", || first().is_some());
     send_signal(&bench, Signal::STOP);
     let name = first().unwrap();
-    cluster.onecopy(&format!("volume delete {name}")).ok();
+    cluster.onecopy(&format!("volume delete {name} --yes")).ok();
     import_successor(&cluster, &name);
     send_signal(&bench, Signal::CONT);
     assert!(!bench.wait_with_output().unwrap().status.success());

@@ -57,6 +57,26 @@ impl Control {
         self.edit(volume, VolumeEdit::Resize(blocks))
     }
 
+    /// Changes a volume's size, unless that would shrink it, whatever others do to it meanwhile.
+    pub fn grow_volume(
+        &self,
+        volume: &Volume,
+        blocks: u64,
+    ) -> Result<Option<Volume>, ControlError> {
+        loop {
+            let volumes = self.volumes()?;
+            if volumes.by_id.get(&volume.id).is_some_and(|it| it.usable_blocks() > blocks) {
+                return Ok(None);
+            }
+            let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::Resize(blocks) };
+            let order = Order { id: random::number(), basis: volumes.revision, action };
+            match self.execute(order, self.deadline()) {
+                Err(ControlError::Refused(Refusal::Stale)) => {}
+                outcome => return as_volume(outcome?).map(Some),
+            }
+        }
+    }
+
     /// Lets a volume grow again. `revision` is that of the volumes before the discards began; if it
     /// has moved, this fails with [`Refusal::Stale`].
     pub fn finish_shrink(
