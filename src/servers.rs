@@ -1,10 +1,12 @@
 //! `add-server`, `drain`, `update-servers` and `ok-to-stop`: changing the servers of a live cluster.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_cluster::{Control, ControlError, Refusal, Role, ServerEntry, replace_file};
+use onecopy_cluster::{
+    ClusterFile, Control, ControlError, Refusal, Role, ServerEntry, replace_file,
+};
 use onecopy_inspect::{count, name_some};
 use onecopy_wire::ServerId;
 use onecopy_wire::map::ServerInfo;
@@ -16,6 +18,8 @@ use crate::host::{Host, SERVER_PORT, check_spellings};
 use crate::output::{confirm, or_dash, remark};
 
 const POLL: Duration = Duration::from_millis(200);
+/// How long `drain --wait` bears with repairs that make no progress.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct AddOptions {
@@ -124,32 +128,60 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
 }
 
 pub fn drain(DrainOptions { servers, wait }: DrainOptions, global: &Global) -> Result<()> {
-    let (control, (ids, names)) = (Control::new(&global.cluster_file()?), servers.named());
+    let (file, (ids, names)) = (global.cluster_file()?, servers.named());
+    let control = Control::new(&file);
     let moving = control.change_servers(None, &ids)?;
     let text = format!("draining {names}, with {} to move", count(moving.len(), "shard"));
     if !wait {
         return global.print(&json!({ "moving": moving, "drained": false }), text);
     }
     remark(text);
-    let mut map = control.map()?;
-    while !ids.iter().all(|&id| map.has_retired(id)) {
-        thread::sleep(POLL);
-        map = control.map()?;
-    }
-    let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.former.contains(id)));
-    if let Some(shards) = name_some("shard", kept.map(|entry| entry.shard)) {
+    if let Some(need) = await_release(&file, &control, &ids)? {
         let text = format!("every shard has moved off {names}");
         global.print(&json!({ "moving": moving, "drained": false }), text)?;
-        bail!(
-            "erase no directory yet: what is left there of {shards} may be needed for lost blocks; \
-             see `onecopy lost-blocks`, and then run this again"
-        );
+        bail!("erase no directory yet: {need}, and then run this again");
     }
     let text = format!(
         "drained {names}; the cluster no longer needs any process or disk there\n\
          next: stop the process, erase its directory and revoke its credential"
     );
     global.print(&json!({ "moving": moving, "drained": true }), text)
+}
+
+/// Waits until no shard needs these servers, or says why some still do.
+///
+/// They keep a shard while its holders owe any block, which a repair normally ends in a moment.
+fn await_release(
+    file: &ClusterFile,
+    control: &Control,
+    ids: &[ServerId],
+) -> Result<Option<String>> {
+    let (mut least_left, mut progressed) = (None, Instant::now());
+    loop {
+        let map = control.map()?;
+        if ids.iter().all(|&id| map.has_retired(id)) {
+            let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.former.contains(id)));
+            let kept = Vec::from_iter(kept.map(|entry| entry.shard));
+            let Some(shards) = name_some("shard", &kept) else { return Ok(None) };
+            let damage = onecopy_inspect::status(file).damage;
+            if damage.lost_blocks > 0 && kept.iter().any(|it| damage.shards.contains(it)) {
+                return Ok(Some(format!(
+                    "what is left there of {shards} may be needed for lost blocks; \
+                     see `onecopy lost-blocks`"
+                )));
+            }
+            let left = (kept.len(), damage.damaged_copies);
+            if least_left.is_none_or(|least| left < least) {
+                (least_left, progressed) = (Some(left), Instant::now());
+            } else if progressed.elapsed() > REPAIR_PATIENCE {
+                return Ok(Some(format!(
+                    "what is left there of {shards} is kept until the servers that took over can \
+                     read every block, and their repairs have stalled; see `onecopy status`"
+                )));
+            }
+        }
+        thread::sleep(POLL);
+    }
 }
 
 pub fn update(UpdateOptions { yes }: UpdateOptions, global: &Global) -> Result<()> {

@@ -8,11 +8,11 @@ use std::time::Duration;
 use onecopy_client::{Client, Options, Volume};
 use onecopy_cluster::Control;
 use onecopy_launch::Role;
-use onecopy_wire::{BLOCK_SIZE, BlockAddr};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use serde_json::Value;
 
 use crate::common::{StopOnDrop, TestCluster, eventually, logs, pattern, server};
-use crate::{BLOCKS, assert_whole, filled, rot};
+use crate::{BLOCKS, add, assert_whole, filled, rot, start};
 
 pub fn inject(cluster: &TestCluster, id: u32, fault: &str) {
     fs::write(cluster.data_dir(server(id)).join("fault"), fault).unwrap();
@@ -138,4 +138,22 @@ fn callers_see_no_error_while_a_rotten_disk_fails_reads_and_its_partner_drains()
     for (block, round) in rounds.into_iter().chain(idle) {
         assert!(volumes[0].read(block).unwrap()[..] == pattern(block, round), "block {block}");
     }
+}
+
+#[test]
+fn a_drain_waits_for_a_holder_whose_reads_fail_for_a_while() {
+    let cluster = filled(2);
+    inject(&cluster, 0, "fail-reads 100");
+    let (id, _port) = add(&cluster, "--replaces 1");
+    let _added = start(&cluster, id);
+    let control = Control::new(cluster.file());
+    eventually("the moves have ended", || control.map().unwrap().has_retired(ServerId(1)));
+    assert!(control.map().unwrap().shards.iter().any(|it| it.former.contains(ServerId(1))));
+    thread::scope(|scope| {
+        let drain = scope.spawn(|| cluster.onecopy("drain 1 --wait").ok());
+        thread::sleep(Duration::from_secs(1));
+        inject(&cluster, 0, "");
+        assert!(drain.join().unwrap().contains("drained server 1"));
+    });
+    assert_whole(&cluster);
 }
