@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::lone_lease::{LeaseRequest, Promise};
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::ServerId;
@@ -142,6 +143,8 @@ pub enum FromLink {
     Heartbeat,
     /// A call, with a number for its answer.
     Call(u64, Call),
+    /// A server that has seen the map this far asks any coordinator for its lone primaries' lease.
+    AskLease(Mark, LeaseRequest),
 }
 
 /// To a [`crate::MapLink`].
@@ -169,4 +172,6 @@ pub enum ToLink {
     Displaced(String),
     /// Answers the [`FromLink::Call`] with this number.
     Answer(u64, Answer),
+    /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
+    Promise(Promise),
 }

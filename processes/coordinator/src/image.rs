@@ -98,6 +98,11 @@ impl Image {
         })
     }
 
+    /// Those after `index`, committed or not.
+    pub fn commands_after(&self, index: u64) -> impl Iterator<Item = &Command> {
+        self.entries.range(index + 1..).filter_map(|(_, entry)| Some(&stamped(entry)?.command))
+    }
+
     /// Those after the snapshot, up to and with `last`.
     fn commands(&self, last: u64) -> impl DoubleEndedIterator<Item = (u64, &Stamped)> {
         let first = self.snapshot.position() + 1;

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::consensus::Raft;
-use crate::ledger::Command;
+use crate::ledger::{Command, Ledger};
 use crate::node::{Node, fatal};
 
 /// How many frames of proposals may wait. When it is full, the links are not read.
@@ -55,8 +55,12 @@ fn opening(node: &Node) -> Result<Option<Command>, Error> {
     if !ledger.is_formed() {
         return Ok(Some(Command::Form(HistoryId(node.run), node.file.initial_map()?)));
     }
-    let is_due = ledger.epoch_began <= node.cold_start.get().copied().unwrap_or_default();
-    Ok(is_due.then_some(Command::BeginEpoch))
+    Ok(is_epoch_due(node, &ledger).then_some(Command::BeginEpoch))
+}
+
+/// Whether the ledger's epoch is from before the coordinators last started with none voting.
+pub fn is_epoch_due(node: &Node, ledger: &Ledger) -> bool {
+    ledger.epoch_began <= node.cold_start.get().copied().unwrap_or_default()
 }
 
 /// Passes the lead, if it has it, to the follower that answered last. The servers on its host may be

@@ -15,6 +15,7 @@ mod framed;
 mod host;
 mod image;
 mod leading;
+mod leases;
 mod ledger;
 mod links;
 mod listener;

@@ -11,6 +11,7 @@ use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
     Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, Mark, ToLink,
 };
+use onecopy_protocol::lone_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::runs::ServerLock;
-use crate::{calls, rights};
+use crate::{calls, leases, rights};
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
@@ -116,6 +117,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let answer = calls::answer_on_link(node, holder, call);
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
+                    FromLink::AskLease(seen, request) => link.give_lease(seen, request).await?,
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -179,6 +181,21 @@ impl Link<'_> {
         let leading = self.node.reign.borrow().is_some();
         // The reason for not leading may have changed, and a link that waits shows it.
         if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
+    }
+
+    async fn give_lease(&mut self, seen: Mark, request: LeaseRequest) -> Result<(), Ended> {
+        let (holder, server) = (&self.framed.peer().holder, request.primary.server);
+        if *holder != Holder::Server(server) {
+            return Err(holder.may_not(format!("being server {server}")).into());
+        }
+        if request.terms.len() > MAX_TERMS {
+            return Err(Ended::Rejected(format!("a lease may cover {MAX_TERMS} terms at most")));
+        }
+        match leases::promise(self.node, seen, request) {
+            // It does not count as a keepalive, which also tells a link why nobody leads.
+            Some(promise) => self.framed.reply(ToLink::Promise(promise)).await,
+            None => Ok(()),
+        }
     }
 
     async fn start(

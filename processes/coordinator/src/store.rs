@@ -21,6 +21,8 @@ use crate::log_file::{Change, Done, Found};
 #[derive(Clone)]
 pub struct Store {
     image: Arc<Mutex<Image>>,
+    /// The furthest that the log has reached before Raft removed entries from it.
+    reached: Arc<Mutex<Option<LogId>>>,
     writer: mpsc::Sender<(Change, Done)>,
     /// Why the cluster must have been founded before, though this may be blank.
     pub earlier_run: Arc<OnceLock<String>>,
@@ -51,16 +53,34 @@ impl Store {
                 listed: voters.clone(),
             });
         }
-        Ok(Self { image: Arc::new(Mutex::new(image)), writer, earlier_run, remembered: None })
+        let (image, reached) = (Arc::new(Mutex::new(image)), Arc::default());
+        Ok(Self { image, reached, writer, earlier_run, remembered: None })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock()
     }
 
+    /// The image, if its entries after `applied` are all that it has acknowledged since. Raft may
+    /// remove some before the snapshot that replaces them has been applied.
+    pub fn whole_after(&self, applied: LogId) -> Option<MutexGuard<'_, Image>> {
+        let image = self.image();
+        let mut later = image.entries.range(applied.index + 1..).map(|(_, entry)| entry.log_id);
+        let has_gap = later.clone().next().is_some_and(|first| first.index > applied.index + 1);
+        let last = later.next_back().unwrap_or(applied);
+        (!has_gap && Some(last) >= *self.reached.lock()).then_some(image)
+    }
+
+    fn note_reach(&self) {
+        let last = Some(self.image().last());
+        let mut reached = self.reached.lock();
+        *reached = last.max(*reached);
+    }
+
     /// Replaces everything, before Raft starts.
     pub async fn adopt(&self, mut adopted: Image) -> io::Result<()> {
         adopted.purge(adopted.snapshot.position());
+        *self.reached.lock() = None;
         self.change_durably(|image| {
             *image = adopted;
             Change::replace(image)
@@ -154,11 +174,13 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        self.note_reach();
         self.change_durably(editing(Edit::Truncate(last_kept.next_index()))).await
     }
 
     /// The file sheds them at the next snapshot.
     async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
+        self.note_reach();
         self.image().purge(last_purged.index);
         Ok(())
     }

@@ -95,6 +95,7 @@ impl Shared {
                 }
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
+                ToLink::Promise(promise) => self.note_promise(to.id, promise),
                 ToLink::StillHere => {}
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));

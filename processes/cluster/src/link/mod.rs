@@ -4,11 +4,12 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
+mod leases;
 mod lines;
 mod own_run;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
@@ -60,6 +61,7 @@ struct Shared {
     own_run: Option<OwnRun>,
     /// Apart from `state`, so that a slow owner never delays [`MapLink::propose`].
     on_update: Mutex<OnUpdate>,
+    on_promise: OnceLock<leases::OnPromise>,
     state: Mutex<State>,
     /// Signalled at the first map, at an answer, at a failure, and when the link is dropped.
     changed: Condvar,
@@ -122,6 +124,7 @@ impl MapLink {
             interest,
             own_run,
             on_update: Mutex::new(Box::new(on_update)),
+            on_promise: OnceLock::new(),
             state: Mutex::new(State {
                 first_map: None,
                 mark: seen,

@@ -1,0 +1,45 @@
+//! Gives leases to primaries that have no mirror. See [`onecopy_protocol::lone_lease`].
+
+use onecopy_protocol::lone_lease::{self, Giver, LeaseRequest, LoneTerm, Promise};
+use onecopy_wire::Member;
+use onecopy_wire::history::Mark;
+
+use crate::leading;
+use crate::ledger::Command;
+use crate::node::Node;
+
+/// What it can promise a process that has `seen` the map, whether or not it leads or has a leader.
+pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise> {
+    // One that recovers may have forgotten an entry that committed with its help.
+    if node.raft().is_err() {
+        return None;
+    }
+    let ledger = node.machine.ledger.borrow();
+    // The log of a copy or of a restored cluster says nothing of the asker's.
+    let is_ours = (ledger.history, ledger.epoch) == (Some(seen.history), seen.epoch)
+        && !leading::is_epoch_due(node, &ledger);
+    if !is_ours {
+        return None;
+    }
+    let LeaseRequest { primary, asked, mut terms } = request;
+    terms.retain(|term| term.stands_in(ledger.state.map()));
+    {
+        let image = node.machine.store.whole_after(ledger.applied)?;
+        for command in image.commands_after(ledger.position()) {
+            terms.retain(|&term| !may_end(command, term, primary));
+        }
+    }
+    let giver =
+        Giver { id: node.id, generation: node.voter_set.generation, voters: ledger.voters.len() };
+    (!terms.is_empty()).then_some(Promise { giver, asked, terms })
+}
+
+fn may_end(command: &Command, term: LoneTerm, primary: Member) -> bool {
+    match command {
+        Command::Propose(proposals) => proposals.iter().any(|it| term.may_end_by(it, primary)),
+        Command::Execute(order) => lone_lease::may_depose(&order.action, primary),
+        // This set will not hear of what the next one commits.
+        Command::ChangeVoters(_) | Command::Overwrite(..) => true,
+        Command::Form(..) | Command::Barrier | Command::BeginEpoch => false,
+    }
+}
