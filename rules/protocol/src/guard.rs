@@ -42,6 +42,10 @@ pub enum Guard {
     ReceiptNamesWrite,
     /// 8: a receipt also names the moment at which its write was first sent.
     ReceiptNamesMoment,
+    /// 8: that moment is mixed with a random number.
+    MomentHasNonce,
+    /// 8: a receipt from before a write's first attempt is not its own.
+    ReceiptFollowsAttempt,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
     /// 75: a block that was compressed in RAM is checked against its writer's checksum.
