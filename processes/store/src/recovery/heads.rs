@@ -33,8 +33,19 @@ impl Heads {
     /// Whether more heads after the newest are gone than a crash can have torn.
     pub fn may_lack_commits(&self) -> bool {
         let Head { commit, in_flight, .. } = *self.newest();
-        let is_gone = |later| self.all.iter().all(|head| head.slots() != head_slots(later));
-        (commit + 1..=commit + 1 + u64::from(in_flight)).all(is_gone)
+        (commit + 1..=commit + 1 + u64::from(in_flight)).all(|later| self.is_gone(later))
+    }
+
+    /// The number of the first head that a start may write. If that tears, it must not be the last
+    /// one that showed the newest to be the newest.
+    pub fn next_commit(&self) -> u64 {
+        let next = self.newest().commit + 1;
+        next + u64::from(!self.is_gone(next) && self.is_gone(next + 1))
+    }
+
+    /// Whether that commit's slots hold no head at all.
+    fn is_gone(&self, commit: u64) -> bool {
+        self.all.iter().all(|head| head.slots() != head_slots(commit))
     }
 }
 
@@ -97,15 +108,19 @@ fn check_steady(device: &dyn Device, slot: Slot) -> Result<(), Unusable> {
     successes.nth(READ_ATTEMPTS - 1).map(drop).ok_or(Unusable::Unsteady)
 }
 
-/// Fills the ring with `head`, under numbers past `newest`, so that a later start comes to the same
-/// verdict. All that it refers to must be durable. Its own slots are written once another is safe.
-pub fn settle(device: &dyn Device, head: &mut Head, newest: u64) -> io::Result<[PageRef; RING]> {
-    let first = newest + 1 + u64::from(head_slots(newest + 1) == head.slots());
-    let (mut groups, mut written) = ([Group::default(), Group::default()], Vec::new());
+/// Fills the ring with `head`, under numbers from `next` on, so that a later start comes to the same
+/// verdict. All that it refers to must be durable.
+///
+/// The first goes alone, so that the head's own slots are written once another is safe. So does the
+/// last, as it alone says that all the others are whole.
+pub fn settle(device: &dyn Device, head: &mut Head, next: u64) -> io::Result<[PageRef; RING]> {
+    let first = next + u64::from(head_slots(next) == head.slots());
+    let (mut groups, mut written) = (<[Group; 3]>::default(), Vec::new());
     head.durable = head.end.offset;
     for step in 0..RING {
         (head.commit, head.in_flight) = (first + step as u64, (RING - 1 - step).max(1) as u8);
-        written.push(groups[step.min(1)].add_twice(head.slots(), |into| head.encode(into)));
+        let group = &mut groups[usize::from(step > 0) + usize::from(step == RING - 1)];
+        written.push(group.add_twice(head.slots(), |into| head.encode(into)));
     }
     groups.iter().try_for_each(|group| group.commit_to(device))?;
     written.sort_by_key(|head| head.slots);

@@ -42,7 +42,8 @@ pub fn migrate(device: &dyn Device, heads: Heads) -> Result<Recovered, Unusable>
         device.write(&[(slot, bytes.into())])?;
         device.sync()?;
     }
-    Ok(Recovered { newest: head.commit, head, pages, catalog, has_lost: false, damaged_heads: 0 })
+    let next_commit = head.commit + 1;
+    Ok(Recovered { next_commit, head, pages, catalog, has_lost: false, damaged_heads: 0 })
 }
 
 /// Copies the blocks that lie in the ring's slots elsewhere.

@@ -29,8 +29,8 @@ const PAST_THE_END: Slot = 256;
 /// What a device holds.
 pub struct Recovered {
     pub head: Head,
-    /// The highest commit with a head, whether it was whole or not.
-    newest: u64,
+    /// Past every commit with a head, whether it was whole or not.
+    next_commit: u64,
     /// Those that were found.
     pub pages: VecDeque<PageRef>,
     pub catalog: Catalog,
@@ -70,9 +70,9 @@ pub fn open(device: &dyn Device, label: Option<Label>) -> Result<Opened, Unusabl
              still knows, and serves no shard until that has been compared with its mirror"
         );
     }
-    let Recovered { mut head, newest, pages, catalog, damaged_heads, .. } = found;
+    let Recovered { mut head, next_commit, pages, catalog, damaged_heads, .. } = found;
     head.label = label;
-    let heads = heads::settle(device, &mut head, newest)?;
+    let heads = heads::settle(device, &mut head, next_commit)?;
     let journal = Journal::new(Chain::new(head, pages), heads, !device.is_memory());
     Ok(Opened { catalog, journal, space: Space::of(device, used)?, mended: damaged_heads })
 }
@@ -90,7 +90,7 @@ impl Recovered {
         };
         Ok(Self {
             head,
-            newest: heads.newest().commit,
+            next_commit: heads.next_commit(),
             pages: pages.found,
             catalog,
             has_lost: pages.lost > 0 || !is_sure,

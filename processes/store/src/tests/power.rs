@@ -12,9 +12,9 @@ use rand::{Rng, SeedableRng};
 use super::crash::Allowed;
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
-use super::model::{Change, Model, SHARDS};
+use super::model::{Change, Model, SHARDS, shards};
 use crate::device::Buffer;
-use crate::format::Head;
+use crate::format::{Head, RING, head_slots};
 
 /// Runs a store for at least `steps`, and returns the device in the middle of a commit.
 fn live(
@@ -229,4 +229,45 @@ fn a_power_cut_while_space_is_given_back_or_taken_again_loses_nothing() {
     (0..16).for_each(|round| driver.write(round * 500..round * 500 + 500));
     driver.assert_contents();
     assert!(medium.image().slots <= image.slots && medium.image().holes.len() < 2000);
+}
+
+/// A cleanly stopped store whose shards are complete, which a salvage would end.
+fn stopped_store() -> (Image, Model) {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    shards().for_each(|shard| driver.change(Change::Mark(shard, Version(1), true)));
+    driver.write(0..3);
+    driver.store.close().unwrap();
+    (medium.image(), driver.model)
+}
+
+/// Starts on `image`, which must hold `model`, and returns the device in each write of that start.
+fn writes_of_start(image: Image, model: &Model) -> Vec<Image> {
+    let medium = Medium::of(image);
+    medium.take_steps();
+    assert!(model.resembles(&medium.open().unwrap()), "it was salvaged");
+    medium.take_steps().into_iter().filter(|step| !step.unsynced.is_empty()).collect()
+}
+
+#[test]
+fn power_cuts_in_one_start_after_another_need_no_salvage() {
+    let ((mut image, model), mut rng) = (stopped_store(), SmallRng::seed_from_u64(1));
+    for _ in 0..1500 {
+        let steps = writes_of_start(image, &model);
+        let step = &steps[rng.random_range(0..steps.len())];
+        let heads = [(); RING].map(|()| [0.0, 0.5, 0.5, 0.5, 1.0][rng.random_range(0..5)]);
+        image = step.cut(&mut rng, |at| heads[at / 2]);
+    }
+}
+
+#[test]
+fn a_start_does_not_tear_the_one_head_that_shows_the_newest_to_be_the_last() {
+    let ((mut image, model), mut rng) = (stopped_store(), SmallRng::seed_from_u64(1));
+    let newest = image.newest_head().commit;
+    (2..RING as u64)
+        .flat_map(|it| head_slots(newest + it))
+        .for_each(|it| image.bytes(it).0.fill(0));
+    for step in writes_of_start(image, &model) {
+        (0..50).for_each(|_| _ = writes_of_start(step.cut(&mut rng, |_| 0.5), &model));
+    }
 }
