@@ -4,6 +4,7 @@
 //! as the kernel has it.
 
 use std::fs::File;
+use std::io::ErrorKind::{Interrupted, OutOfMemory, WouldBlock};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -23,6 +24,8 @@ use super::{Buffer, Slot, Write, byte_offset};
 pub const DEPTH: usize = 64;
 /// The most slots in one write.
 const LONGEST_RUN: usize = 256;
+/// The wait before a write that the kernel had no room for is submitted again.
+const RETRY_PAUSE: Duration = Duration::from_millis(1);
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_FDSYNC: u16 = 3;
 const IOCB_CMD_PWRITEV: u16 = 8;
@@ -64,6 +67,12 @@ struct Ring {
 
 struct Context(c_ulong);
 
+#[cfg(test)]
+thread_local! {
+    /// The errors that this thread's next submissions give.
+    static REFUSALS: std::cell::RefCell<Vec<i32>> = Default::default();
+}
+
 impl Context {
     fn new(depth: usize) -> io::Result<Self> {
         let mut id: c_ulong = 0;
@@ -77,6 +86,10 @@ impl Context {
     /// # Safety
     /// Their buffers must stay, untouched, until their events have come.
     unsafe fn submit(&self, requests: &mut [libc::iocb]) -> io::Result<usize> {
+        #[cfg(test)]
+        if let Some(code) = REFUSALS.with_borrow_mut(Vec::pop) {
+            return Err(io::Error::from_raw_os_error(code));
+        }
         let mut pointers = [ptr::null_mut(); DEPTH];
         let count = requests.len().min(DEPTH);
         pointers.iter_mut().zip(requests).for_each(|(to, request)| *to = ptr::from_mut(request));
@@ -94,7 +107,7 @@ impl Context {
         };
         check(got).unwrap_or_else(|cause| {
             // Any other error means a bad argument, and the kernel still has the buffers.
-            assert_eq!(cause.kind(), io::ErrorKind::Interrupted);
+            assert_eq!(cause.kind(), Interrupted);
             0
         })
     }
@@ -169,7 +182,13 @@ impl Writer {
     fn run(&mut self, mut unsent: &mut [libc::iocb]) -> io::Result<()> {
         while !unsent.is_empty() {
             // SAFETY: the buffers outlive `wait`, which sees all of their requests end.
-            let sent = unsafe { self.context.submit(unsent) }?;
+            let sent = match unsafe { self.context.submit(unsent) } {
+                Err(cause) if is_passing(&cause) => {
+                    thread::sleep(RETRY_PAUSE);
+                    continue;
+                }
+                outcome => outcome?,
+            };
             self.wait(sent)?;
             unsent = &mut unsent[sent..];
         }
@@ -245,14 +264,21 @@ impl<T> Reader<T> {
         }
     }
 
+    /// `WouldBlock` says nothing of the slot, which only a read that may wait can judge.
     pub fn next_ended(&mut self) -> Option<Ended<T>> {
         if self.reads.is_empty() {
             return None;
         }
         let (key, outcome) = match self.refused.pop() {
+            Some((key, cause)) if is_passing(&cause) => (key, Err(WouldBlock.into())),
             Some((key, cause)) => (key, Err(cause)),
-            None => (self.context.next_event())
-                .map(|event| (event.data as usize, event.outcome(BLOCK_SIZE as u64)))?,
+            None => {
+                let event = self.context.next_event()?;
+                // With `RWF_NOWAIT`, the rest may only have been slow to get.
+                let is_short = (0..BLOCK_SIZE as i64).contains(&event.result);
+                let outcome = event.outcome(BLOCK_SIZE as u64);
+                (event.data as usize, if is_short { Err(WouldBlock.into()) } else { outcome })
+            }
         };
         let (purpose, buffer) = self.reads.remove(key);
         Some((purpose, buffer, outcome))
@@ -278,6 +304,50 @@ fn request(command: u16, file: &File, slot: Slot) -> libc::iocb {
     request
 }
 
+/// Whether a submission was refused for now. Nothing has begun, so it can be made again.
+fn is_passing(cause: &io::Error) -> bool {
+    matches!(cause.kind(), WouldBlock | OutOfMemory | Interrupted)
+}
+
 fn check(result: c_long) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    const PASSING: [i32; 3] = [libc::EAGAIN, libc::ENOMEM, libc::EINTR];
+
+    #[test]
+    fn a_write_or_sync_that_the_kernel_has_no_room_for_is_submitted_again() {
+        let (file, mut writer) =
+            (tempfile::tempfile().unwrap(), Writer::new(Duration::ZERO).unwrap());
+        REFUSALS.set(PASSING.into());
+        writer.write(&file, &[(1, Arc::new(Buffer([7; BLOCK_SIZE])))]).unwrap();
+        REFUSALS.set(PASSING.into());
+        writer.sync(&file).unwrap();
+        let mut found = [0; BLOCK_SIZE];
+        file.read_exact_at(&mut found, byte_offset(1)).unwrap();
+        assert_eq!(found, [7; BLOCK_SIZE]);
+        REFUSALS.set(vec![libc::EIO]);
+        assert!(writer.sync(&file).is_err());
+    }
+
+    #[test]
+    fn a_read_that_is_short_or_finds_no_room_is_left_to_one_that_may_wait() {
+        let file = Arc::new(tempfile::tempfile().unwrap());
+        file.set_len(BLOCK_SIZE as u64 / 2).unwrap();
+        let mut reader = Reader::new(file, DEPTH, None).unwrap();
+        REFUSALS.set(PASSING.into());
+        for _ in 0..=PASSING.len() {
+            reader.add(0, Arc::new(Buffer::ZERO), ());
+            reader.submit();
+            let (.., outcome) = iter::repeat_with(|| reader.next_ended()).flatten().next().unwrap();
+            assert_eq!(outcome.unwrap_err().kind(), WouldBlock);
+        }
+    }
 }
