@@ -10,11 +10,11 @@ mod spares;
 mod turn;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::mem;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 pub use blocks::{Amendment, Filling};
 pub use disk::listed;
@@ -103,13 +103,18 @@ impl Store {
         let path = dir.join(FILE_NAME);
         let open = || {
             if !path.try_exists()? {
-                FileDevice::create(&path, &empty_file(random::number()))?;
+                Self::create(&path, options.label)?;
             }
             let device = FileDevice::open(&path, options.poll)?;
             device.lock()?;
             Self::on(Arc::new(device), path.clone(), options)
         };
         open().map_err(|why| why.at(&path))
+    }
+
+    /// It has its label at once, since its server would refuse one that a kill left without.
+    pub(crate) fn create(path: &Path, label: Option<Label>) -> io::Result<()> {
+        FileDevice::create(path, &empty_file(random::number(), label.unwrap_or_default()))
     }
 
     /// The label of the store in `dir`, if there is one. It blocks, and changes nothing.
@@ -265,11 +270,11 @@ impl AsFd for Store {
 }
 
 /// The slots of a new store with the id `store`.
-pub(crate) fn empty_file(store: u64) -> Vec<Buffer> {
+pub(crate) fn empty_file(store: u64, label: Label) -> Vec<Buffer> {
     let start = Position { offset: 0, slots: [RING as Slot, SMALLEST_FILE / 2] };
     let mut file = vec![Buffer::ZERO; SMALLEST_FILE as usize];
     for commit in 0..RING as u64 {
-        let head = Head { commit, ..Head::empty(store, start) };
+        let head = Head { commit, label, ..Head::empty(store, start) };
         head.slots().into_iter().for_each(|slot| _ = head.encode(&mut file[slot as usize]));
     }
     file

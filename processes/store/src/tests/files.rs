@@ -8,7 +8,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use super::directories;
 use super::driver::{Driver, block, open_flash};
 use crate::{
-    Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage, offsets_of,
+    Label, Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage,
+    offsets_of,
 };
 
 #[test]
@@ -137,4 +138,12 @@ fn a_store_can_be_dropped_with_reads_at_the_device() {
         Driver::new(open_flash(dir.path(), StoreOptions::default()), driver.model)
             .assert_contents();
     }
+}
+
+/// A kill before its first commit must not leave a store that its server takes for another's.
+#[test]
+fn a_new_store_has_its_label_from_the_moment_that_it_exists() {
+    let ([dir, _], label) = (directories(), Label { owner: 1, start: 2 });
+    Store::create(&dir.path().join("blocks"), Some(label)).unwrap();
+    assert_eq!(Store::label_in(dir.path()).unwrap(), Some(label));
 }

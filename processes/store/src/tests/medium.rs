@@ -33,7 +33,7 @@ pub struct Image {
 
 impl Default for Image {
     fn default() -> Self {
-        Self::of(empty_file(1), SMALLEST_FILE)
+        Self::of(empty_file(1, Default::default()), SMALLEST_FILE)
     }
 }
 
