@@ -57,17 +57,26 @@ fn writes_resume_within_one_and_a_half_seconds_of_a_freeze_on_any_clocks() -> Ve
     Ok(())
 }
 
+fn read_after_a_pause() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.inject(&[Freeze(HOLDER)])?;
+    sim.write(1, BLOCK, Placement::Uncached)?;
+    sim.inject(&[ThawBehind(HOLDER)])?;
+    sim.read(0, BLOCK)?;
+    sim.finish()
+}
+
 #[test]
 fn a_node_whose_clock_stood_still_answers_from_no_old_frame() {
-    needs(Guard::JumpEndsLeases, Fresh, || {
-        let mut sim = Sim::healthy(config())?;
-        sim.write(0, BLOCK, Placement::Keep)?;
-        sim.inject(&[Freeze(HOLDER)])?;
-        sim.write(1, BLOCK, Placement::Uncached)?;
-        sim.inject(&[ThawBehind(HOLDER)])?;
-        sim.read(0, BLOCK)?;
-        sim.finish()
-    });
+    needs(Guard::JumpEndsLeases, Fresh, read_after_a_pause);
+}
+
+/// A known issue. A jump that the node may not see stands for a wall clock that nobody has set.
+#[test]
+#[should_panic(expected = "Fresh")]
+fn nor_does_one_whose_wall_clock_stood_still_too() {
+    Guard::JumpEndsLeases.without(read_after_a_pause).unwrap();
 }
 
 #[test]
