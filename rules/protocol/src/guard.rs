@@ -88,8 +88,12 @@ pub enum Guard {
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.
     BehindDiskRefuses,
-    /// 18: a lone primary commits only what another process knows to be on its disk.
+    /// 18: a lone primary commits only what its witness knows to be on its disk.
     LoneCommitWitnessed,
+    /// 18: so does a whole pair, while the witness is in reach.
+    PairedCommitWitnessed,
+    /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
+    TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
     CoordinatorRecovers,
     /// 19: a set of coordinators applies nothing after the entry that names the next.

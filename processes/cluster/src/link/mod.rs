@@ -14,15 +14,16 @@ use std::time::{Duration, Instant};
 
 use onecopy_auth::Credential;
 use onecopy_net::Connection;
+use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
-use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
-use onecopy_wire::{ServerId, ShardId};
+use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_wire::{ServerId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
 pub use self::own_run::OwnRun;
 use crate::connection::{Failure, after};
-use crate::messages::{Answer, FromLink, MAX_PROPOSALS, Mark, Reign};
+use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Reign};
 use crate::race::FirstTry;
 use crate::roster::Roster;
 use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
@@ -78,8 +79,10 @@ struct State {
     lines: BTreeMap<u32, (Arc<Connection>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
-    /// Each shard's latest proposal and when it was made, until the leader is next heard.
-    held: BTreeMap<ShardId, (Proposal, Instant)>,
+    /// Each shard's latest floor and latest other proposal, and when they were made, until the
+    /// leader is next heard. The floors come last, as one may rule a new primary out.
+    held: BTreeMap<(bool, ShardId), (Proposal, Instant)>,
+    leader_heard: Time,
     /// By number, the calls that are waited for.
     answers: BTreeMap<u64, Option<Answer>>,
     last_call: u64,
@@ -133,6 +136,7 @@ impl MapLink {
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
+                leader_heard: clock::now(),
                 answers: BTreeMap::new(),
                 last_call: 0,
                 thread_error: None,
@@ -198,10 +202,16 @@ impl MapLink {
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
     pub fn propose(&self, proposals: &[Proposal]) {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        state.held.extend(proposals.iter().map(|&proposal| (proposal.shard, (proposal, now))));
+        let key = |it: &Proposal| (matches!(it.change, Change::Floor(_)), it.shard);
+        state.held.extend(proposals.iter().map(|it| (key(it), (*it, now))));
         if let Some(leader) = state.leader() {
             leader.send_or_hang_up(&FromLink::Ping);
         }
+    }
+
+    /// By when a leader should next be heard. It is long past if there is none in reach.
+    pub fn leader_due(&self) -> Time {
+        self.0.state.lock().leader_heard + KEEPALIVE
     }
 }
 
@@ -214,6 +224,7 @@ impl State {
     /// Sends the held proposals, if `heard` is the leader's connection.
     fn release_proposals(&mut self, heard: &Arc<Connection>) {
         if self.leader().is_some_and(|leader| Arc::ptr_eq(leader, heard)) {
+            self.leader_heard = clock::now();
             let held = std::mem::take(&mut self.held).into_values();
             let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
             for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
