@@ -199,7 +199,8 @@ impl DataDir {
 }
 
 impl DataDirError {
-    fn is_full(&self) -> bool {
+    /// Whether a file could not be written for want of room.
+    pub fn is_full(&self) -> bool {
         use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
         matches!(self, Self::File { cause, .. }
             if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))

@@ -1,5 +1,6 @@
 //! Which maps a server may follow: only those that descend from all that its data rests on.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
@@ -8,7 +9,9 @@ use std::thread;
 use onecopy_cluster::DataDirError;
 use onecopy_net::Waker;
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::last_known::LastKnown;
 use onecopy_store::{Label, Store, Tiers};
+use onecopy_wire::Serial;
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use parking_lot::Mutex;
@@ -16,6 +19,7 @@ use parking_lot::Mutex;
 use crate::ServerError;
 use crate::bookmark::{self, Bookmark, Found};
 use crate::directories::Directories;
+use crate::known::{self, KnownFile};
 
 /// Shared by the lanes, which never wait for it, and the threads that write the bookmark.
 pub struct Lineage {
@@ -24,6 +28,8 @@ pub struct Lineage {
     /// What the first map must descend from.
     pub seen: Option<Mark>,
     bookmark: Mutex<Option<Bookmark>>,
+    /// What it has heard of the map, and from its first map on, the file that holds that.
+    known: Mutex<(LastKnown, Option<KnownFile>)>,
     /// The latest mark that a partner has told of.
     told: Mutex<Mark>,
     /// The position of the bookmark's last durable mark.
@@ -44,13 +50,27 @@ impl Lineage {
             (Found::Mark(mark), _) => Some(mark),
             (_, history) => history.map(Mark::start_of),
         };
+        let known = known::read(directories.data.path())?.unwrap_or_default().lasting();
+        let known = Mutex::new((known, None));
         let (bookmark, told, bell, durable, failure) = Default::default();
-        Ok(Arc::new(Self { directories, found, seen, bookmark, told, bell, durable, failure }))
+        Ok(Arc::new(Self {
+            directories,
+            found,
+            seen,
+            bookmark,
+            known,
+            told,
+            bell,
+            durable,
+            failure,
+        }))
     }
 
     /// Refuses a first map that was set back. It gives out volumes' ids again, so a new volume
     /// would show a lost one's blocks, and deleting it would erase them.
     pub fn check(&self, map: &ClusterMap, epoch: Epoch, store: &Tiers) -> Result<(), ServerError> {
+        // Nothing of it is written until it has been accepted.
+        self.known.lock().0.note(&map.clone().into());
         let mut map = map.clone();
         let data = &self.directories.data;
         let mut is_unknown = false;
@@ -84,7 +104,11 @@ impl Lineage {
     ) -> Result<(), ServerError> {
         let mut slot = self.bookmark.lock();
         let mark = latest();
+        let (known, file) = &mut *self.known.lock();
+        known.enter(mark);
         *slot = Some(Bookmark::open(&self.directories.data, mark)?);
+        let data = &self.directories.data;
+        file.insert(KnownFile::open(data)?).write(data, known, true)?;
         self.directories.bind(mark)?;
         self.directories.notes.note_run(mark.history);
         self.durable.store(mark.position, Ordering::Release);
@@ -105,8 +129,36 @@ impl Lineage {
     /// store vouch for it.
     pub fn advance(&self, mark: Mark, update: &MapUpdate) -> bool {
         let MapUpdate { volumes, servers, revoked, .. } = update;
-        self.write(mark, volumes.is_some() || servers.is_some() || !revoked.is_empty());
+        let durably = volumes.is_some() || servers.is_some() || !revoked.is_empty();
+        self.write(mark, durably);
+        self.remember(Some(mark), update, durably);
         self.failure.get().is_none()
+    }
+
+    /// The credentials that this server knows to be revoked, from before its start too.
+    #[expect(dead_code, reason = "only a restore reads them so far")]
+    pub fn revoked(&self) -> BTreeSet<Serial> {
+        self.known.lock().0.revoked.clone()
+    }
+
+    /// Durably adds revocations that came from elsewhere than the map.
+    #[expect(dead_code, reason = "only the map brings any so far")]
+    pub fn keep_revoked(&self, revoked: BTreeSet<Serial>) {
+        self.remember(None, &MapUpdate { revoked, ..MapUpdate::default() }, true);
+    }
+
+    fn remember(&self, mark: Option<Mark>, update: &MapUpdate, durably: bool) {
+        let (known, file) = &mut *self.known.lock();
+        let is_news = known.note(update);
+        let Some(file) = file else { return };
+        let is_new_epoch = mark.is_some_and(|mark| known.enter(mark));
+        if (is_news || is_new_epoch)
+            && let Err(error) = file.write(&self.directories.data, known, durably || is_new_epoch)
+            // The server must go on to hand over what its open files hold.
+            && self.directories.check().is_ok()
+        {
+            self.failure.get_or_init(|| error.to_string());
+        }
     }
 
     /// Has a partner's mark written in the background.

@@ -9,6 +9,7 @@ pub mod ahead;
 pub mod copies;
 pub mod guard;
 pub mod known_map;
+pub mod last_known;
 pub mod lone_lease;
 pub mod map_rules;
 pub mod node;
