@@ -147,9 +147,12 @@ impl Receipts {
 
     /// Looks for an earlier attempt at a write, which must have followed the version `after`.
     pub fn find(&self, id: WriteId, after: Version) -> Attempt {
-        if let Some(version) = self.version_of(id.node, id.number, id.fingerprint) {
-            return Attempt::Ordered(version);
-        }
+        let version = self.version_of(id.node, id.number, id.fingerprint);
+        version.map_or_else(|| self.without_receipt(id, after), Attempt::Ordered)
+    }
+
+    /// The same, for a write that is known to have no receipt here.
+    pub fn without_receipt(&self, id: WriteId, after: Version) -> Attempt {
         if self.writers.get(&id.node).is_some_and(|writer| id.number < writer.confirmed_below) {
             return Attempt::Unknown;
         }

@@ -163,8 +163,8 @@ pub struct Write<'a> {
     pub number: u64,
     /// See [`crate::receipts::WriteId`].
     pub confirmed_below: u64,
-    /// The low bits of the node's clock, in nanoseconds, at the first attempt. A restored node may
-    /// repeat all the rest.
+    /// The low bits of the node's clock, in nanoseconds, at the first attempt, mixed with a random
+    /// number. A restored node may repeat all the rest.
     pub moment: u32,
     /// In a retry, a version that the shard had reached before the first attempt.
     pub retry_after: Option<Version>,

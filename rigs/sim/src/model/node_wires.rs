@@ -107,6 +107,11 @@ impl NodeNet<Page> for NodeWires<'_> {
         waiting >= self.world.config.backed_up_bytes
     }
 
+    /// True time never repeats, and takes nothing from the dice.
+    fn nonce(&self) -> u32 {
+        (self.world.timeline.now().0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+    }
+
     fn is_abandoned(&self, op: OpId) -> bool {
         self.outputs.abandoned.contains(&op)
     }

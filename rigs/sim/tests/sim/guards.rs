@@ -77,25 +77,39 @@ fn a_restored_nodes_write_is_no_retry_even_if_it_is_the_same() {
     Guard::ReceiptNamesMoment.without(|| needs(Guard::OnlyRetryHasReceipt, Fresh, scenario));
 }
 
+/// A node is restored twice, and discards the same block each time.
+fn retry_after_two_restores(seed: u64) -> Verdict {
+    let mut sim = Sim::healthy(Config { seed, ..config() })?;
+    sim.write(1, BLOCK, Placement::Uncached)?;
+    sim.restore_node(0)?;
+    sim.perform(0, BLOCK, Op::Discard)?;
+    sim.write(1, BLOCK, Placement::Uncached)?;
+    sim.restore_node(0)?;
+    // The first attempt never arrives, and the node dials again.
+    sim.inject(&[Detain(Host::Node(0))])?;
+    sim.perform(0, BLOCK, Op::Discard)?;
+    sim.finish()
+}
+
 #[test]
 fn a_restored_nodes_retry_of_the_same_write_does_not_find_the_old_receipt() {
-    needs(Guard::ReceiptNamesMoment, Fresh, || {
-        let mut sim = Sim::healthy(config())?;
-        sim.write(1, BLOCK, Placement::Uncached)?;
-        sim.restore_node(0)?;
-        sim.perform(0, BLOCK, Op::Discard)?;
-        sim.write(1, BLOCK, Placement::Uncached)?;
-        sim.restore_node(0)?;
-        // The first attempt never arrives, and the node dials again.
-        sim.inject(&[Detain(Host::Node(0))])?;
-        sim.perform(0, BLOCK, Op::Discard)?;
-        sim.finish()
-    });
+    retry_after_two_restores(0).unwrap();
+    // As for a node that has not heard of the versions since.
+    Guard::ReceiptFollowsAttempt
+        .without(|| needs(Guard::ReceiptNamesMoment, Fresh, || retry_after_two_restores(0)));
+}
+
+#[test]
+fn nor_if_its_clock_shows_the_same_nanosecond() {
+    let scenario = || (0..40).try_for_each(retry_after_two_restores);
+    scenario().unwrap();
+    Guard::ReceiptFollowsAttempt.without(|| needs(Guard::MomentHasNonce, Fresh, scenario));
+    Guard::MomentHasNonce.without(|| needs(Guard::ReceiptFollowsAttempt, Fresh, scenario));
 }
 
 #[test]
 fn a_retry_is_not_answered_with_another_writes_receipt() {
-    needs(Guard::ReceiptNamesWrite, Fresh, || {
+    let scenario = || {
         let mut sim = Sim::healthy(config())?;
         sim.restore_node(0)?;
         sim.write(0, BLOCK, Placement::Uncached)?;
@@ -104,7 +118,9 @@ fn a_retry_is_not_answered_with_another_writes_receipt() {
         sim.inject(&[Detain(Host::Node(0))])?;
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.finish()
-    });
+    };
+    scenario().unwrap();
+    Guard::ReceiptFollowsAttempt.without(|| needs(Guard::ReceiptNamesWrite, Fresh, scenario));
 }
 
 /// A cluster on the fast fence, whose mirror has been in sync for longer than a lease.

@@ -107,6 +107,10 @@ pub trait NodeNet<P> {
     fn is_abandoned(&self, _op: OpId) -> bool {
         false
     }
+    /// A number from outside the node's memory, so that a restored node does not repeat it.
+    fn nonce(&self) -> u32 {
+        0
+    }
     /// Whether nobody waits for a turn any more.
     fn is_unwanted(&self, _op: OpId) -> bool {
         false

@@ -135,9 +135,11 @@ impl<F: Frames + ?Sized> Node<F> {
         let shard = self.shard(self.shard_of(addr));
         assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
         shard.unconfirmed.push_back(number);
+        // A restored clock may show the very same time again.
+        let nonce = if Guard::MomentHasNonce.holds() { io.net.nonce() } else { 0 };
         SentWrite {
             number,
-            moment: io.now.0 as u32,
+            moment: io.now.0 as u32 ^ nonce,
             checksum: page.map(|page| checksum(&**page)).unwrap_or_default(),
             after: shard.seen.max(shard.entry.floor),
             open_attempts: 0,

@@ -62,9 +62,18 @@ impl Primary {
     /// A first attempt has none, even if a restored node has made the very same write before.
     fn earlier_attempt(&self, cx: &Cx<'_>, id: WriteId, retry_after: Option<Version>) -> Attempt {
         let after = retry_after.or((!Guard::OnlyRetryHasReceipt.holds()).then_some(self.start));
-        match after.filter(|_| Guard::RetryAppliesOnce.holds()) {
-            Some(after) => cx.disk.state(self.shard).receipts.find(id, after),
-            None => Attempt::None,
+        let Some(after) = after.filter(|_| Guard::RetryAppliesOnce.holds()) else {
+            return Attempt::None;
+        };
+        let receipts = &cx.disk.state(self.shard).receipts;
+        match receipts.find(id, after) {
+            // It was ordered before the first attempt, so a restored node has repeated itself.
+            Attempt::Ordered(version)
+                if Some(version) <= retry_after && Guard::ReceiptFollowsAttempt.holds() =>
+            {
+                receipts.without_receipt(id, after)
+            }
+            attempt => attempt,
         }
     }
 
