@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, Waker};
 
 use onecopy_os::sync::Mutex;
@@ -68,11 +68,11 @@ impl Mailbox {
 
     /// Says that nobody will look in it again.
     pub fn abandon(&self) {
-        self.0.is_abandoned.store(true, Relaxed);
+        self.0.is_abandoned.store(true, SeqCst);
     }
 
     pub fn is_abandoned(&self) -> bool {
-        self.0.is_abandoned.load(Relaxed)
+        self.0.is_abandoned.load(SeqCst)
     }
 
     /// Adds a completion, and gives the waker that must be told.

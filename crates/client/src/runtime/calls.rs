@@ -66,7 +66,8 @@ impl Calls {
         (common, closed): (&Common, bool),
     ) {
         let Call { block, is_write, has_place, recipient, grant } = self.open.remove(op.0 as usize);
-        self.failed_writes += u64::from(is_write && matches!(outcome, Outcome::Failed(_)));
+        let is_missed = is_write && !recipient.is_unwanted();
+        self.failed_writes += u64::from(is_missed && matches!(outcome, Outcome::Failed(_)));
         if has_place {
             self.freed.add(&recipient);
         }

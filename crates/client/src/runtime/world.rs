@@ -6,6 +6,7 @@ use std::time::Duration;
 use onecopy_cluster::ClusterFile;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links, NetError};
+use onecopy_os::random;
 use onecopy_pool::Page;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::node::{Grant, NodeIo, NodeNet, OpId, Outcome};
@@ -137,7 +138,11 @@ impl NodeNet<Page> for World {
     }
 
     fn is_abandoned(&self, op: OpId) -> bool {
-        self.calls.has_hung_up(op)
+        self.calls.is_unwanted(op) || self.calls.has_hung_up(op)
+    }
+
+    fn nonce(&self) -> u32 {
+        u32::from_ne_bytes(random::bytes())
     }
 
     fn is_unwanted(&self, op: OpId) -> bool {

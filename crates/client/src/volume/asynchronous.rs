@@ -1,8 +1,8 @@
 //! The calls as futures, for any executor.
 //!
 //! A call starts when it is first polled, and goes on whether or not it is polled again. Any may be
-//! dropped. A write may then still commit, and does so before any later write of this node to the
-//! same block.
+//! dropped. A write's outcome is then unknown: it may still commit, but never on a later write of
+//! any node.
 
 use std::ops::Range;
 
