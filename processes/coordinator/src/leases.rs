@@ -1,5 +1,6 @@
 //! Gives leases to primaries that have no mirror. See [`onecopy_protocol::lone_lease`].
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::lone_lease::{self, Giver, LeaseRequest, LoneTerm, Promise};
 use onecopy_wire::Member;
 use onecopy_wire::history::Mark;
@@ -11,19 +12,19 @@ use crate::node::Node;
 /// What it can promise a process that has `seen` the map, whether or not it leads or has a leader.
 pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise> {
     // One that recovers may have forgotten an entry that committed with its help.
-    if node.raft().is_err() {
+    if node.raft().is_err() && Guard::GiverHasCaughtUp.holds() {
         return None;
     }
     let ledger = node.machine.ledger.borrow();
     // The log of a copy or of a restored cluster says nothing of the asker's.
     let is_ours = (ledger.history, ledger.epoch) == (Some(seen.history), seen.epoch)
         && !leading::is_epoch_due(node, &ledger);
-    if !is_ours {
+    if !is_ours && Guard::GiverOfOwnEpoch.holds() {
         return None;
     }
     let LeaseRequest { primary, asked, mut terms } = request;
     terms.retain(|term| term.stands_in(ledger.state.map()));
-    {
+    if Guard::GiverReadsItsLog.holds() {
         let image = node.machine.store.whole_after(ledger.applied)?;
         for command in image.commands_after(ledger.position()) {
             terms.retain(|&term| !may_end(command, term, primary));

@@ -58,6 +58,14 @@ pub enum Guard {
     JumpEndsLeases,
     /// 11: a primary answers only under a lease from its mirror.
     PrimaryNeedsLease,
+    /// 11: one that has no mirror answers only under a lease from a majority of the coordinators.
+    LonePrimaryNeedsLease,
+    /// 11: a coordinator gives that lease only once it has caught up.
+    GiverHasCaughtUp,
+    /// 11: it gives none for a term that an entry of its log may end, committed or not.
+    GiverReadsItsLog,
+    /// 11: it gives none to a server of another history or epoch.
+    GiverOfOwnEpoch,
     /// 12: a new primary waits out the old term's leases.
     Fence,
     /// 12: the fast fence waits for every node on the old primary's roster.
