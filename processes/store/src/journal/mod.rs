@@ -43,6 +43,8 @@ pub struct Journal {
     /// Kept for its memory.
     spare: Option<Box<Commit>>,
     durable_commit: u64,
+    /// The lanes with a change in that commit, which wait for the next to seal it.
+    unsealed_lanes: LaneSet,
     /// The last closed commit with a change.
     changed_in: u64,
     /// The last durable heads, by their turn.
@@ -64,6 +66,7 @@ impl Journal {
             open_lanes: LaneSet::default(),
             closed_end: head.end,
             durable_commit: head.commit,
+            unsealed_lanes: LaneSet::default(),
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
             chain,
@@ -80,6 +83,11 @@ impl Journal {
 
     pub fn durable_commit(&self) -> u64 {
         self.durable_commit
+    }
+
+    /// The last commit that a durable head shows as durable. No start takes it for torn.
+    pub fn sealed_commit(&self) -> u64 {
+        self.durable_commit.saturating_sub(1)
     }
 
     pub fn label(&self) -> Label {
@@ -196,12 +204,12 @@ impl Journal {
         self.can_commit(capacity).then(|| self.closed.pop_front())?
     }
 
-    /// The commit at the device is durable, with `head`.
-    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) {
+    /// The commit at the device is durable, with `head`. Returns the lanes whose changes it seals.
+    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) -> LaneSet {
         self.durable_commit += 1;
         assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
         self.heads[self.durable_commit as usize % RING] = head;
         self.durable_pages = commit.pages();
-        self.spare = Some(commit);
+        mem::replace(&mut self.unsealed_lanes, self.spare.insert(commit).lanes)
     }
 }

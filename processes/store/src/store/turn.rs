@@ -88,13 +88,14 @@ impl Store {
     }
 
     fn note_news(&mut self, news: News, now: Time) {
-        self.note_durable(news.durable_commit);
+        self.note_sealed(news.sealed_commit);
         (self.upkeep_at, self.failure) = (news.deadline, news.failure);
         let is_backed_up = news.retired_count >= REAP_BELOW_RETIRED;
         self.reap_at = if is_backed_up { now + SEAL_DELAY } else { Time::ZERO };
     }
 
-    fn note_durable(&mut self, commit: u64) {
+    /// A ticket waits for its seal, since a start drops an unsealed commit that has any damage.
+    fn note_sealed(&mut self, commit: u64) {
         while let Some((_, ticket)) = self.awaited.pop_front_if(|(it, _)| *it <= commit) {
             assert!((self.durable..=self.staged).contains(&ticket), "durable tickets rise");
             self.durable = ticket;
@@ -119,9 +120,9 @@ impl Store {
                 (None, None) => break,
             }
         }
-        let outcome = |state: &mut State| (state.journal.durable_commit(), state.failure.clone());
+        let outcome = |state: &mut State| (state.journal.sealed_commit(), state.failure.clone());
         let (commit, failure) = self.shared.with(outcome);
-        self.note_durable(commit);
+        self.note_sealed(commit);
         self.failure = failure;
         self.wakeup.send();
     }

@@ -59,7 +59,7 @@ fn one_bad_copy_of_the_last_commits_head_or_page_does_not_undo_it() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let mut driver = Driver::on(&medium);
     driver.write(0..200);
-    let image = medium.image();
+    let image = medium.image().unsealed();
     let slots = [image.slots_of(Target::Head(0)), image.pages().concat()].concat();
     assert_eq!(slots.len(), 4);
     for (slot, spoil) in slots.into_iter().flat_map(|slot| SPOILS.map(|spoil| (slot, spoil))) {
@@ -130,6 +130,22 @@ fn a_disk_that_loses_or_misdirects_a_write_never_gives_other_bytes() {
     assert!(damaged > 150, "{damaged}");
 }
 
+/// The power fails in the very turn that reports them.
+#[test]
+fn damage_to_a_write_that_was_reported_durable_is_never_taken_for_a_tear() {
+    let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+    let (mut driver, addr) = (Driver::on(&medium), block(1));
+    (0..2).for_each(|_| driver.write(0..2));
+    for spoil in SPOILS {
+        let mut image = medium.image();
+        let slot = image.slots_of(Target::Block(addr))[0];
+        spoil(&mut image, slot, &mut rng);
+        let store = Medium::of(image).open().unwrap();
+        assert_eq!(store.torn(addr.shard(SHARDS)), []);
+        assert_eq!(Driver::new(store, driver.model.clone()).damaged_blocks(), [addr]);
+    }
+}
+
 #[test]
 fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed() {
     for is_sealed in [false, true] {
@@ -138,10 +154,8 @@ fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed
         driver.write(0..2);
         let replaced = driver.model.blocks[&block(1)].0;
         driver.write(0..2);
-        if is_sealed {
-            driver.idle();
-        }
-        let (mut image, addr) = (medium.image(), block(1));
+        let mut image = if is_sealed { medium.image() } else { medium.image().unsealed() };
+        let addr = block(1);
         image.unreadable.extend(image.slots_of(Target::Block(addr)));
         let torn = Torn { addr, version: driver.model.blocks[&addr].0, replaced };
         let store = Medium::of(image).open().unwrap();
@@ -154,13 +168,19 @@ fn an_unreadable_write_of_the_last_commit_is_reported_as_torn_until_it_is_sealed
 fn a_torn_write_names_the_version_that_it_replaced_even_if_its_commit_ends_a_compaction() {
     let medium = Medium::of(Image::default());
     let (mut driver, addr) = (Driver::on(&medium), block(0));
-    while medium.image().newest_head().start.offset == 0 {
-        driver.write([0]);
-    }
-    let (mut image, version) = (medium.image(), driver.model.blocks[&addr].0);
+    let ends_compaction = |_| {
+        let before = medium.image().newest_head().start;
+        // The others fill a commit, so that a seal is not the one that follows the last step.
+        driver.write((1..=256).chain([0]));
+        let image = medium.image().unsealed();
+        let starts = [image.clone().unsealed(), image.clone()].map(|it| it.newest_head().start);
+        (starts[0] == before && starts[1] != before).then_some(image)
+    };
+    let mut image = (0..100).find_map(ends_compaction).expect("some write ends a compaction");
+    let version = driver.model.blocks[&addr].0;
     image.unreadable.extend(image.slots_of(Target::Block(addr)));
     let torn = Medium::of(image).open().unwrap().torn(addr.shard(SHARDS));
-    assert_eq!(torn, [Torn { addr, version, replaced: Version(version.0 - 1) }]);
+    assert_eq!(torn, [Torn { addr, version, replaced: Version(version.0 - 257) }]);
 }
 
 /// A torn commit leaves a page that follows the one before it, in the slots of the page that later does.
@@ -241,5 +261,5 @@ fn bytes_staged_with_a_wrong_checksum_do_not_take_their_commit_with_them() {
     store.poll(Default::default()).unwrap();
     let mut model = Model::default();
     model.blocks.extend([0, 1].map(|number| (block(number), (Version(1), Some(1)))));
-    assert_eq!(damaged_blocks(medium.image(), &model), 1);
+    assert_eq!(damaged_blocks(medium.image().unsealed(), &model), 1);
 }

@@ -52,7 +52,7 @@ fn a_hung_device_does_not_block_the_caller_and_its_backlog_shares_one_commit() {
     assert_eq!((driver.store.durable().0, driver.unfinished_reads()), (1, 1));
     drop(hung);
     driver.poll_until(Duration::ZERO, |store| !store.flash.is_busy());
-    assert_eq!(medium.state.lock().calls - before, 4, "two commits, of a write and a sync each");
+    assert_eq!(medium.state.lock().calls - before, 6, "two commits and a seal, of two calls each");
     driver.assert_contents();
 }
 

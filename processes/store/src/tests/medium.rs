@@ -66,6 +66,12 @@ impl Image {
         }
     }
 
+    /// As if the power had failed while the last commit was being sealed.
+    pub fn unsealed(mut self) -> Self {
+        self.newest_head().slots().into_iter().for_each(|slot| *self.bytes(slot) = Buffer::ZERO);
+        self
+    }
+
     /// After a power cut. Each unsynced write keeps each sector with the chance that `kept` gives.
     pub fn cut(&self, rng: &mut impl Rng, mut kept: impl FnMut(usize) -> f64) -> Self {
         let mut durable = self.durable.clone();

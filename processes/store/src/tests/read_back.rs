@@ -120,7 +120,8 @@ fn a_block_stays_on_flash_if_the_disk_loses_its_copy() {
 fn nothing_leaves_flash_while_the_disk_reads_nothing_and_rounds_then_pause() {
     let (mut rig, media) = tiers();
     let on_flash = |rig: &Rig| rig.tiers.flash.index().block_count();
-    let (before, calls) = (on_flash(&rig), media[1].state.lock().calls);
+    let rounds = |rig: &Rig| rig.tiers.flash.stamp(crate::format::StampKind::Round).rounds;
+    let (before, rounds_before) = (on_flash(&rig), rounds(&rig));
     media[1].state.lock().unreadable = true;
     for number in 1000..1020 {
         rig.stage(super::model::Change::Write(block(number), (Version(number), Some(number))));
@@ -129,7 +130,7 @@ fn nothing_leaves_flash_while_the_disk_reads_nothing_and_rounds_then_pause() {
     (0..Duration::from_secs(1).div_duration_f64(DISK / 50) as u32)
         .for_each(|_| rig.poll(DISK / 50));
     assert_eq!(on_flash(&rig), before + 20);
-    assert!(media[1].state.lock().calls - calls < 100, "the rounds do not pause");
+    assert!((1..=11).contains(&(rounds(&rig) - rounds_before)), "the rounds do not pause");
     media[1].state.lock().unreadable = false;
     rig.settle();
     assert!(on_flash(&rig) <= FLASH_BLOCKS);

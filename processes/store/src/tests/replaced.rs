@@ -289,7 +289,7 @@ fn torn_writes_of_one_block_are_listed_back_to_its_last_sound_version() {
         let now = idle(&mut store, Time::ZERO);
         (2..=4).for_each(|version| apply(&mut store, Change::Write, block(0), version));
         store.poll(now).unwrap();
-        let mut image = medium.image();
+        let mut image = medium.image().unsealed();
         let is_torn = |slot: &Buffer| unreadable.iter().any(|&seed| slot.0 == bytes(seed));
         image.unreadable =
             image.durable.iter().filter(|it| is_torn(it.1)).map(|it| *it.0).collect();

@@ -25,7 +25,7 @@ pub const SEAL_DELAY: Duration = Duration::from_millis(10);
 
 /// What a lane learns from the state.
 pub struct News {
-    pub durable_commit: u64,
+    pub sealed_commit: u64,
     /// When to call [`State::tend`].
     pub deadline: Option<Time>,
     /// How many slots wait to be freed.
@@ -215,7 +215,7 @@ impl State {
         let job = self.take_job_for_lane().or_else(|| self.check.take().map(Job::Check));
         let repeats = self.compaction.next_lane() == Some(lane) && self.failure.is_none();
         News {
-            durable_commit: self.journal.durable_commit(),
+            sealed_commit: self.journal.sealed_commit(),
             deadline: self.deadline(),
             retired_count: self.space.retired_count(),
             failure: self.failure.clone(),
@@ -258,11 +258,10 @@ impl State {
         if !self.journal.is_caught_up() {
             return None;
         }
-        if self.journal.change_bytes() > 0 {
+        if self.journal.change_bytes() > 0 || self.journal.is_unsealed() {
             return Some(Time::ZERO);
         }
-        let is_useful = self.journal.is_unsealed()
-            || self.space.retired_count() > 0
+        let is_useful = self.space.retired_count() > 0
             || self.scrub.has_damaged_head()
             || self.compaction.is_due(&self.journal, &self.space);
         is_useful.then(|| self.last_commit.unwrap_or(self.now) + SEAL_DELAY)

@@ -14,8 +14,7 @@ impl State {
         let mut lanes = LaneSet::default();
         match done {
             Done::Commit(Ok(head), commit) => {
-                (lanes, self.last_commit) = (commit.lanes, None);
-                self.journal.committed(commit, head);
+                (lanes, self.last_commit) = (self.journal.committed(commit, head), None);
                 self.scrub.note_commit(&self.journal);
             }
             Done::Commit(Err(cause), _) => self.fail(cause.to_string()),
@@ -38,15 +37,17 @@ impl State {
         self.go_on();
     }
 
-    /// A writer begins the next commit at once. A lane leaves that to those who wait for it.
+    /// A writer begins the next commit at once. A lane leaves that to those with changes in it.
     fn go_on(&mut self) {
         if self.failure.is_some() || self.journal.is_committing() {
             return;
         }
-        if self.is_memory {
+        let needs_seal = self.journal.is_unsealed();
+        if self.is_memory && !(needs_seal && self.journal.next_lanes().is_empty()) {
             return self.to_wake.add(self.journal.next_lanes());
         }
-        if self.journal.is_caught_up() && self.requested == self.journal.open_commit() {
+        let is_wanted = needs_seal || self.requested == self.journal.open_commit();
+        if self.journal.is_caught_up() && is_wanted {
             self.close_group();
         }
         self.jobs.extend(self.journal.start_commit(self.space.capacity()).map(Job::Commit));
