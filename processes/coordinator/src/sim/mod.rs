@@ -6,6 +6,7 @@
 mod faults;
 mod histories;
 pub mod host;
+mod leases;
 mod machine;
 mod operators;
 mod scheduler;
@@ -255,6 +256,25 @@ fn each_guard_is_missed_when_it_is_off() {
     needs(Guard::LastEntryEndsSet, "two histories", scenario);
     needs(Guard::RequestsNameSet, "crossed", scenario);
     needs(Guard::RequestsNameSet, "two histories", straggler::scenario);
+}
+
+#[test]
+fn no_majority_leases_a_term_that_has_ended() {
+    always(leases::storm);
+    always(leases::old_copy);
+}
+
+#[test]
+fn a_lone_primarys_lease_outlasts_an_election() {
+    always(leases::elections);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn each_guard_of_a_lone_primarys_lease_is_missed_when_it_is_off() {
+    needs(Guard::GiverHasCaughtUp, "leased after its end", leases::storm);
+    needs(Guard::GiverReadsItsLog, "leased after its end", leases::storm);
+    needs(Guard::GiverOfOwnEpoch, "leased after its end", leases::old_copy);
 }
 
 /// Finds a seed that ends in `failure` without the guard.

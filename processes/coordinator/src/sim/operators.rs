@@ -22,7 +22,7 @@ const ATTEMPT: Duration = Duration::from_secs(3);
 const COMMAND: Duration = Duration::from_secs(10);
 
 /// Asks every machine, drained ones too, until one answers. Also gives that one's set.
-async fn call(call: Call) -> (Answer, u64) {
+pub async fn call(call: Call) -> (Answer, u64) {
     let ask = async |id| loop {
         let call = call.clone();
         let asked = visit(id, |node| async move {

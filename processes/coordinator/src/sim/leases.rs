@@ -1,0 +1,218 @@
+//! Lone primaries that never hear of their end, and go on asking every coordinator for a lease.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use onecopy_cluster::messages::{Answer, Call, Mark};
+use onecopy_protocol::lone_lease::{LeaseRequest, LoneTerm, Promises};
+use onecopy_protocol::map_rules::{Action, Order};
+use onecopy_protocol::timing::{HEARTBEAT, LEASE, after_drift};
+use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_wire::{Incarnation, Member, Time};
+use rand::Rng;
+use tokio::time::{sleep, timeout};
+
+use super::host::{self, visit};
+use super::scheduler::{self, Owner};
+use super::world::with;
+use super::{HEALING, any_size, faults, machine, operators, repeat, start};
+use crate::leases;
+use crate::ledger::Command;
+
+/// Enough for an election, or for every coordinator to hear of the last commit.
+const SETTLING: Duration = Duration::from_secs(3);
+/// How many deposed primaries go on asking.
+const STRAGGLERS: usize = 4;
+
+struct Holder {
+    primary: Member,
+    term: LoneTerm,
+    /// Without one it passes for a process of whichever epoch a coordinator is in.
+    seen: Option<Mark>,
+    promises: Promises,
+    leased_until: Time,
+    /// When some coordinator was first seen to have applied the end of its term.
+    ended: Option<Time>,
+}
+
+type Holders = Rc<RefCell<Vec<Rc<RefCell<Holder>>>>>;
+
+fn now() -> Time {
+    Time::ZERO + with(|world| world.started.elapsed())
+}
+
+async fn first_shard() -> ShardEntry {
+    let (Answer::Map(map), _) = operators::call(Call::Map).await else { panic!() };
+    map.shards[0]
+}
+
+/// A new process of the shard's server takes it, as after a restart or from a copy of its disk.
+async fn take_over() -> Holder {
+    let incarnation = Incarnation(host::random());
+    loop {
+        let entry = first_shard().await;
+        let server = entry.primary.map_or(entry.home[0], |it| it.server);
+        let primary = Member { server, incarnation };
+        let ShardEntry { shard, term, revision, floor, .. } = entry;
+        if entry.primary == Some(primary) {
+            let (term, promises) = (LoneTerm { shard, term, revision }, Promises::default());
+            return Holder {
+                primary,
+                term,
+                seen: None,
+                promises,
+                leased_until: Time::ZERO,
+                ended: None,
+            };
+        }
+        let change = Change::Members { primary, mirror: None, position: floor };
+        let command = Command::Propose(vec![Proposal { shard, revision, change }]);
+        if let Some(leader) = with(|world| world.leader()) {
+            let id = leader.id;
+            let commit = async move { leader.commit(command).await };
+            let _ = timeout(SETTLING, scheduler::spawn(Owner::Generation(id), commit)).await;
+        }
+        sleep(HEARTBEAT).await;
+    }
+}
+
+async fn write_off(primary: Member) {
+    let (id, action) =
+        (host::random(), Action::DeclareLost { server: primary.server, accept_loss: true });
+    let (Answer::Basis(basis), _) = operators::call(Call::Basis(action.clone())).await else {
+        panic!()
+    };
+    operators::call(Call::Execute(Order { id, basis, action })).await;
+}
+
+/// Each holder asks every machine at each heartbeat, drained ones too.
+fn keep_asking(holders: &Holders) {
+    let holders = Rc::clone(holders);
+    scheduler::spawn(Owner::Harness, async move {
+        loop {
+            holders.borrow().iter().for_each(ask);
+            sleep(HEARTBEAT).await;
+        }
+    });
+}
+
+fn ask(holder: &Rc<RefCell<Holder>>) {
+    let (asked, nodes) =
+        (now(), with(|it| Vec::from_iter(it.machines.values().map(|it| it.node.clone()))));
+    let mut it = holder.borrow_mut();
+    let has_ended = nodes.iter().flatten().any(|node| {
+        let ledger = node.machine.ledger.borrow();
+        ledger.is_formed() && !it.term.stands_in(ledger.state.map())
+    });
+    it.ended = it.ended.or(has_ended.then_some(asked));
+    let (seen, request) =
+        (it.seen, LeaseRequest { primary: it.primary, asked, terms: vec![it.term] });
+    for id in (0..).zip(nodes).filter_map(|(id, node)| node.map(|_| id)) {
+        let (holder, request) = (Rc::clone(holder), request.clone());
+        let answer = visit(id, move |node| async move {
+            let seen = seen.unwrap_or_else(|| node.machine.ledger.borrow().mark());
+            leases::promise(&node, seen, request)
+        });
+        scheduler::spawn(Owner::Harness, async move {
+            let Ok(Some(promise)) = answer.await else { return };
+            let mut it = holder.borrow_mut();
+            let Some(since) = it.promises.note(promise.giver, promise.asked) else { return };
+            it.leased_until = it.leased_until.max(since + after_drift(LEASE));
+            if it.ended.is_some_and(|ended| ended <= since) {
+                with(|world| world.broken(format!("leased after its end: {:?}", it.term)));
+            }
+        });
+    }
+}
+
+async fn add_holder(holders: &Holders) -> Rc<RefCell<Holder>> {
+    let holder = Rc::new(RefCell::new(take_over().await));
+    let mut all = holders.borrow_mut();
+    if all.len() > STRAGGLERS {
+        all.remove(0);
+    }
+    all.push(Rc::clone(&holder));
+    holder
+}
+
+/// Breaks the run unless the holder comes to have a lease.
+async fn await_lease(holder: &RefCell<Holder>) {
+    let leased = async {
+        while holder.borrow().leased_until <= now() {
+            sleep(HEARTBEAT).await;
+        }
+    };
+    if timeout(HEALING, leased).await.is_err() {
+        with(|world| world.broken("no progress: a standing term gets no lease".into()));
+    }
+}
+
+/// One term follows another through a storm, while the set of coordinators changes.
+pub async fn storm() {
+    start(any_size()).await;
+    let holders = Holders::default();
+    keep_asking(&holders);
+    if with(|world| world.rng.random_bool(0.5)) {
+        repeat(Duration::from_secs(20), operators::change_coordinators);
+    }
+    let mut storm = scheduler::spawn(Owner::Harness, faults::storm());
+    while storm.try_recv().is_err() {
+        let primary = add_holder(&holders).await.borrow().primary;
+        sleep(with(|world| world.any_span(Duration::from_secs(8)))).await;
+        if with(|world| world.rng.random_bool(0.5)) {
+            write_off(primary).await;
+        }
+    }
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
+
+/// With no other fault, a lease does not lapse while one leader after another dies.
+pub async fn elections() {
+    with(|world| world.pace.1 = 0.0);
+    start(any_size()).await;
+    let holders = Holders::default();
+    keep_asking(&holders);
+    let holder = add_holder(&holders).await;
+    for _ in 0..3 {
+        sleep(SETTLING).await;
+        let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+        machine::crash(leader);
+        let end = now() + SETTLING;
+        while now() < end {
+            if holder.borrow().leased_until <= now() {
+                with(|world| world.broken("the lease lapsed".into()));
+            }
+            sleep(HEARTBEAT / 10).await;
+        }
+        machine::start(leader);
+    }
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
+
+/// A primary is written off, and then reaches coordinators that all run on disks from before that,
+/// as those of a copy of the cluster do.
+pub async fn old_copy() {
+    with(|world| (world.pace.1, world.may_part) = (0.0, true));
+    start(any_size()).await;
+    let holders = Holders::default();
+    keep_asking(&holders);
+    let holder = add_holder(&holders).await;
+    sleep(SETTLING).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let seen = leader.machine.ledger.borrow().mark();
+    (holder.borrow_mut().seen, holder.borrow_mut().leased_until) = (Some(seen), Time::ZERO);
+    await_lease(&holder).await;
+    let disks = with(|it| Vec::from_iter(it.machines.values().map(|it| it.disk.clone())));
+    let primary = holder.borrow().primary;
+    write_off(primary).await;
+    sleep(SETTLING).await;
+    for (id, disk) in (0..).zip(&disks) {
+        machine::crash(id);
+        with(|world| world.machine(id).disk.clone_from(disk));
+    }
+    (0..disks.len() as u32).for_each(machine::start);
+    operators::create_volume().await;
+    sleep(SETTLING).await;
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
