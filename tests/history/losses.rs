@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use onecopy_cluster::Control;
 use onecopy_inspect::{ServerState, status};
+use onecopy_wire::ServerId;
 
 use crate::common::{Onecopy, TestCluster, eventually, server};
 use crate::{copy, expect, filled, kill_all, supervise, swap_disk, write};
@@ -79,6 +81,24 @@ fn a_mirror_that_came_back_empty_is_not_called_whole() {
     cluster.onecopy("accept-loss 0 --yes").ok();
     supervise(&mut cluster);
     expect(&cluster, "v", 1);
+}
+
+#[test]
+fn a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes() {
+    for (is_alone, gives_up_writes, round) in [(true, false, 2), (true, true, 1), (false, false, 1)]
+    {
+        let mut cluster = filled(TestCluster::start(2));
+        if is_alone {
+            cluster.kill(server(1));
+            write(&cluster, "v", 2);
+        }
+        cluster.freeze(server(0)).unwrap();
+        Control::new(cluster.file()).declare_lost(ServerId(0), gives_up_writes).unwrap();
+        cluster.start_all().unwrap();
+        cluster.thaw(server(0)).unwrap();
+        cluster.settle();
+        expect(&cluster, "v", round);
+    }
 }
 
 #[test]

@@ -32,12 +32,16 @@ pub fn restore(cluster: &mut LocalCluster) {
     COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
 }
 
-/// A way to the coordinators that can be cut for good.
+/// A way to other processes that can be cut for good.
 #[derive(Clone)]
-struct Route(Arc<Mutex<Option<Vec<TcpStream>>>>);
+pub struct Route(Arc<Mutex<Option<Vec<TcpStream>>>>);
 
 impl Route {
-    fn to(&self, target: Address) -> Address {
+    pub fn new() -> Self {
+        Self(Arc::new(Some(Vec::new()).into()))
+    }
+
+    pub fn to(&self, target: Address) -> Address {
         let (listener, route) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
         let address = listener.local_addr().unwrap().into();
         thread::spawn(move || {
@@ -54,7 +58,7 @@ impl Route {
         address
     }
 
-    fn cut(&self) {
+    pub fn cut(&self) {
         let open = self.0.lock().unwrap().take().unwrap();
         open.iter().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
     }
@@ -86,7 +90,7 @@ fn shows_lost_volume(without: Option<Guard>) -> bool {
 /// `None` if a stall of the host cost the shard its mirror before the write.
 fn try_to_show(without: Option<Guard>) -> Option<bool> {
     let mut cluster = TestCluster::start(2);
-    let (route, mut file) = (Route(Arc::new(Some(Vec::new()).into())), cluster.file().clone());
+    let (route, mut file) = (Route::new(), cluster.file().clone());
     file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
     cluster.kill(server(1));
     let (stop, mirror) = run_mirror(&cluster, file, without);

@@ -78,6 +78,7 @@ impl LoneTerm {
 pub fn may_depose(action: &Action, primary: Member) -> bool {
     match *action {
         Action::DeclareLost { server, .. }
+        | Action::DeclareLostAndBar { server, .. }
         | Action::AcceptDiskLoss(server, _)
         | Action::PreferPartners(server, _) => server == primary.server,
         Action::CreateVolume { .. }

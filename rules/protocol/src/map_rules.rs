@@ -98,6 +98,7 @@ impl MapState {
         match action {
             Action::CreateVolume { .. } | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. }
+            | Action::DeclareLostAndBar { server, .. }
             | Action::AcceptDiskLoss(server, _)
             | Action::PreferPartners(server, _) => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
@@ -138,6 +139,11 @@ impl MapState {
                 Outcome::Volume(volume)
             }
             Action::DeclareLost { server, accept_loss } => {
+                Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
+            }
+            Action::DeclareLostAndBar { server, accept_loss } => {
+                let members = self.map.shards.iter().flat_map(|entry| entry.in_sync());
+                self.lost.extend(members.filter(|member| member.server == server));
                 Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
             }
             Action::AcceptDiskLoss(server, ref alone) => {

@@ -273,10 +273,21 @@ fn a_repeated_order_applies_once_even_when_its_receipt_is_gone() {
 }
 
 #[test]
-fn a_lost_servers_mirror_leads_and_its_incarnation_is_refused() {
+fn a_lost_server_that_still_runs_may_be_in_sync_again() {
     let (mut state, a, b) = cluster();
     swap(&mut state, a, Some(b)).unwrap();
     let report = lose(&mut state, Action::DeclareLost { server: a.server, accept_loss: false });
+    assert_eq!(report, LossReport { survived: vec![SHARD], at_risk: vec![] });
+    assert_eq!((entry(&state).primary, entry(&state).mirror), (Some(b), None));
+    assert_eq!(swap(&mut state, b, Some(a)).unwrap().mirror, Some(a));
+}
+
+#[test]
+fn a_lost_servers_mirror_leads_and_in_an_earlier_log_its_incarnation_is_refused() {
+    let (mut state, a, b) = cluster();
+    swap(&mut state, a, Some(b)).unwrap();
+    let declare = Action::DeclareLostAndBar { server: a.server, accept_loss: false };
+    let report = lose(&mut state, declare);
     assert_eq!(report, LossReport { survived: vec![SHARD], at_risk: vec![] });
     assert_eq!((entry(&state).primary, entry(&state).mirror), (Some(b), None));
     assert_eq!([swap(&mut state, a, None), swap(&mut state, b, Some(a))], [None; 2]);

@@ -72,7 +72,7 @@ fn declaring_a_server_lost_says_what_is_at_risk() {
     let entry = watcher.swap(takeover(&watcher.first_entry(ShardId(0)), 1));
     assert_eq!(cluster.control.at_risk(entry.home[0]).unwrap().at_risk, [entry.shard]);
     assert_eq!(cluster.control.declare_lost(entry.home[0], true).unwrap().at_risk, [entry.shard]);
-    // The lost incarnation's own proposal is refused, so this is the operator's change.
+    // The lost server's own proposal is out of date, so this is the operator's change.
     assert_eq!(watcher.swap(takeover(&entry, 1)).primary.unwrap().server, entry.home[1]);
 }
 

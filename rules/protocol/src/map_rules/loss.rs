@@ -49,7 +49,6 @@ impl MapState {
         let report = LossReport::of(&self.map, server)?;
         for shard in report.survived.iter().chain(&report.at_risk) {
             let entry = &mut self.map.shards[shard.0 as usize];
-            self.lost.extend(entry.in_sync().filter(|member| member.server == server));
             let survivor = entry.in_sync().find(|member| member.server != server);
             match survivor {
                 Some(survivor) => set_members(entry, survivor, None, Version::ZERO, unix_seconds),

@@ -25,8 +25,9 @@ pub enum Action {
         /// The change.
         edit: VolumeEdit,
     },
-    /// Takes a stopped server out of every in-sync set, and refuses its incarnations from then on.
-    DeclareLost {
+    /// [`Self::DeclareLost`] as earlier releases' logs hold it. It also refuses the server's
+    /// incarnations from then on, and those logs must replay as they were applied.
+    DeclareLostAndBar {
         /// The server.
         server: ServerId,
         /// Whether shards that only it held go on from the partner's outdated disk.
@@ -48,6 +49,14 @@ pub enum Action {
     Relocate(Vec<NewServer>),
     /// Lets a server's partners lead some of the shards that only it held, as their disks are better.
     PreferPartners(ServerId, Vec<ShardId>),
+    /// Takes a server out of every in-sync set. If it was only paused or cut off, it rejoins as
+    /// after a failover.
+    DeclareLost {
+        /// The server.
+        server: ServerId,
+        /// Whether shards that only it held go on from the partner's outdated disk.
+        accept_loss: bool,
+    },
 }
 
 /// An action that applies at most once, however often it is sent.
