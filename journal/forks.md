@@ -54,5 +54,4 @@ blocks their signals.
 
 ## What stays
 
-- Inside a transaction that it inherited, SQLite can answer from its private pages without calling the VFS.
 - A bare `clone` or `_Fork` runs no handler. Its child is refused its handles, but keeps the sockets.

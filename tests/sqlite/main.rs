@@ -7,9 +7,11 @@
 //! `SQLITE_FREEZE_SECONDS` sets how long a server stays frozen.
 
 mod bypasses;
+mod commits;
 #[path = "../common/mod.rs"]
 mod common;
 mod forks;
+mod holders;
 mod lossy;
 mod shell;
 mod transfers;

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 
 pub const CONTROL_BLOCK: u64 = 0;
+/// So many fit, however large their beats and the lengths grow.
+pub const MAX_HOLDERS: usize = 350;
 const MAGIC: &[u8; 15] = b"onecopy sqlite\n";
 const LAYOUT: u8 = 1;
 
@@ -72,7 +74,7 @@ impl Control {
         }
     }
 
-    /// With over some 350 holders it does not fit, and the newcomer must wait.
+    /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
         postcard::to_slice(&(MAGIC, LAYOUT, self), &mut block).map_err(|_| Error::Busy)?;

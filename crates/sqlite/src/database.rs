@@ -5,6 +5,7 @@
 //! write that a frozen process sends later finds a conflict.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,15 +24,24 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 const BATCH: usize = 256;
 const MAX_VERSIONS: usize = 4096;
 /// Where a database's header says which kind of journal it has.
-const FORMATS: Range<usize> = 18..20;
+pub const FORMATS: Range<usize> = 18..20;
 const ROLLBACK_FORMATS: [u8; 2] = [1, 1];
-const WAL_FORMATS: [u8; 2] = [2, 2];
+pub const WAL_FORMATS: [u8; 2] = [2, 2];
 
 /// Writes that have not been sent. Those to the other file are sent first, which keeps their order.
 struct Unsent {
     file: File,
     length: u64,
     blocks: BTreeMap<u64, Box<Block>>,
+}
+
+/// How far the transaction has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unchanged,
+    Changed,
+    /// The journal has been emptied. SQLite would report any error from here on as a failed commit.
+    Ended,
 }
 
 pub struct Database {
@@ -42,6 +52,7 @@ pub struct Database {
     versions: FxHashMap<u64, Version>,
     /// The block last copied from in this transaction, as SQLite reads some in small pieces.
     last_read: Option<(u64, Page)>,
+    stage: Stage,
     _client: Arc<Client>,
 }
 
@@ -56,8 +67,13 @@ impl Database {
             unsent,
             versions,
             last_read,
+            stage: Stage::Unchanged,
             _client: client,
         })
+    }
+
+    pub fn is_changed(&self) -> bool {
+        self.stage == Stage::Changed
     }
 
     pub fn length(&self, file: File) -> u64 {
@@ -116,6 +132,7 @@ impl Database {
     }
 
     fn buffer(&mut self, file: File, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.stage = Stage::Changed;
         if self.unsent.as_ref().is_some_and(|it| it.file != file || it.blocks.len() >= BATCH) {
             self.sync()?;
         }
@@ -170,13 +187,24 @@ impl Database {
             unsent.length = length;
         }
         self.sync()?;
-        self.set_length(file, length)
+        let result = self.set_length(file, length);
+        // SQLite shrinks the database after the commit. Its header has the size that counts.
+        if self.stage == Stage::Ended && file == File::Database {
+            return Ok(());
+        }
+        result?;
+        if (file, length) == (File::Journal, 0) && self.is_changed() {
+            self.stage = Stage::Ended;
+        }
+        Ok(())
     }
 
     /// Ends a transaction. Whatever is still unsent was given up.
     pub fn unlock(&mut self, keep_shared: bool) -> Result<()> {
         (self.unsent, self.last_read) = (None, None);
-        self.lock.release(keep_shared)
+        let has_ended = mem::replace(&mut self.stage, Stage::Unchanged) == Stage::Ended;
+        // An entry that stays is lowered by the next change of the lock, or broken in time.
+        self.lock.release(keep_shared).or_else(|error| has_ended.then_some(()).ok_or(error))
     }
 
     fn unsent(&self, file: File) -> Option<&Unsent> {

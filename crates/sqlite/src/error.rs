@@ -25,6 +25,11 @@ pub enum Error {
     #[error("a transaction cannot write this database together with another")]
     SeveralDatabases,
     #[error(
+        "a transaction this large might write this database together with another; \
+         attach the volume before any file in WAL mode"
+    )]
+    BehindWal,
+    #[error(
         "a volume can be attached only if the main database is a volume too; \
          open the volume, and attach the other database as `file:PATH?vfs=unix`"
     )]

@@ -104,7 +104,12 @@ impl Lock {
         let first = self.try_raise(level)?;
         let (mut blockers, mut pause) = (first.clone(), FIRST_PAUSE);
         while !blockers.is_empty() {
-            let is_alive = blockers.iter().any(|blocker| !first.contains(blocker));
+            let has_beaten = |blocker| !first.contains(blocker);
+            let is_alive = match blockers.iter().all(|it| it.blocks(level)) {
+                true => blockers.iter().any(has_beaten),
+                // The control block is full, and one dead holder would make room.
+                false => blockers.iter().all(has_beaten),
+            };
             let gives_up = match level {
                 // The writer needs this connection's shared lock to go.
                 Level::Reserved | Level::Pending => {

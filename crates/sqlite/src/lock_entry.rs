@@ -10,7 +10,7 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level};
+use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result};
 
 const TRUST: Duration = Duration::from_millis(2400);
@@ -115,9 +115,11 @@ impl LockEntry {
         loop {
             let mine = self.mine();
             if level > Level::Shared && mine.is_none() {
-                return Err(Error::Busy);
+                return Err(Error::LockLost);
             }
-            let blockers: Vec<_> = self.others().filter(|other| other.blocks(level)).collect();
+            // Then all are in the way, and those that have died are found out by watching them.
+            let is_full = mine.is_none() && self.others().count() >= MAX_HOLDERS;
+            let blockers = Vec::from_iter(self.others().filter(|it| is_full || it.blocks(level)));
             if blockers.is_empty() {
                 let owns_journal = level == Level::Reserved
                     || level > Level::Reserved && mine.is_some_and(|it| it.owns_journal);
@@ -156,8 +158,11 @@ impl LockEntry {
         let next = Control { lengths, holders: self.others().chain(entry).collect() };
         // In storage RAM, the block has no holder that a writer would have to wait for.
         let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
-        let began = clock::now();
-        match self.volume.write_with(CONTROL_BLOCK, &next.encode()?, options) {
+        // It commits a transaction, whose caller must learn whether it did, however long that takes.
+        let empties_journal = lengths[File::Journal as usize] < self.length(File::Journal);
+        let patient = empties_journal.then(|| self.volume.with_timeout(Duration::MAX));
+        let (volume, began) = (patient.as_ref().unwrap_or(&self.volume), clock::now());
+        match volume.write_with(CONTROL_BLOCK, &next.encode()?, options) {
             Ok(version) => {
                 (self.control, self.version) = (next, version);
                 (self.written, self.seen) = (began, clock::now());

@@ -6,7 +6,7 @@ use std::{ptr, slice};
 use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 
-use super::{closing_code, code, vfs};
+use super::{attached, closing_code, code, forks, vfs};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -66,6 +66,11 @@ unsafe fn handle<'a>(file: *mut sqlite3_file) -> &'a mut Handle {
     &mut (*file.cast::<OpenFile>()).handle
 }
 
+/// `None` if `file` is another VFS's.
+pub unsafe fn database_in<'a>(file: *mut sqlite3_file) -> Option<&'a SharedDatabase> {
+    ptr::eq(file.as_ref()?.pMethods, &METHODS).then(|| &handle(file).database)
+}
+
 /// Does something with the database that `file` belongs to, and tells it which file that is.
 unsafe fn with<T>(
     file: *mut sqlite3_file,
@@ -79,6 +84,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
     if handle.file == File::Database {
         vfs::forget(&handle.database);
+        forks::forget(handle.connection);
     }
     SQLITE_OK
 }
@@ -134,19 +140,23 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // SQLite's private pages would be second copies, so each transaction starts without any.
         sqlite3_db_release_memory(connection);
     }
-    code(with(file, |it, _| it.lock.acquire(level)), SQLITE_IOERR_LOCK)
+    let allowed = match handle(file).connection.as_ref() {
+        Some(&db) if level == Level::Exclusive => attached::refuse_earlier_wal(db, file),
+        _ => Ok(()),
+    };
+    code(allowed.and_then(|()| with(file, |it, _| it.lock.acquire(level))), SQLITE_IOERR_LOCK)
 }
 
 /// A pragma that names no schema applies to every database, but only the main one may refuse it.
 unsafe fn has_volume_as_main(connection: *mut sqlite3) -> bool {
-    let mut main = ptr::null::<sqlite3_file>();
+    let mut main = ptr::null_mut::<sqlite3_file>();
     sqlite3_file_control(
         connection,
         ptr::null(),
         SQLITE_FCNTL_FILE_POINTER,
         (&raw mut main).cast(),
     );
-    main.as_ref().is_some_and(|main| ptr::eq(main.pMethods, &METHODS))
+    database_in(main).is_some()
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -172,10 +182,15 @@ unsafe extern "C" fn control(
     match request {
         SQLITE_FCNTL_PDB => {
             handle(file).connection = argument.cast();
+            forks::watch(argument.cast());
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.
-        SQLITE_FCNTL_SYNC if argument.is_null() => sync(file, 0),
+        SQLITE_FCNTL_SYNC if argument.is_null() => {
+            let db = handle(file).connection.as_ref();
+            let allowed = db.map_or(Ok(()), |&db| attached::refuse_second_writer(db, file));
+            code(allowed.and_then(|()| with(file, |it, _| it.sync())), SQLITE_IOERR_FSYNC)
+        }
         SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),
         SQLITE_FCNTL_PRAGMA => vet_pragma(&mut *argument.cast()),
         _ => SQLITE_NOTFOUND,

@@ -4,7 +4,9 @@
 //! the `unsafe` code here rests on that.
 #![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
 
+mod attached;
 mod file;
+mod forks;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};
@@ -29,6 +31,8 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
         return SQLITE_ERROR;
     }
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
+        attached::init(api);
+        forks::init();
         sqlite3_vfs_register(vfs::create(), 0);
         sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));
     }

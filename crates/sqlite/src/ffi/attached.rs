@@ -1,0 +1,108 @@
+//! Refuses a transaction that writes a second database, as the two commits would not be atomic.
+//!
+//! SQLite itself shows that only by a super-journal, which it leaves out if either database has
+//! `synchronous = OFF` or is in WAL mode.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use libsqlite3_sys::*;
+
+use super::file::database_in;
+use crate::database::{FORMATS, WAL_FORMATS};
+use crate::error::{Error, Result};
+
+/// The table of functions as SQLite 3.39 has it, which is later than the bindings.
+#[repr(C)]
+struct LaterRoutines {
+    known: sqlite3_api_routines,
+    unused: [*const c_void; 11],
+    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
+}
+
+static LATER_ROUTINES: AtomicPtr<LaterRoutines> = AtomicPtr::new(ptr::null_mut());
+
+pub unsafe fn init(api: *mut sqlite3_api_routines) {
+    if sqlite3_libversion_number() >= 3_039_000 {
+        LATER_ROUTINES.store(api.cast(), Relaxed);
+    }
+}
+
+/// One of a connection's databases that is not temporary.
+struct Attached {
+    file: *mut sqlite3_file,
+    is_locked_for_writing: bool,
+}
+
+impl Attached {
+    /// A local file does not show whether anything has followed its lock.
+    unsafe fn is_written(&self) -> bool {
+        self.is_locked_for_writing
+            && database_in(self.file).is_none_or(|it| it.lock().is_ok_and(|it| it.is_changed()))
+    }
+
+    unsafe fn has_wal(&self) -> bool {
+        let (mut formats, start) = ([0; 2], FORMATS.start as i64);
+        let read = (*(*self.file).pMethods).xRead.filter(|_| database_in(self.file).is_none());
+        read.inspect(|read| _ = read(self.file, formats.as_mut_ptr().cast(), 2, start));
+        formats == WAL_FORMATS
+    }
+}
+
+/// Call it before `file` commits.
+pub unsafe fn refuse_second_writer(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
+    let (own, others): (Vec<_>, Vec<_>) = attached(db).into_iter().partition(|it| it.file == file);
+    match [own, others].iter().all(|some| some.iter().any(|it| it.is_written())) {
+        true => Err(Error::SeveralDatabases),
+        false => Ok(()),
+    }
+}
+
+/// Call it before `file` gets its exclusive lock. Databases commit in their order, and one in WAL
+/// mode at its first step, so this is the last call that is sure to come before that.
+pub unsafe fn refuse_earlier_wal(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
+    let may_write_more = sqlite3_get_autocommit(db) == 0;
+    for earlier in attached(db).iter().take_while(|it| it.file != file).filter(|it| it.has_wal()) {
+        if earlier.is_locked_for_writing {
+            return Err(Error::SeveralDatabases);
+        } else if may_write_more {
+            return Err(Error::BehindWal);
+        }
+    }
+    Ok(())
+}
+
+unsafe fn attached(db: *mut sqlite3) -> Vec<Attached> {
+    let lasting = |name: CString| {
+        let mut file = ptr::null_mut::<sqlite3_file>();
+        sqlite3_db_filename(db, name.as_ptr()).as_ref().filter(|&&first| first != 0)?;
+        sqlite3_file_control(db, name.as_ptr(), SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        file.as_ref()?.pMethods.as_ref()?;
+        let is_locked_for_writing = sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
+        Some(Attached { file, is_locked_for_writing })
+    };
+    names(db).into_iter().filter_map(lasting).collect()
+}
+
+unsafe fn names(db: *mut sqlite3) -> Vec<CString> {
+    unsafe extern "C" fn add(
+        names: *mut c_void,
+        _: c_int,
+        row: *mut *mut c_char,
+        _: *mut *mut c_char,
+    ) -> c_int {
+        (*names.cast::<Vec<CString>>()).push(CStr::from_ptr(*row.add(1)).into());
+        SQLITE_OK
+    }
+
+    if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
+        let names = (0..).map(|index| (routines.db_name)(db, index));
+        return names.take_while(|it| !it.is_null()).map(|it| CStr::from_ptr(it).into()).collect();
+    }
+    // The application's tracer and authorizer see this, so it is only for an older SQLite.
+    let (mut names, list) = (Vec::<CString>::new(), c"PRAGMA database_list".as_ptr());
+    sqlite3_exec(db, list, Some(add), (&raw mut names).cast(), ptr::null_mut());
+    names
+}

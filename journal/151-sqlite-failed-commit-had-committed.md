@@ -1,0 +1,18 @@
+# SQLite reported a commit as failed
+
+**How it showed.** A writer with `auto_vacuum = FULL` froze just after its journal was deleted, and lost its lock. Its `COMMIT` failed and
+said to retry, and had committed.
+
+**Cause.** SQLite passes on any error from the steps after the commit: shrinking the file, and unlocking. An outage of 30 s at the unlock
+did the same. One at the commit itself gave an I/O error for a write that might still land.
+
+**Fix.** Once the journal has been emptied, those two steps report nothing. A file that stays too long is harmless, since its header has
+the size, and an entry that stays is broken in time. The write that empties the journal has no deadline, so its receipt settles it.
+
+**Tests.** `a_commit_stands_if_the_lock_is_lost_before_the_file_has_shrunk` and
+`an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed`, in `tests/sqlite`.
+
+**Cost.** A `COMMIT` that meets an outage at that one write waits for as long as the outage lasts.
+
+**Left.** If the answer is lost and the shard then forgets the receipt, as after 1,024 other writers, nobody knows the outcome. The error
+log then says so.

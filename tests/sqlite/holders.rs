@@ -1,0 +1,50 @@
+//! Holders of a lock that die or freeze.
+
+use rustix::process::Signal;
+
+use crate::shell::{Shell, signal};
+use crate::{assert_sound, bank};
+
+/// As dead readers of an earlier release have left it, with no room for another entry.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_control_block_that_dead_readers_have_filled_lets_others_in() {
+    const HEADER: usize = b"onecopy sqlite\n\x01".len();
+    let (cluster, mut shell) = bank("");
+    let volume = cluster.client(0).volume("db").unwrap();
+    let mut block = volume.read(0).unwrap().to_vec();
+    // The two lengths come first, and each ends with a byte below 128.
+    let mut ends = (HEADER..).filter(|&at| block[at] < 128);
+    block.truncate(ends.nth(1).unwrap() + 1);
+    let readers = (8192 - block.len() - 2) / 12;
+    let two_bytes = |number: usize| [128 | number as u8, (number >> 7) as u8];
+    block.extend(two_bytes(readers));
+    for reader in 128..128 + readers {
+        block.extend([&[255; 7][..], &two_bytes(reader), &[1, 0, 0]].concat());
+    }
+    block.resize(8192, 0);
+    volume.write(0, &block).unwrap();
+
+    assert_eq!(shell.run(".timeout 0\nSELECT count(*) FROM transfers;"), "0");
+    assert_eq!(shell.run("INSERT INTO transfers VALUES (1);"), "");
+    assert_sound(&mut shell);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_woken_holder_is_told_that_its_lock_is_gone_and_not_to_wait() {
+    for (before, after) in [
+        ("BEGIN IMMEDIATE; INSERT INTO transfers VALUES (1);", "COMMIT;"),
+        ("BEGIN; SELECT count(*) FROM transfers;", "INSERT INTO transfers VALUES (1);"),
+    ] {
+        let (cluster, mut frozen) = bank("");
+        frozen.run(&format!(".timeout 0\n{before}"));
+        signal(frozen.pid(), Signal::STOP);
+        assert_eq!(Shell::open(cluster.file_path()).run("INSERT INTO transfers VALUES (2);"), "");
+        signal(frozen.pid(), Signal::CONT);
+        let said = frozen.run(after);
+        assert!(said.contains("another took its lock"), "{before} {said}");
+        frozen.run("ROLLBACK;");
+        assert_eq!(frozen.run("SELECT id FROM transfers;"), "2");
+    }
+}
