@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use onecopy_cluster::{ClusterFile, Control, ControlError};
+use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
 use serde::Serialize;
 
 use crate::output::write_out;
@@ -49,6 +49,18 @@ impl Global {
             Err(ControlError::Unavailable(_)) => Ok(file),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The cluster file with the drained servers too, while they may keep blocks of some shard.
+    pub fn cluster_file_with_keepers(&self) -> Result<ClusterFile> {
+        let mut file = self.cluster_file_to_inspect()?;
+        let map = Control::new(&file).map()?;
+        file.learn_servers(&map.servers);
+        let is_keeper = |id| map.shards.iter().any(|entry| entry.may_be_on(id));
+        file.servers.retain(|&ServerEntry { id, .. }| {
+            map.servers.by_id.contains_key(&id) && (!map.has_retired(id) || is_keeper(id))
+        });
+        Ok(file)
     }
 
     /// Prints a command's result: `value` for programs, or `text` for people.

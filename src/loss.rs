@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control, LossReport};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
-use onecopy_inspect::{name_some, partner_disks, who_hears};
+use onecopy_inspect::{PartnerDisks, name_some, partner_disks, who_hears};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
@@ -42,25 +42,34 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
     let (mut report, map) = (control.at_risk(server)?, control.map()?);
     let disks = partner_disks(&file, &map, server);
     let fate = match accept_data_loss {
-        true => "go on from an outdated mirror, LOSING the writes acknowledged since it left",
+        true if !disks.silent.is_empty() || !disks.incomplete.is_empty() => {
+            "go on from a mirror that may have only a part of them, LOSING any or all of their blocks"
+        }
+        true => {
+            "go on from an outdated mirror, LOSING the writes acknowledged since its disk was in sync"
+        }
         false => "stay unavailable until this disk returns, unless you add --accept-data-loss",
     };
     let stakes = declared_stakes(&report, &disks.behind, fate);
     if options.dry_run {
         return print(global, &with_behind(report, &disks.behind), false, &stakes);
     }
-    check_stopped(&file, &map, server)?;
-    if let Some(names) = name_some("server", disks.silent.union(&disks.blank)) {
-        ensure!(
-            !accept_data_loss || options.force,
-            "{names} shows no copy of some shards that are at risk, so all their blocks could be \
-             lost; start it on its own disk, or add --force if that is lost too"
-        );
-    }
+    let check = |disks: &PartnerDisks| {
+        check_stopped(&file, &map, server)?;
+        match name_some("server", disks.silent.union(&disks.incomplete)) {
+            Some(names) if accept_data_loss && !options.force => bail!(
+                "{names} shows no copy of some shards that are at risk, or only a part, so all their \
+                 blocks could be lost; start it on the disk that it had when last in sync, or add \
+                 --force if that is lost too"
+            ),
+            _ => Ok(()),
+        }
+    };
+    check(&disks)?;
     options.agree(&stakes, &format!("Nobody hears from server {server}. Is it stopped?"))?;
     if !options.yes {
-        // It may have come back while the question waited.
-        check_stopped(&file, &map, server)?;
+        // It may have come back while the question waited, or a partner's disk have gone.
+        check(&partner_disks(&file, &control.map()?, server))?;
     }
     report = control.declare_lost(server, accept_data_loss)?;
     let next = match report.at_risk.len() {

@@ -35,13 +35,18 @@ pub fn run(global: &Global) -> Result<()> {
         true => "no block is known to be lost".into(),
         false => Vec::from_iter(rows.iter().map(Row::text)).join("\n"),
     };
-    global.print(&json!({ "volumes": rows, "unknown_shards": lost.unknown }), text)?;
-    match name_some("shard", &lost.unknown) {
-        Some(shards) => {
-            bail!("the list may lack blocks: no primary of {shards} answers; see `onecopy status`")
-        }
-        None => Ok(()),
+    let shown = json!({ "volumes": rows, "unknown_shards": lost.unknown, "undecided_shards": lost.undecided });
+    global.print(&shown, text)?;
+    if let Some(shards) = name_some("shard", &lost.unknown) {
+        bail!("the list may lack blocks: no primary of {shards} answers; see `onecopy status`");
     }
+    if let Some(shards) = name_some("shard", &lost.undecided) {
+        bail!(
+            "the list may lack blocks: some of {shards} cannot be read, and a server that may have \
+             them has yet to say; start any that is down, and repeat this"
+        );
+    }
+    Ok(())
 }
 
 impl Row {

@@ -54,7 +54,7 @@ struct Copy {
 }
 
 pub fn run(options: &Options, global: &Global) -> Result<()> {
-    let file = global.current_cluster_file()?;
+    let file = global.cluster_file_with_keepers()?;
     let volume = Control::new(&file).volume(&options.volume)?;
     let (mut keepers, mut found) = (Keepers::connect(&file), Vec::new());
     let blocks = lost_blocks(&file, &volume, options.block)?;

@@ -8,10 +8,9 @@ use onecopy_wire::map::Volume;
 pub fn run(file: &ClusterFile, control: &Control, volume: &Volume) -> Result<Volume> {
     let deleted = control.delete_volume(volume)?;
     let name = &deleted.name;
-    let map = control.map().with_context(|| {
+    let left = await_deletion(file).with_context(|| {
         format!("{name} is deleted, but nodes may use it until their servers have heard")
     })?;
-    let left = await_deletion(file, &map);
     if let Some(behind) = name_some("server", left.behind) {
         bail!(
             "{name} is deleted, but {behind} cannot hear the coordinators, and may serve it until \
@@ -19,7 +18,10 @@ pub fn run(file: &ClusterFile, control: &Control, volume: &Volume) -> Result<Vol
         );
     }
     if let Some(silent) = name_some("server", left.silent) {
-        eprintln!("warning: {silent} did not confirm the deletion; see `onecopy status`");
+        bail!(
+            "{name} is deleted, but {silent} did not confirm that, and if running may serve it \
+             until it hears the coordinators; see `onecopy status`"
+        );
     }
     Ok(deleted)
 }

@@ -167,7 +167,7 @@ fn a_backup_that_has_run_does_not_overwrite_the_latest_directories() {
     cluster.onecopy("volume create w --size 4MiB").ok();
     write(&cluster, "w", 2);
     restore(&mut cluster);
-    cluster.onecopy("volume delete v --yes").ok();
+    cluster.onecopy("volume delete v --yes").fails("v is deleted, but");
     expect_warning(&cluster, "other-history", "lacks changes");
     for role in COORDINATORS {
         swap_disk(&mut cluster, role);

@@ -329,13 +329,13 @@ impl Search {
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.live_partner(entry.shard, id).is_some());
+        // Only its bytes take a block off the list. A holder that falls silent has brought none.
         if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
             && is_current
-            && is_lost != flaw.is_lost
+            && is_lost
+            && !flaw.is_lost
         {
-            if is_lost {
-                tracing::warn!(block = ?addr, "no server can read a block");
-            }
+            tracing::warn!(block = ?addr, "no server can read a block");
             cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost, ..flaw }));
         }
         if may_answer { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }

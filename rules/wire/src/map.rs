@@ -98,6 +98,11 @@ impl ShardEntry {
         self.home.contains(&server) || self.newcomer == Some(server)
     }
 
+    /// Whether `server` may have any of its blocks.
+    pub fn may_be_on(&self, server: ServerId) -> bool {
+        self.involves(server) || self.former.contains(server) || self.former.has_overflowed
+    }
+
     /// The servers that an involved `server` keeps a link with for it.
     pub fn peers_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
         let newcomer = self.newcomer.filter(|_| self.home[0] == server);

@@ -2,7 +2,7 @@
 //!
 //! It needs no coordinator, as servers pass on the committed map entries of their shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, ServerEntry};
@@ -102,6 +102,20 @@ impl Census {
     pub fn caches(&self) -> impl Iterator<Item = Cache> {
         let servers = self.servers.keys().map(|&server| Cache::Ram(server));
         servers.chain(self.nodes.keys().map(|&node| Cache::Node(node)))
+    }
+
+    /// The servers that store some shard and were not asked, as the cluster file lacks them.
+    pub fn unlisted(&self) -> BTreeSet<ServerId> {
+        let formed = self.map.shards.iter().filter(|entry| entry.primary.is_some());
+        let holders = formed.flat_map(|entry| entry.home.into_iter().chain(entry.newcomer));
+        holders.filter(|id| !self.servers.contains_key(id)).collect()
+    }
+
+    /// The shards that none of the servers that answered has reported.
+    pub fn unreported(&self) -> Vec<ShardId> {
+        let reports = self.present().flat_map(|status| &status.shards);
+        let reported = BTreeSet::from_iter(reports.map(|it| it.entry.shard));
+        self.map.shards.iter().map(|it| it.shard).filter(|it| !reported.contains(it)).collect()
     }
 
     /// The servers that answered.

@@ -112,10 +112,9 @@ impl Keepers {
     }
 
     fn keepers_of(&self, entry: &ShardEntry) -> BTreeSet<ServerId> {
-        let may_keep = |&id: &ServerId| {
-            entry.involves(id) || entry.former.contains(id) || entry.former.has_overflowed
-        };
-        self.servers.iter().copied().filter(may_keep).collect()
+        // The cluster file may lack some that the entry names.
+        let named = entry.home.into_iter().chain(entry.newcomer).chain(entry.former.iter());
+        named.chain(self.servers.iter().copied().filter(|&id| entry.may_be_on(id))).collect()
     }
 
     fn ask(&mut self, server: ServerId, query: &Query) -> Option<Answer> {

@@ -1,6 +1,7 @@
 //! What would be left if some servers stopped now.
 
 use onecopy_cluster::{ClusterFile, Control, ControlError};
+use onecopy_wire::inspect::ServerStatus;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{Member, ServerId, ShardId};
 
@@ -17,18 +18,16 @@ pub fn last_copies(
     let map = Control::new(file).map()?;
     let mut census = Census::take(&file.as_of(&map), PATIENCE);
     census.learn(map.shards);
-    let is_stopping = |member: Member| stopping.contains(&member.server);
+    let remains = |member: Member, shard| {
+        let is_hung = |it: &ServerStatus| it.member == member && it.disk_hung;
+        !stopping.contains(&member.server)
+            && census.is_sound(member, shard)
+            && !census.present().any(is_hung)
+    };
+    // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {
-        let remains = |it| !is_stopping(it) && census.is_sound(it, entry.shard);
-        // What the in-sync disks cannot read may still be on one that is joining or has left.
-        let is_damaged = |it| {
-            census.account(Some(it), entry.shard).is_some() && !census.is_sound(it, entry.shard)
-        };
-        let may_mend = entry.in_sync().any(is_damaged)
-            && stopping
-                .iter()
-                .any(|&server| entry.involves(server) || entry.former.contains(server));
-        (entry.in_sync().any(is_stopping) || may_mend) && !entry.in_sync().any(remains)
+        stopping.iter().any(|&server| entry.may_be_on(server))
+            && !entry.in_sync().any(|member| remains(member, entry.shard))
     };
     Ok(census.map.shards.iter().filter(rests_on_them).map(|entry| entry.shard).collect())
 }

@@ -6,7 +6,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::inspect::{Answer, PAGE, Query};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
-use roaring::RoaringTreemap;
+use roaring::{MultiOps, RoaringTreemap};
 
 use crate::census::{Census, Silence, dial};
 use crate::status::PATIENCE;
@@ -18,42 +18,60 @@ pub struct LostBlocks {
     pub by_volume: BTreeMap<VolumeId, RoaringTreemap>,
     /// The shards whose primary did not say, so that the list may lack some of theirs.
     pub unknown: Vec<ShardId>,
+    /// The shards with blocks that no in-sync server in reach can read, and that another may yet supply.
+    pub undecided: Vec<ShardId>,
 }
 
 /// Asks each shard's in-sync servers. It needs no coordinator.
 pub fn lost_blocks(file: &ClusterFile) -> LostBlocks {
     let (census, mut lost) = (Census::take(file, PATIENCE), LostBlocks::default());
     for entry in &census.map.shards {
-        let mut is_known = false;
-        for member in entry.in_sync() {
-            let Some(account) = census.account(Some(member), entry.shard) else { continue };
-            let has_said =
-                account.damage.lost == 0 || lost.ask(file, member.server, entry.shard).is_ok();
-            is_known |= has_said && entry.primary == Some(member);
+        let account = |member| Some((member, census.account(Some(member), entry.shard)?.damage));
+        let holders = Vec::from_iter(entry.in_sync().filter_map(account));
+        let all_owe = holders.iter().all(|(_, damage)| damage.owed > 0);
+        let (mut is_known, mut lists) = (false, Vec::new());
+        for (member, damage) in holders {
+            let list = match all_owe || damage.lost > 0 {
+                true => Owed::ask(file, member.server, entry.shard),
+                false => Ok(Owed::default()),
+            };
+            is_known |= list.is_ok() && entry.primary == Some(member);
+            lists.extend(list);
         }
+        let found = lists.iter().map(|it| &it.lost).union();
+        let unreadable = lists.iter().map(|it| &it.all).intersection();
         lost.unknown.extend((!is_known).then_some(entry.shard));
+        lost.undecided.extend((!unreadable.is_subset(&found)).then_some(entry.shard));
+        for addr in found.into_iter().map(BlockAddr) {
+            lost.by_volume.entry(addr.volume()).or_default().insert(addr.block());
+        }
     }
     lost
 }
 
-impl LostBlocks {
-    fn ask(&mut self, file: &ClusterFile, server: ServerId, shard: ShardId) -> Result<(), Silence> {
+/// The addresses of the blocks that one server cannot read.
+#[derive(Default)]
+struct Owed {
+    all: RoaringTreemap,
+    lost: RoaringTreemap,
+}
+
+impl Owed {
+    fn ask(file: &ClusterFile, server: ServerId, shard: ShardId) -> Result<Self, Silence> {
         let entry = file.server(server).expect("it has answered the census");
         let (mut link, mut after) = (dial(file, entry, DEFAULT_TIMEOUT)?, None);
+        let mut owed = Self::default();
         loop {
             let page = match link.ask(&Query::Owed { shard, after })? {
                 Answer::Owed(page) => page,
                 other => return Err(other.into()),
             };
-            page.iter().filter(|it| it.is_lost).for_each(|it| self.insert(it.addr));
+            owed.all.extend(page.iter().map(|it| it.addr.0));
+            owed.lost.extend(page.iter().filter(|it| it.is_lost).map(|it| it.addr.0));
             after = page.get(PAGE - 1).map(|it| it.addr);
             if after.is_none() {
-                return Ok(());
+                return Ok(owed);
             }
         }
-    }
-
-    fn insert(&mut self, addr: BlockAddr) {
-        self.by_volume.entry(addr.volume()).or_default().insert(addr.block());
     }
 }

@@ -22,8 +22,8 @@ pub struct PartnerDisks {
     pub alone: Vec<ShardId>,
     /// The partners for shards that only it held, if they did not answer.
     pub silent: BTreeSet<ServerId>,
-    /// Those that answered, and have nothing of such a shard.
-    pub blank: BTreeSet<ServerId>,
+    /// Those that answered, and have nothing of such a shard, or an unknown part of it.
+    pub incomplete: BTreeSet<ServerId>,
 }
 
 /// Asks `server` and its partners.
@@ -42,6 +42,9 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             continue;
         }
         let partner = entry.partner_of(server);
+        if disk(partner, shard).is_some_and(|it| it.is_blank || it.position.is_none()) {
+            found.incomplete.insert(partner);
+        }
         match (disk(partner, shard), own) {
             (_, Some(own)) if matches!(own.duty, Duty::Serving | Duty::Starting) => {
                 found.alone.push(shard);
@@ -51,7 +54,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
                 found.silent.insert(partner);
                 found.alone.push(shard);
             }
-            (Some(theirs), _) if theirs.is_blank => found.blank.extend([partner]),
+            (Some(theirs), _) if theirs.is_blank => {}
             (Some(theirs), Some(own)) if has_more(theirs, own) => found.better.push(shard),
             (Some(_), _) => {}
         }

@@ -13,6 +13,7 @@ use crate::census::{Census, Silence, dial};
 use crate::findings::{Cache, Count, DirectoryPage, Scan};
 use crate::parallel;
 use crate::plan::{Plan, Reach};
+use crate::words::name_some;
 
 /// How many servers are tried as the way to one node. A frozen node makes each of them wait.
 const ROUTES: usize = 2;
@@ -109,12 +110,17 @@ impl<'a> Scanner<'a> {
                 Some(format!("database node {node} ({label})"))
             }
         };
-        let missed = self.missed.iter();
-        missed
-            .filter_map(|(cache, cause)| {
-                Some(Unreachable { node: name(cache)?, cause: cause.clone() })
-            })
-            .collect()
+        let named = |(cache, cause): (&Cache, &String)| {
+            Some(Unreachable { node: name(cache)?, cause: cause.clone() })
+        };
+        let mut all = Vec::from_iter(self.missed.iter().filter_map(named));
+        if all.is_empty() {
+            all.extend(name_some("shard", self.census.unreported()).map(|shards| Unreachable {
+                node: format!("the servers of {shards}"),
+                cause: "no server of the cluster file has reported those".into(),
+            }));
+        }
+        all
     }
 
     /// Does each process's part at once, and notes the processes that fail.
@@ -233,7 +239,9 @@ impl<'a> Scanner<'a> {
 }
 
 fn silent_in(census: &Census) -> impl Iterator<Item = (Cache, String)> {
-    census.servers.iter().filter_map(|(&server, answer)| {
+    let silent = census.servers.iter().filter_map(|(&server, answer)| {
         Some((Cache::Ram(server), answer.as_ref().err()?.to_string()))
-    })
+    });
+    let unlisted = |server| (Cache::Ram(server), "it is not in this cluster file".into());
+    silent.chain(census.unlisted().into_iter().map(unlisted))
 }

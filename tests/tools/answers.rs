@@ -1,0 +1,180 @@
+//! No command says yes, or "all is well", of what it could not see.
+
+use std::fs;
+use std::path::PathBuf;
+
+use onecopy_client::Placement;
+use onecopy_cluster::{ClusterFile, Control};
+use onecopy_launch::{Port, Process, Role};
+use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_store::damage_block;
+use onecopy_wire::inspect::{Answer, Query, ShardStatus};
+use onecopy_wire::{BlockAddr, ServerId};
+use serde_json::{Value, json};
+
+use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::{WRITTEN, assert_fails, filled};
+
+/// Kills a server, and moves its directory aside.
+fn take_disk(cluster: &mut TestCluster, id: u32) -> PathBuf {
+    cluster.kill(server(id));
+    let aside = cluster.dir().join(format!("old-disk-{id}"));
+    fs::rename(cluster.data_dir(server(id)), &aside).unwrap();
+    aside
+}
+
+/// None unless the server answers.
+fn shards_on(cluster: &TestCluster, id: u32) -> Vec<ShardStatus> {
+    let file = ClusterFile::load(cluster.file_path()).unwrap();
+    let (entry, credential) =
+        (file.server(ServerId(id)).unwrap(), file.client_credential().unwrap());
+    let link =
+        ServerClient::connect(entry.address.as_str(), entry.id, &credential, DEFAULT_TIMEOUT);
+    match link.and_then(|mut link| link.ask(&Query::Status)) {
+        Ok(Answer::Status(status)) => status.shards,
+        _ => Vec::new(),
+    }
+}
+
+fn add_server(cluster: &TestCluster, flags: &str) -> (Process, Port) {
+    let port = Port::claim_any(1).unwrap().remove(0);
+    let added = cluster.onecopy(&format!("add-server {} {flags}", port.address())).json();
+    (
+        cluster.start_by_hand("server", added["id"].as_u64().unwrap() as u32, cluster.file_path()),
+        port,
+    )
+}
+
+fn await_state(cluster: &TestCluster, id: usize, state: &str) {
+    eventually(state, || cluster.onecopy("status").json()["servers"][id]["state"] == state);
+}
+
+#[test]
+fn the_outdated_partner_of_an_emptied_server_may_not_be_stopped() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    cluster.kill(server(1));
+    fill(&volume, WRITTEN, 1, Placement::Uncached);
+    cluster.onecopy("ok-to-stop 1").ok();
+    take_disk(&mut cluster, 0);
+    cluster.start_all().unwrap();
+    await_state(&cluster, 0, "behind");
+    assert!(cluster.onecopy("ok-to-stop 1").fails("do not stop").starts_with("NO"));
+}
+
+#[test]
+fn a_disk_that_is_being_refilled_is_no_outdated_mirror() {
+    let mut cluster = TestCluster::start(2);
+    filled(&cluster);
+    let old = take_disk(&mut cluster, 1);
+    // Only the sender's pace counts.
+    let mut slow = cluster.file().clone();
+    slow.resync_rate = 64 << 10;
+    slow.save(cluster.file_path()).unwrap();
+    let is_alone = |it: &ShardStatus| it.entry.mirror.is_none();
+    eventually("it goes on alone", || shards_on(&cluster, 0).iter().all(is_alone));
+    cluster.terminate(server(0)).unwrap();
+    cluster.start_all().unwrap();
+    eventually("every shard is begun", || {
+        let shards = shards_on(&cluster, 1);
+        !shards.is_empty() && shards.iter().all(|it| !it.is_blank)
+    });
+    cluster.kill(server(0));
+    let declare = || cluster.onecopy("declare-lost 0 --accept-data-loss --yes");
+    eventually("nobody hears it", || {
+        let output = declare().output();
+        let is_heard = String::from_utf8_lossy(&output.stderr).contains("is running");
+        assert_fails(&output, if is_heard { "" } else { "server 1 shows no copy" });
+        !is_heard
+    });
+
+    take_disk_back(&mut cluster, old);
+    cluster.onecopy("declare-lost 0 --accept-data-loss --yes").ok();
+    assert_holds(&cluster.client(0).volume("db").unwrap(), WRITTEN, 0);
+}
+
+fn take_disk_back(cluster: &mut TestCluster, old: PathBuf) {
+    cluster.kill(server(1));
+    fs::remove_dir_all(cluster.data_dir(server(1))).unwrap();
+    fs::rename(old, cluster.data_dir(server(1))).unwrap();
+    cluster.restart(server(1)).unwrap();
+    await_state(cluster, 1, "waiting");
+}
+
+#[test]
+fn recover_waits_for_a_drained_server_that_keeps_the_shard() {
+    let mut cluster = TestCluster::start(3);
+    let addr = BlockAddr::new(filled(&cluster).id(), 700);
+    let home = Control::new(cluster.file()).map().unwrap().locate(addr).home.map(|it| it.0);
+    for id in home {
+        assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    }
+    cluster.onecopy(&format!("drain {} --wait", home[0])).fails("erase no directory");
+    assert_eq!(cluster.onecopy("recover db").json()["blocks"][0]["silent_servers"], json!([]));
+    cluster.kill(server(home[0]));
+    let missed = format!("no answer from server {}", home[0]);
+    cluster.onecopy("recover db").fails(&missed);
+    cluster.onecopy(&format!("recover db --restore-from {} --yes", home[1])).fails(&missed);
+}
+
+#[test]
+fn a_deletion_fails_if_the_primaries_are_out_of_reach_and_not_if_one_is_replaced() {
+    let mut cluster = TestCluster::start(2);
+    filled(&cluster);
+    let (mut cut_off, nowhere) = (cluster.file().clone(), Port::claim_any(2).unwrap());
+    for (entry, port) in cut_off.servers.iter_mut().zip(&nowhere) {
+        entry.address = port.address().into();
+    }
+    let path = cluster.dir().join("cut-off.toml");
+    cut_off.save(&path).unwrap();
+    cluster.onecopy("volume delete db --yes").cluster(&path).fails("did not confirm");
+
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    cluster.settle();
+    cluster.kill(server(0));
+    cluster.onecopy("volume delete db --yes").ok();
+}
+
+#[test]
+fn an_audit_with_an_older_file_and_no_coordinator_misses_no_server() {
+    let mut cluster = TestCluster::start(2);
+    let older = cluster.dir().join("older.toml");
+    fs::copy(cluster.file_path(), &older).unwrap();
+    let (added, _port) = add_server(&cluster, "");
+    cluster.settle();
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    drop(added);
+    let audit = cluster.onecopy("audit --json").cluster(&older).fails("could not reach");
+    assert_eq!(
+        serde_json::from_str::<Value>(&audit).unwrap()["unreachable"][0]["node"],
+        "server 2"
+    );
+}
+
+#[test]
+fn a_block_that_no_server_in_reach_can_read_is_never_passed_over() {
+    let mut cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    let damage = |cluster: &TestCluster, id, block| {
+        let addr = BlockAddr::new(volume.id(), block);
+        assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap());
+    };
+    let primary = cluster.onecopy("where db 5").json()["primary"].as_u64().unwrap() as u32;
+    (0..2).for_each(|id| damage(&cluster, id, 5));
+    volume.read(5).unwrap_err();
+    let knows = |id| shards_on(&cluster, id).iter().any(|it| it.damage.lost == 1);
+    eventually("both know", || (0..2).all(knows));
+    cluster.kill(server(primary));
+    assert_holds(&volume, 6..WRITTEN.end, 0);
+    // This waits for a whole search.
+    volume.read(5).unwrap_err();
+    assert_eq!(cluster.onecopy("lost-blocks").ok(), "db has lost 1 block: 5\n");
+    assert_eq!(cluster.onecopy("status").json()["damage"]["lost_blocks"], 1);
+
+    // The server that is down may have this one.
+    damage(&cluster, 1 - primary, 4);
+    volume.read(4).unwrap_err();
+    cluster.onecopy("lost-blocks").fails("has yet to say");
+    cluster.restart(server(primary)).unwrap();
+    eventually("it is repaired", || volume.read(4).is_ok_and(|page| page[..] == pattern(4, 0)));
+}
