@@ -50,7 +50,14 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         }
         false => "stay unavailable until this disk returns, unless you add --accept-data-loss",
     };
-    let stakes = declared_stakes(&report, &disks.behind, fate);
+    let mut stakes = declared_stakes(&report, &disks.behind, fate);
+    stakes.extend(name_some("server", &disks.unseen).map(|partners| {
+        format!(
+            "\nAT RISK if server {server} is only cut off, together with {partners} and some nodes\n  \
+             a pair serves without the coordinators, and what it writes there is LOST if its shards \
+             go on here from other disks; power those hosts off first"
+        )
+    }));
     if options.dry_run {
         return print(global, &with_behind(report, &disks.behind), false, &stakes);
     }

@@ -102,6 +102,19 @@ fn a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes() {
 }
 
 #[test]
+fn declaring_a_server_lost_names_the_risk_when_its_partner_is_out_of_reach_too() {
+    let (mut cluster, risk) = (filled(TestCluster::start(2)), "together with server 1");
+    cluster.freeze_together(vec![server(0), server(1)]).unwrap();
+    assert!(cluster.onecopy("declare-lost 0 --dry-run").ok().contains(risk));
+    cluster.onecopy("declare-lost 0").fails(risk);
+    cluster.kill(server(0));
+    cluster.thaw(server(1)).unwrap();
+    eventually("no such risk is named", || {
+        !cluster.onecopy("declare-lost 0 --dry-run").ok().contains(risk)
+    });
+}
+
+#[test]
 fn a_wrong_address_in_the_file_does_not_make_a_running_server_lost() {
     let cluster = filled(TestCluster::start(2));
     let [first, second] = [0, 1].map(|id| cluster.file().servers[id].address.to_string());

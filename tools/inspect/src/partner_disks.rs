@@ -24,6 +24,8 @@ pub struct PartnerDisks {
     pub silent: BTreeSet<ServerId>,
     /// Those that answered, and have nothing of such a shard, or an unknown part of it.
     pub incomplete: BTreeSet<ServerId>,
+    /// The partners that may be serving with it out of sight, as neither of the two answered.
+    pub unseen: BTreeSet<ServerId>,
 }
 
 /// Asks `server` and its partners.
@@ -33,15 +35,17 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         let status = census.servers.get(&server)?.as_ref().ok()?;
         status.shards.iter().find(|it| it.entry.shard == shard)
     };
+    let is_silent = |server| !census.servers.get(&server).is_some_and(Result::is_ok);
     let mut found = PartnerDisks::default();
     for entry in map.shards.iter().filter(|entry| entry.has_in_sync(server)) {
         let (shard, own) = (entry.shard, disk(server, entry.shard));
+        let partner = entry.partner_of(server);
+        found.unseen.extend((is_silent(server) && is_silent(partner)).then_some(partner));
         if let Some(mirror) = entry.in_sync().find(|member| member.server != server) {
             let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < entry.floor);
             found.behind.extend(disk(mirror.server, shard).is_some_and(is_behind).then_some(shard));
             continue;
         }
-        let partner = entry.partner_of(server);
         if disk(partner, shard).is_some_and(|it| it.is_blank || it.position.is_none()) {
             found.incomplete.insert(partner);
         }
