@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use common::{TestCluster, eventually, pattern, server};
 use onecopy_client::Placement;
@@ -260,7 +261,6 @@ fn an_emptied_last_disk_refuses_to_serve_until_the_loss_is_accepted() {
 
 #[test]
 fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
-    // The witness is the coordinators, or a third server.
     for servers in [2, 3] {
         let mut cluster = TestCluster::start(servers);
         cluster.onecopy("volume create db --size 8MiB").ok();
@@ -272,7 +272,6 @@ fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
         cluster.kill(server(1));
         let volume = cluster.client(0).volume("db").unwrap();
         let write = |round| common::fill(&volume, block..block + 1, round, Placement::Uncached);
-        // The first write after a quiet spell is reported to the coordinators anyway.
         (0..3).for_each(write);
         cluster.freeze(server(0)).unwrap();
         let old = back_up(&cluster, server(0));
@@ -284,6 +283,40 @@ fn a_lone_disk_that_lost_only_its_very_last_write_refuses_to_serve() {
         cluster.restart(server(0)).unwrap();
         cluster.onecopy(&format!("read db {block}")).fails("missing acknowledged writes");
     }
+}
+
+#[test]
+fn a_pair_whose_disks_both_lost_their_very_last_write_refuses_to_serve() {
+    let (mut cluster, pair) = (filled_pair(), [server(0), server(1)]);
+    fill(&cluster, 0..1, 1);
+    let backups = [0, 1].map(|id| {
+        let backup = cluster.dir().join(format!("backup-{id}"));
+        cluster.freeze(server(id)).unwrap();
+        fs::rename(back_up(&cluster, server(id)), &backup).unwrap();
+        cluster.thaw(server(id)).unwrap();
+        backup
+    });
+    fill(&cluster, 0..1, 2);
+    pair.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    pair.iter().zip(&backups).for_each(|(&role, old)| swap_disk(&mut cluster, role, Some(old)));
+    pair.iter().for_each(|&role| cluster.restart(role).unwrap());
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
+}
+
+#[test]
+fn a_lone_server_acknowledges_no_write_while_the_coordinators_are_away() {
+    let mut cluster = filled_pair();
+    cluster.kill(server(1));
+    fill(&cluster, BLOCKS, 1);
+    let volume = cluster.client(0).volume("db").unwrap();
+    let coordinators = [0, 1, 2].map(Role::Coordinator);
+    coordinators.iter().for_each(|&role| cluster.freeze(role).unwrap());
+    // Longer than a whole pair would wait.
+    let hasty = volume.with_timeout(Duration::from_secs(4));
+    hasty.write(0, &pattern(0, 2)).expect_err("only its own disk would know");
+    coordinators.iter().for_each(|&role| cluster.thaw(role).unwrap());
+    common::fill(&volume, BLOCKS, 3, Placement::Uncached);
+    assert_holds(&cluster, BLOCKS, 3);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A lone primary that the tool cannot reach is not declared lost while anyone else hears from it.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
 use crate::callers::{block, bytes_of, decode, open_with};
@@ -61,21 +61,24 @@ fn one_that_only_a_node_hears_is_not_declared_lost_whether_that_is_idle_or_write
     isolate(&rig, |other| other == Library);
     assert_refused(&tool, "node ");
 
-    let stop = AtomicBool::new(false);
-    let write_round = |value: &u64| {
-        BLOCKS.iter().for_each(|&it| _ = volume.write(it, &bytes_of(block(it), *value)).unwrap());
+    // No witness is in reach, so the writes wait.
+    let saved = AtomicUsize::new(0);
+    let write_round = || {
+        for block_number in BLOCKS {
+            volume.write(block_number, &bytes_of(block(block_number), 3)).unwrap();
+            saved.fetch_add(1, SeqCst);
+        }
     };
-    let (said, last) = thread::scope(|scope| {
-        let writer =
-            scope.spawn(|| (3..).take_while(|_| !stop.load(SeqCst)).inspect(write_round).last());
-        let said = tool.run(DECLARE);
-        stop.store(true, SeqCst);
-        (said, writer.join().unwrap().expect("it goes on answering"))
+    let (said, saved_meanwhile) = thread::scope(|scope| {
+        scope.spawn(write_round);
+        let meanwhile = (tool.run(DECLARE), saved.load(SeqCst));
+        rig.switch.heal();
+        meanwhile
     });
     assert!(said.expect_err("it still runs").contains("node "));
-    rig.switch.heal();
+    assert_eq!(saved_meanwhile, 0);
     rig.cli.settle().unwrap();
-    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(last))));
+    assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(3))));
 }
 
 #[test]

@@ -8,11 +8,11 @@ use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
-use onecopy_server_rules::{LaneMessage, LaneReport};
+use onecopy_server_rules::LaneReport;
+use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::MapUpdate;
-use onecopy_wire::{LaneId, Time};
 
 use crate::ServerError;
 use crate::network::Remote;
@@ -28,7 +28,6 @@ pub enum Letter {
     Question(Box<Question>),
     /// The question with this number needs no answer any more.
     Withdrawal(u64),
-    FromLane(LaneId, LaneMessage),
 }
 
 /// A lane's part of a tool's query.

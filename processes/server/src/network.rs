@@ -6,14 +6,13 @@ use std::sync::Arc;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, LaneMessage, LaneReport, ServerNet};
+use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
 use onecopy_wire::{LaneId, Time};
 
-use crate::mail::Letter;
 use crate::partners::Partners;
 use crate::process::Process;
 
@@ -92,12 +91,12 @@ impl ServerNet for Network {
         self.process.mailboxes[usize::from(self.lane.0)].report.store(Some(report));
     }
 
-    fn to_lane(&mut self, lane: LaneId, message: LaneMessage) {
-        self.process.mailboxes[usize::from(lane.0)].post(Letter::FromLane(self.lane, message));
-    }
-
     fn propose(&mut self, proposals: &[Proposal]) {
         self.process.map_link.propose(proposals);
+    }
+
+    fn leader_due(&self) -> Time {
+        self.process.map_link.leader_due()
     }
 
     fn observe(&mut self, event: CopyEvent) {

@@ -42,7 +42,7 @@ pub enum Fault {
     ThawBehind(Host),
     /// Pauses one lane of a server. Its number is counted round the lanes that there are.
     PauseLane(usize, usize),
-    /// The lanes of a server get no report and no message from each other.
+    /// The lanes of a server get no report from each other.
     MuteLanes(usize),
     /// Ends both.
     ResumeLanes(usize),
@@ -112,6 +112,8 @@ pub enum Fault {
     VictimCache(u32, bool),
     /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
     MapMishaps(u8),
+    /// A host's proposals take this many milliseconds longer from now on.
+    Detour(Host, u64),
 }
 
 impl Sim {
@@ -238,6 +240,7 @@ impl Sim {
             Fault::VictimCache(id, on) => {
                 self.order(volume_action(id, VolumeEdit::VictimCache(on)))?
             }
+            Fault::Detour(host, millis) => _ = world.coordinators.detours.insert(host, ms(millis)),
             Fault::MapMishaps(percent) => world.config.map_mishaps = f64::from(percent) / 100.0,
         }
         self.world.catch_watchers_up();

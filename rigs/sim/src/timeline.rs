@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use onecopy_protocol::node::OpId;
-use onecopy_server_rules::LaneMessage;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::frame::Caller;
@@ -78,7 +77,6 @@ pub enum LaneInput {
     Map(Rc<MapUpdate>),
     Durable(Ticket),
     Loaded(u64),
-    Message(LaneId, LaneMessage),
     Hello(End, Box<Caller>),
     Leave,
     Evacuate,

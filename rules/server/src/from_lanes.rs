@@ -2,31 +2,16 @@
 
 use std::sync::Arc;
 
-use onecopy_wire::LaneId;
-
+use crate::Server;
 use crate::host::Cx;
 use crate::shards::Shards;
-use crate::siblings::{LaneMessage, LaneReport};
-use crate::witness::Witness;
-use crate::{Server, ServerIo};
+use crate::siblings::LaneReport;
 
 impl Server {
     /// The latest report of another lane. Pass each on before a tick.
     pub fn on_report(&mut self, report: Arc<LaneReport>) {
         self.host.was_dialled |= report.was_dialled;
         self.host.siblings.note(report);
-    }
-
-    /// Another lane sent a message.
-    pub fn on_lane_message(&mut self, io: &mut ServerIo<'_>, from: LaneId, message: LaneMessage) {
-        self.handle(io, |shards, cx| match message {
-            LaneMessage::Position(shard, position) => _ = cx.tell_position(shard, position),
-            LaneMessage::Witnessed(shard, position) => {
-                if let Some(shard) = shards.by_id.get_mut(&shard) {
-                    shard.on_witnessed(cx, Witness::Through(from), position);
-                }
-            }
-        });
     }
 }
 
@@ -47,6 +32,7 @@ impl Shards {
             rereading: host.device.rereading.progress(),
             is_catching_up: self.by_id.values().any(|shard| shard.is_catching_up(cx)),
             is_copying: host.resync_budget.is_in_use(cx.now),
+            misses_coordinators: host.floor_reports.is_overdue,
         };
         cx.net.report(Arc::new(report));
     }

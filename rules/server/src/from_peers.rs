@@ -7,7 +7,6 @@ use onecopy_wire::peer::{Beat, DiskSpeed, PeerMessage, ShardBeat, ToMirror};
 
 use crate::host::Cx;
 use crate::partner::Partner;
-use crate::witness::Witness;
 use crate::{Server, ServerIo, Shards};
 
 impl Server {
@@ -92,15 +91,6 @@ impl Shards {
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
-            PeerMessage::Position(shard, position) => cx.witness(peer, shard, position),
-            PeerMessage::Witnessed(shard, position) if !cx.host.has_shard(shard) => {
-                cx.pass_on_witnessed(shard, position);
-            }
-            PeerMessage::Witnessed(shard, position) => {
-                if let Some(shard) = self.by_id.get_mut(&shard) {
-                    shard.on_witnessed(cx, Witness::Partner(peer), position);
-                }
-            }
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);

@@ -24,6 +24,7 @@ use crate::presence::Presence;
 use crate::primary::Staged;
 use crate::ram::Ram;
 use crate::siblings::Siblings;
+use crate::witness::FloorReports;
 use crate::{Arena, ServerNet};
 
 pub(crate) struct Host {
@@ -51,6 +52,7 @@ pub(crate) struct Host {
     pub nodes: Nodes,
     pub contests: Contests,
     pub partners: Partners,
+    pub floor_reports: FloorReports,
     pub counters: Counters,
     pub activity: Activity,
     /// How many RAM hits have had their wait noted.
@@ -95,6 +97,7 @@ impl Host {
             nodes: Nodes::default(),
             contests: Contests::default(),
             partners: Partners::default(),
+            floor_reports: FloorReports::default(),
             counters: Counters::default(),
             activity: Activity::default(),
             timed_hits: 0,
@@ -111,6 +114,7 @@ impl Host {
         self.siblings.tick(now);
         self.device.measure_lag(now, &self.stalls, self.siblings.disk());
         self.nodes.tick(now);
+        self.floor_reports.is_due = true;
         self.review_due = true;
     }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_wire::Time;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{LaneId, Time};
 
 use crate::disk::Disk;
-use crate::siblings::{LaneMessage, LaneReport};
+use crate::siblings::LaneReport;
 
 /// A database node's connection. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,11 +44,13 @@ pub trait ServerNet {
     fn close_peer(&mut self, peer: ServerLane);
     /// Leaves a report for every other lane to take before its next tick, in place of the last.
     fn report(&mut self, report: Arc<LaneReport>);
-    /// Sends to another lane, and wakes it. If too many wait for that lane, this is dropped.
-    fn to_lane(&mut self, lane: LaneId, message: LaneMessage);
     /// Tries once to get these to the coordinators; the machine repeats what still matters. The
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);
+    /// By when the coordinators' leader should next be heard. It is long past if they have none.
+    fn leader_due(&self) -> Time {
+        Time::NEVER
+    }
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);
 }

@@ -62,7 +62,7 @@ use onecopy_wire::map::{ClusterMap, MapUpdate, Volumes};
 use onecopy_wire::{LaneId, Member, NodeId, ShardId};
 pub use primary::{Contention, Readership};
 pub use ram::{RamPool, ram_bytes};
-pub use siblings::{LaneMessage, LaneReport};
+pub use siblings::LaneReport;
 
 use self::host::{Cx, Host};
 use self::shards::Shards;
@@ -200,6 +200,7 @@ impl Server {
                 cx.net.propose(&proposals);
             }
         }
+        shards.report_floors(cx);
         result
     }
 }

@@ -96,11 +96,7 @@ impl Shards {
         let is_unneeded =
             |&peer: &ServerLane| !self.links_with(cx, peer.server).any(|it| it == peer);
         for peer in Vec::from_iter(links.filter(is_unneeded)) {
-            let partners = &mut cx.host.partners;
-            partners.links.remove(&peer);
-            if partners.with(peer.server).next().is_none() {
-                partners.positions.remove(&peer.server);
-            }
+            cx.host.partners.links.remove(&peer);
             cx.net.remove_partner(peer);
         }
     }
@@ -136,7 +132,6 @@ impl Shards {
         if link.is_some() {
             self.all().for_each(|shard| shard.repairs.hurry());
             self.send_due_beats(cx);
-            cx.remind(peer);
         }
     }
 }

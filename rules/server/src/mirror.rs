@@ -16,6 +16,9 @@ use crate::fence::PreviousTerm;
 use crate::host::Cx;
 use crate::repair::Wanted;
 
+/// More writes than a primary can commit while one proposal is on its way.
+const HEAD_START: u64 = 1 << 20;
+
 /// What the primary is told once a record is durable.
 enum Ack {
     Position(Version),
@@ -49,6 +52,8 @@ pub(crate) struct Mirror {
     attempt: u64,
     /// Blocks to put in RAM if it comes to lead.
     warm: Vec<(BlockAddr, u8)>,
+    /// Its position when it began to ask for the lead.
+    first_claim: Option<Version>,
 }
 
 impl Mirror {
@@ -66,6 +71,7 @@ impl Mirror {
             gap: None,
             attempt: 0,
             warm: Vec::new(),
+            first_claim: None,
         }
     }
 
@@ -79,7 +85,7 @@ impl Mirror {
     }
 
     pub fn review(
-        &self,
+        &mut self,
         cx: &Cx<'_>,
         entry: &ShardEntry,
         primary_reported_role: Option<ReportedRole>,
@@ -88,14 +94,24 @@ impl Mirror {
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
         let has_failed = cx.host.has_failed(self.shard, primary)
             || cx.host.partners.of(self.shard, self.primary).is_shunned();
-        (has_failed || primary_reported_role == Some(ReportedRole::Yielded)).then(|| {
-            Change::Members {
-                primary: cx.host.me,
-                mirror: (!has_failed && !cx.is_left_by(self.shard, self.primary))
-                    .then_some(primary),
-                position: cx.disk.state(self.shard).position,
-            }
-        })
+        if !has_failed && primary_reported_role != Some(ReportedRole::Yielded) {
+            self.first_claim = None;
+            return None;
+        }
+        let keeps_primary = !has_failed && !cx.is_left_by(self.shard, self.primary);
+        let (mirror, position) = (keeps_primary.then_some(primary), self.claim(cx, entry.floor));
+        Some(Change::Members { primary: cx.host.me, mirror, position })
+    }
+
+    /// The position to propose with. A primary that still writes may raise the floor past each one
+    /// before it arrives. Once this disk is seen to keep up with that, it claims what is to come.
+    fn claim(&mut self, cx: &Cx<'_>, floor: Version) -> Version {
+        let position = cx.disk.state(self.shard).position;
+        let was_overtaken = *self.first_claim.get_or_insert(position) < floor && floor <= position;
+        match was_overtaken && Guard::TakeoverOutrunsFloor.holds() {
+            true => Version(position.0.saturating_add(HEAD_START)),
+            false => position,
+        }
     }
 
     /// Takes in the primary's heartbeat. Says whether it gets a lease.

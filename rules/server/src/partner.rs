@@ -115,12 +115,13 @@ impl Partner {
 
     pub fn hearing(&self, server: ServerId, stalls: &Stalls) -> Hearing {
         let is_missed = self.is_missed(stalls);
+        let has_just_gone = self.link.is_none() && stalls.waited(self.link_changed) < SUSPECT;
         Hearing {
             server,
             speaker: self.speaker(stalls),
             is_missed,
             has_faded: is_missed || self.link.is_none() && self.link_changed - self.heard > SUSPECT,
-            is_in_doubt: is_missed || self.missed_since.is_some(),
+            is_in_doubt: is_missed || has_just_gone || self.missed_since.is_some(),
         }
     }
 

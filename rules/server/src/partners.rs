@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use onecopy_wire::lanes::{KnownLanes, ServerLane};
-use onecopy_wire::{NodeId, ServerId, ShardId, Time, Version};
+use onecopy_wire::{NodeId, ServerId, ShardId, Time};
 
 use crate::partner::Partner;
 
@@ -11,8 +11,6 @@ use crate::partner::Partner;
 pub(crate) struct Partners {
     pub links: BTreeMap<ServerLane, Partner>,
     pub lanes: KnownLanes,
-    /// How far each one's disk has got in the shards that it has led with no mirror.
-    pub positions: BTreeMap<ServerId, BTreeMap<ShardId, Version>>,
 }
 
 impl Partners {

@@ -19,7 +19,6 @@ use crate::nodes::Caller;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
-use crate::witness::Witness;
 
 /// How soon a proposal that had no effect is made again.
 const PROPOSAL_GAP: Duration = Duration::from_millis(200);
@@ -108,7 +107,7 @@ impl Shard {
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(old) = merge_entry(&mut self.entry, heard) else {
             if let Role::Primary(primary) = &mut self.role {
-                primary.on_witnessed(cx, None, self.entry.floor);
+                primary.on_floor(cx, self.entry.floor);
             }
             return;
         };
@@ -202,15 +201,6 @@ impl Shard {
     pub fn on_witness(&mut self, cx: &mut Cx<'_>, node: NodeId, term: Term, seen: Version) {
         self.witnesses.note(node, term, seen);
         cx.host.review_due = true;
-    }
-
-    /// A partner has heard that this server's disk holds `position`, perhaps from an earlier run.
-    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Witness, position: Version) {
-        self.witnesses.note_seen(position);
-        if let Some(primary) = self.primary_mut() {
-            primary.on_witnessed(cx, Some(by), position);
-        }
-        cx.host.review_due |= !self.was_paired;
     }
 
     /// Says whether the sender gets a lease.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::{LaneId, Member, ServerId, ShardId, Time, Version};
+use onecopy_wire::{LaneId, Member, ServerId, Time};
 
 /// An older report says nothing of the present.
 const FRESH: Duration = Duration::from_millis(250);
@@ -28,6 +28,8 @@ pub struct LaneReport {
     pub(crate) is_catching_up: bool,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
+    /// It has waited too long for an answer to its floors.
+    pub(crate) misses_coordinators: bool,
 }
 
 /// How a lane hears one of its links.
@@ -61,16 +63,6 @@ pub(crate) struct RereadingProgress {
     /// The last pass that the lane has begun, and the last in which it has read all its blocks.
     pub begun: u32,
     pub read: u32,
-}
-
-/// From one lane to another. It may be lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LaneMessage {
-    /// The sender has no mirror for the shard, and wants the receiver's partners to hear of this
-    /// position.
-    Position(ShardId, Version),
-    /// A partner has heard of this position of one of the receiver's shards.
-    Witnessed(ShardId, Version),
 }
 
 /// The last report of each other lane.

@@ -1,97 +1,87 @@
-//! A server remembers how far its partners' disks have got while they have no mirror, and reminds
-//! each when it is back.
+//! Carries a lane's floors to the coordinators, and notices when they are out of reach.
 //!
-//! Any link will do for that. The lane that has the shard may have no other partner, and after a
-//! restart it may be another lane.
+//! One report is on its way at a time, with every shard that is due. So however many writes there
+//! are, a lane puts one proposal for each shard ahead of a failover's.
 
-use onecopy_protocol::guard::Guard;
-use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::peer::PeerMessage;
-use onecopy_wire::{LaneId, ServerId, ShardId, Version};
+use std::time::Duration;
+
+use onecopy_wire::Time;
+use onecopy_wire::map::{Change, Proposal};
 
 use crate::host::Cx;
-use crate::siblings::{LaneMessage, LaneReport};
+use crate::shard::Shard;
+use crate::shards::Shards;
 
-/// Who has heard of a position.
-#[derive(Clone, Copy)]
-pub(crate) enum Witness {
-    Partner(ServerLane),
-    /// A partner of another lane.
-    Through(LaneId),
+/// How soon a report that has no answer is made again.
+const REPEAT: Duration = Duration::from_millis(200);
+/// How long a whole pair waits for the coordinators. It outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct FloorReports {
+    /// A shard may have something to report.
+    pub is_due: bool,
+    sent: Time,
+    /// Since when they have had no answer.
+    owed_since: Option<Time>,
+    /// That has been for all of this lane's patience.
+    pub is_overdue: bool,
+    /// Whole pairs commit without waiting, until the next answer.
+    pub is_given_up: bool,
+}
+
+impl FloorReports {
+    pub fn note_answer(&mut self) {
+        *self = Self { is_due: true, sent: self.sent, ..Self::default() };
+    }
+}
+
+impl Shards {
+    pub(crate) fn report_floors(&mut self, cx: &mut Cx<'_>) {
+        if !std::mem::take(&mut cx.host.floor_reports.is_due) {
+            return;
+        }
+        if cx.now - cx.host.floor_reports.sent < REPEAT
+            && self.primaries().any(|primary| primary.awaits_floor())
+        {
+            return;
+        }
+        let proposals = Vec::from_iter(self.all().filter_map(Shard::report_floor));
+        if proposals.is_empty() {
+            cx.host.floor_reports = FloorReports::default();
+            return;
+        }
+        cx.net.propose(&proposals);
+        cx.host.floor_reports.sent = cx.now;
+        let owed_since = *cx.host.floor_reports.owed_since.get_or_insert(cx.now);
+        if cx.host.stalls.waited(owed_since) >= REPEAT {
+            cx.review_patience(owed_since);
+        }
+    }
+}
+
+impl Shard {
+    fn report_floor(&mut self) -> Option<Proposal> {
+        let change = Change::Floor(self.primary_mut()?.report_floor()?);
+        Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+    }
 }
 
 impl Cx<'_> {
-    pub fn witness(&mut self, peer: ServerLane, shard: ShardId, position: Version) {
-        if (shard.0 as usize) < self.host.shard_count {
-            let positions = self.host.partners.positions.entry(peer.server).or_default();
-            let known = positions.entry(shard).or_default();
-            *known = position.max(*known);
-            self.tell_peer(peer, &PeerMessage::Witnessed(shard, position));
+    /// What the rest of the process has waited counts too, or a caller would wait once for each lane.
+    fn review_patience(&mut self, owed_since: Time) {
+        let has_lasted = |since| self.host.stalls.waited(since) >= PATIENCE;
+        let is_overdue = has_lasted(owed_since);
+        let is_given_up = is_overdue
+            || has_lasted(self.net.leader_due())
+            || self.host.siblings.fresh().any(|report| report.misses_coordinators);
+        let reports = &mut self.host.floor_reports;
+        if is_given_up && !reports.is_given_up {
+            tracing::warn!(
+                "the coordinators do not answer; shards with a mirror go on without them"
+            );
         }
+        reports.is_overdue |= is_overdue;
+        reports.is_given_up |= is_given_up;
     }
-
-    /// A new primary that restarted waits out a lease, so this comes before it answers anything.
-    pub fn remind(&mut self, peer: ServerLane) {
-        let positions = self.host.partners.positions.get(&peer.server).cloned();
-        for (shard, position) in positions.into_iter().flatten() {
-            self.tell_peer(peer, &PeerMessage::Witnessed(shard, position));
-        }
-    }
-
-    /// Passes a partner's word on to the lane that has the shard.
-    pub fn pass_on_witnessed(&mut self, shard: ShardId, position: Version) {
-        if Guard::ReminderCrossesLanes.holds() {
-            let lane = self.host.lanes.lane_of(shard);
-            self.net.to_lane(lane, LaneMessage::Witnessed(shard, position));
-        }
-    }
-
-    /// Tells one witness, if it is still in reach. Says whether it is.
-    pub fn tell_witness(&mut self, witness: Witness, shard: ShardId, position: Version) -> bool {
-        let host = &*self.host;
-        let is_live = match witness {
-            Witness::Partner(peer) => {
-                host.partners.links.get(&peer).is_some_and(|it| it.live(&host.stalls).is_some())
-            }
-            Witness::Through(lane) => self.relays().any(|it| it.lane == lane),
-        };
-        match witness {
-            _ if !is_live => {}
-            Witness::Partner(peer) => self.tell_peer(peer, &PeerMessage::Position(shard, position)),
-            Witness::Through(lane) => {
-                self.net.to_lane(lane, LaneMessage::Position(shard, position))
-            }
-        }
-        is_live
-    }
-
-    /// Tells this lane's partners. Says whether any is in reach.
-    pub fn tell_position(&mut self, shard: ShardId, position: Version) -> bool {
-        let peers = Vec::from_iter(self.host.partners.links.keys().copied().map(Witness::Partner));
-        peers.into_iter().filter(|&peer| self.tell_witness(peer, shard, position)).count() > 0
-    }
-
-    /// Tells the partners of every lane. Says whether any is likely to answer. The shard's own
-    /// `partner` may have just failed, which the other lanes have yet to report.
-    pub fn tell_all_witnesses(
-        &mut self,
-        (shard, partner): (ShardId, ServerId),
-        position: Version,
-    ) -> bool {
-        for lane in Vec::from_iter(self.relays().map(|it| it.lane)) {
-            self.net.to_lane(lane, LaneMessage::Position(shard, position));
-        }
-        let is_other = |it: &LaneReport| speakers(it).any(|server| server != partner);
-        self.tell_position(shard, position) || self.relays().any(is_other)
-    }
-
-    /// The other lanes that have a partner in reach.
-    fn relays(&self) -> impl Iterator<Item = &LaneReport> {
-        let reports = self.host.siblings.fresh().filter(|_| Guard::WitnessOfAnyLane.holds());
-        reports.filter(|report| speakers(report).next().is_some())
-    }
-}
-
-fn speakers(report: &LaneReport) -> impl Iterator<Item = ServerId> {
-    report.partners.iter().filter_map(|it| Some(it.speaker?.server))
 }

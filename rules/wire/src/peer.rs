@@ -22,10 +22,6 @@ pub enum PeerMessage<'a> {
         /// The shards that the sender will not take over for one lease.
         shards: Vec<(ShardId, Term)>,
     },
-    /// From a primary with no mirror, to any partner: its disk durably holds this position.
-    Position(ShardId, Version),
-    /// Answers that, and is said again on each new link.
-    Witnessed(ShardId, Version),
     /// From a shard's primary in this term.
     ToMirror(ShardId, Term, #[serde(borrow)] ToMirror<'a>),
     /// To a shard's primary in this term.

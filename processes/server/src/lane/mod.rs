@@ -201,9 +201,6 @@ impl Lane {
                 Ok(Letter::Map(update)) => self.on_map(*update),
                 Ok(Letter::Question(question)) => self.on_question(*question),
                 Ok(Letter::Withdrawal(number)) => self.relays.withdraw(number),
-                Ok(Letter::FromLane(from, message)) => {
-                    self.machine.apply(|server, io| server.on_lane_message(io, from, message));
-                }
                 Err(_) => return,
             }
         }

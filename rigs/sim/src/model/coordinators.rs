@@ -24,6 +24,11 @@ pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
     Action::Volume { volume: VolumeRef { id: VolumeId(id), name: format!("v{id}") }, edit }
 }
 
+/// How many of these are not floors, which are on their way whenever there are writes.
+fn changes(proposals: &[Proposal]) -> usize {
+    proposals.iter().filter(|it| !matches!(it.change, Change::Floor(_))).count()
+}
+
 pub struct Coordinators {
     state: MapState,
     /// Every update so far, to be sent again late.
@@ -33,6 +38,8 @@ pub struct Coordinators {
     /// Processes that they neither tell nor hear, as another has taken their server's name.
     barred: BTreeSet<Host>,
     in_flight: BTreeMap<Host, usize>,
+    /// How much longer than the rest a host's proposals take.
+    pub detours: BTreeMap<Host, Duration>,
     orders: u64,
     /// Calls that have reached them.
     pub calls: u64,
@@ -61,6 +68,7 @@ impl Coordinators {
             behind: BTreeSet::new(),
             barred: BTreeSet::new(),
             in_flight: BTreeMap::new(),
+            detours: BTreeMap::new(),
             orders: 0,
             calls: 0,
             proposed: 0,
@@ -90,7 +98,7 @@ impl Coordinators {
         self.barred.contains(&host)
     }
 
-    /// Whether a proposal of this host may still change the map.
+    /// Whether a proposal of this host may still change more of the map than a floor.
     pub fn awaits(&self, host: Host) -> bool {
         self.in_flight.get(&host).is_some_and(|&count| count > 0)
     }
@@ -119,15 +127,16 @@ impl World {
             || self.coordinators.is_barred(host)
             || self.mishap();
         if let (Some(process), false) = (self.process(host), lost) {
-            *self.coordinators.in_flight.entry(host).or_default() += 1;
-            let delay = self.map_delay();
+            *self.coordinators.in_flight.entry(host).or_default() += changes(proposals);
+            let detour = self.coordinators.detours.get(&host).copied().unwrap_or_default();
+            let delay = self.map_delay() + detour;
             self.timeline.after(delay, Event::Propose(process, proposals.to_vec()));
         }
     }
 
     /// Applies proposals that have arrived and answers them. Returns what watchers must hear of.
     pub fn decide(&mut self, from: Process, proposals: &[Proposal]) -> MapUpdate {
-        *self.coordinators.in_flight.entry(from.host).or_default() -= 1;
+        *self.coordinators.in_flight.entry(from.host).or_default() -= changes(proposals);
         if !self.is_awake(Host::Coordinators) {
             return MapUpdate::default();
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
-use onecopy_server_rules::{ConnId, LaneMessage, LaneReport, ServerNet};
+use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::lane::Shared;
 use super::network::End;
 use crate::dice::ms;
-use crate::timeline::{Host, Input, LaneInput};
+use crate::timeline::Host;
 use crate::world::World;
 
 const DIAL_GAP: Duration = ms(100);
@@ -156,14 +156,6 @@ impl ServerNet for ServerWires<'_> {
 
     fn report(&mut self, report: Arc<LaneReport>) {
         self.shared.reports.insert(self.lane, report);
-    }
-
-    fn to_lane(&mut self, lane: LaneId, message: LaneMessage) {
-        if !self.shared.is_muted {
-            let delay = self.world.dice.around(self.world.config.lane_delay);
-            let input = LaneInput::Message(self.lane, message);
-            self.world.wake(self.shared.host, delay, Input::Lane(lane, input));
-        }
     }
 
     fn propose(&mut self, proposals: &[Proposal]) {

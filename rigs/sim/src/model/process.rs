@@ -99,10 +99,6 @@ impl ServerProcess {
                 at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));
                 lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
             }
-            LaneInput::Message(from, message) => {
-                at.world.trace(at.shared.host, format_args!("lane {id} <- {from} {message:?}"));
-                lane.drive(at, |it, io| it.on_lane_message(io, from, message));
-            }
             LaneInput::Hello(end, caller) => {
                 lane.on_hello(at, end, *caller);
                 at.world.read_again([end]);

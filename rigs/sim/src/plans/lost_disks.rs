@@ -14,8 +14,6 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
     run_load(sim, dice, load)?;
     sim.inject(&[Fault::BackUp(server), Fault::Crash(Host::Server(partner))])?;
     run_load(sim, dice, load)?;
-    // A disk that is set back by under a second may go unseen.
-    sim.run_for(ms(2500))?;
     sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
     if dice.chance(0.5) {
         let nodes = (0..sim.nodes.len()).map(|node| Fault::Crash(Host::Node(node)));

@@ -11,13 +11,17 @@ use crate::script::*;
 
 #[test]
 fn only_one_process_of_a_server_proposes() {
-    needs(Guard::OneRunProposes, Progress, || {
+    let scenario = |load: &Load| {
         // The clone of the mirror's machine has lost its link, and takes the primary for dead.
-        let (twin, mut sim) = (busy(config(), Load::default())?, busy(config(), Load::default())?);
+        let (twin, mut sim) = (busy(config(), load.clone())?, busy(config(), load.clone())?);
         sim.clone_memory(twin, 1)?;
         sim.run_without_failover(ms(5000))?;
         sim.finish()
-    });
+    };
+    scenario(&Load::default()).unwrap();
+    // With writes, the floor would keep the clone out too.
+    let reads = Load { mix: [10, 2, 0, 0, 0, 4], ..Load::default() };
+    needs(Guard::OneRunProposes, Progress, || scenario(&reads));
 }
 
 #[test]

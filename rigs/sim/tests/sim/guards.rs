@@ -4,7 +4,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::Fence;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{self, *};
-use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms, run_seed_in_one_lane};
+use onecopy_sim::{Config, Fault, Host, Op, Sim, Verdict, ms, run_seed_in_one_lane};
 use onecopy_wire::session::Placement;
 
 use crate::script::*;
@@ -174,15 +174,17 @@ fn a_hand_over_ends_every_session_first() {
 
 #[test]
 fn after_both_restart_the_disk_that_is_further_ahead_leads() {
-    needs(Guard::FurthestDiskLeads, Saved, || {
+    let scenario = |meanwhile: &[Fault]| {
         let mut sim = Sim::healthy(config())?;
-        // The floor covers this write at once, and the next one only seconds later.
         sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[BackUp(0)])?;
+        sim.inject(&[&[BackUp(0)], meanwhile].concat())?;
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;
         sim.finish()
-    });
+    };
+    // The floor keeps the older disk out, unless the pair went on without the coordinators.
+    needs(Guard::FurthestDiskLeads, Progress, || scenario(&[]));
+    needs(Guard::FurthestDiskLeads, Saved, || scenario(&[Crash(Host::Coordinators)]));
 }
 
 #[test]
@@ -210,9 +212,10 @@ fn the_old_mirrors_lease_is_not_enough_once_the_newcomer_may_have_its_place() {
 fn a_commit_waits_for_the_newcomers_disk() {
     needs(Guard::CommitAfterNewcomer, Saved, || {
         let mut sim = Sim::healthy(config_with_spare())?;
-        sim.inject(&[Drain(1)])?;
+        sim.inject(&[Detour(S0, 50), Drain(1)])?;
         sim.run_to(|sim| sim.is_proposing(0))?;
-        sim.inject(&[StallSyncs(2)])?;
+        // The write's floor overtakes the proposal that makes the newcomer the mirror.
+        sim.inject(&[Detour(S0, 0), StallSyncs(2)])?;
         sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
         sim.run_for(ms(100))?;
         sim.finish()

@@ -144,7 +144,7 @@ fn an_update_that_declines_has_read_a_current_version() {
 #[test]
 fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
     for fault in [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))] {
-        let mut sim = calm(config()).unwrap();
+        let mut sim = calm(with_near_witness(config())).unwrap();
         sim.call(0, BLOCK, update(ms(900), Ending::Write)).unwrap();
         sim.run_to(|sim| sim.function_runs() == 1).unwrap();
         sim.inject(fault.as_slice()).unwrap();
@@ -203,7 +203,7 @@ fn contenders_get_their_share_with_few_conflicts() {
 #[test]
 fn updates_and_conditional_writes_starve_each_other_nowhere() {
     for nodes in [&[0; 6], &[0, 1, 2, 3, 4, 5], &[0, 1, 2, 0, 1, 2]] {
-        let mut sim = calm(Config { nodes: 6, ..config() }).unwrap();
+        let mut sim = calm(with_near_witness(Config { nodes: 6, ..config() })).unwrap();
         let began = sim.now();
         let (wins, _) = contend(&mut sim, nodes, 3).unwrap();
         assert!(wins.iter().all(|&wins| wins > 15), "{nodes:?} won {wins:?}");

@@ -75,7 +75,7 @@ fn a_newcomer_that_never_starts_is_passed_over() -> Verdict {
 #[test]
 fn a_rolling_restart_makes_no_caller_wait_for_a_fence() -> Verdict {
     for_each_timing(20, |config| {
-        let mut sim = busy(config, Load::default())?;
+        let mut sim = busy(with_near_witness(config), Load::default())?;
         for server in [0, 1] {
             sim.inject(&[Leave(server)])?;
             sim.run_to(is_stopped(server))?;

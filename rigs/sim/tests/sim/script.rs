@@ -32,6 +32,11 @@ pub fn config_with_spare() -> Config {
     Config { servers: 3, ..config() }
 }
 
+/// For scenarios that time writes: the witness takes about as long as a disk and the way to it.
+pub fn with_near_witness(config: Config) -> Config {
+    Config { map_delay: config.sync_delay / 2 + config.network_delay, ..config }
+}
+
 pub fn config_with(sharing: Sharing, population: Population) -> Config {
     let mut config = config();
     config.server = ServerSettings { sharing, population, ..config.server };

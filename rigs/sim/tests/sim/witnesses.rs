@@ -1,14 +1,17 @@
-//! A lone primary's disk loses its very last write, and no node is left that saw it.
+//! Disks lose their very last write, and no node is left that saw it.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
-use onecopy_sim::Promise::Fresh;
-use onecopy_sim::{Config, Done, Fault, Host, Op, Sim, Verdict, ms};
-use onecopy_wire::ServerId;
-use onecopy_wire::session::{Failure, Placement};
+use onecopy_sim::Promise::{Fresh, Progress, Saved};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::session::Failure;
+use onecopy_wire::session::Placement::Uncached;
+use onecopy_wire::{BlockAddr, ServerId};
 
 use crate::guards::needs;
 use crate::script::*;
+
+const NODES_DIE: [Fault; 3] = [Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2))];
 
 /// Server 2 is server 0's partner in another shard.
 fn three_servers() -> Config {
@@ -16,51 +19,128 @@ fn three_servers() -> Config {
     Config { homes: vec![home(1), home(2)], ..config_with_spare() }
 }
 
-/// Server 0 leads the shard of the block that this returns, with no mirror.
-fn alone(config: Config) -> Verdict<(Sim, onecopy_wire::BlockAddr)> {
+/// After `faults`, server 0 leads the shard of the block that this returns.
+fn written(config: Config, faults: &[Fault]) -> Verdict<(Sim, BlockAddr)> {
     let mut sim = Sim::healthy(config)?;
     let addr = (0..).map(block).find(|&addr| sim.map().locate(addr).shard.0 == 0).unwrap();
-    sim.inject(&[Crash(S1)])?;
-    sim.write(0, addr, Placement::Uncached)?;
+    sim.excuse(&[Failure::DiskBehind]);
+    sim.inject(faults)?;
+    sim.write(0, addr, Uncached)?;
+    sim.write(0, addr, Uncached)?;
+    sim.inject(&[BackUp(0), BackUp(1)])?;
     Ok((sim, addr))
 }
 
-fn loses_its_last_write(config: Config, meanwhile: &[Fault]) -> Verdict {
-    let (mut sim, addr) = alone(config)?;
-    sim.excuse(&[Failure::DiskBehind]);
-    sim.inject(meanwhile)?;
-    sim.write(0, addr, Placement::Uncached)?;
-    sim.inject(&[BackUp(0)])?;
-    sim.write(0, addr, Placement::Uncached)?;
-    sim.inject(&[Crash(Host::Node(0)), Crash(Host::Node(1)), Crash(Host::Node(2)), OldDisk(0)])?;
-    sim.inject(&[Rejoin(Host::Coordinators), Start(S0), Start(Host::Node(1))])?;
+fn loses_its_last_write(config: Config, before: &[Fault], after: &[Fault]) -> Verdict {
+    let (mut sim, addr) = written(config, before)?;
+    sim.write(0, addr, Uncached)?;
+    sim.inject(
+        &[&NODES_DIE, &[OldDisk(0)][..], after, &[Start(S0), Start(Host::Node(1))]].concat(),
+    )?;
     assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
     Ok(())
 }
 
 #[test]
-fn a_third_server_exposes_it() {
-    let unreported = [Cut(S0, Host::Coordinators)];
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(three_servers(), &unreported));
+fn a_lone_disk_is_exposed_though_everything_has_restarted() {
+    let restarts =
+        [PowerCut(S2), PowerCut(Host::Coordinators), Start(Host::Coordinators), Start(S2)];
+    needs(Guard::LoneCommitWitnessed, Fresh, || {
+        loses_its_last_write(three_servers(), &[Crash(S1)], &restarts)
+    });
 }
 
 #[test]
 fn the_coordinators_expose_it_where_there_is_no_third_server() {
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(config(), &[]));
+    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(config(), &[Crash(S1)], &[]));
 }
 
 #[test]
 fn the_coordinators_expose_it_when_the_third_server_falls_silent() {
-    let silent = [Cut(S0, S2)];
-    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(three_servers(), &silent));
+    needs(Guard::LoneCommitWitnessed, Fresh, || {
+        loses_its_last_write(three_servers(), &[Crash(S1), Cut(S0, S2)], &[])
+    });
 }
 
 #[test]
-fn with_no_witness_in_reach_only_the_first_write_waits() -> Verdict {
-    let (mut sim, addr) = alone(config())?;
+fn a_lone_primary_acknowledges_nothing_while_no_witness_is_in_reach() {
+    let scenario = |config| {
+        let (mut sim, addr) = written(config, &[Crash(S1)])?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[Cut(S0, Host::Coordinators)])?;
+        sim.perform(0, addr, Op::Write(Uncached))?;
+        sim.inject(&NODES_DIE)?;
+        sim.inject(&[OldDisk(0), Rejoin(Host::Coordinators), Start(S0), Start(Host::Node(1))])?;
+        sim.read(1, addr)?;
+        sim.finish()
+    };
+    needs(Guard::LoneCommitWitnessed, Fresh, || scenario(config()));
+    needs(Guard::LoneCommitWitnessed, Fresh, || scenario(three_servers()));
+}
+
+#[test]
+fn a_lone_primarys_write_goes_through_once_the_witness_is_back() -> Verdict {
+    let (mut sim, addr) = written(config(), &[Crash(S1)])?;
+    let began = sim.now();
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.inject_after(ms(4000), Start(Host::Coordinators));
+    sim.write(0, addr, Uncached)?;
+    assert!((ms(4000)..ms(4500)).contains(&(sim.now() - began)), "{:?}", sim.now() - began);
+    sim.finish()
+}
+
+#[test]
+fn a_pair_whose_disks_both_go_back_is_exposed() {
+    needs(Guard::PairedCommitWitnessed, Fresh, || {
+        loses_its_last_write(config(), &[], &[OldDisk(1), Start(S1)])
+    });
+}
+
+#[test]
+fn a_disk_that_goes_back_as_its_partner_is_lost_is_exposed() {
+    needs(Guard::PairedCommitWitnessed, Saved, || {
+        loses_its_last_write(config(), &[], &[DeclareLost(1)])
+    });
+}
+
+#[test]
+fn a_pair_waits_out_an_election_for_its_witness() {
+    needs(Guard::PairedCommitWitnessed, Fresh, || {
+        let (mut sim, addr) = written(config(), &[])?;
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.inject_after(ms(1500), Start(Host::Coordinators));
+        sim.write(0, addr, Uncached)?;
+        sim.inject(&NODES_DIE)?;
+        sim.inject(&[OldDisk(0), OldDisk(1)])?;
+        sim.repair()?;
+        assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
+        Ok(())
+    });
+}
+
+#[test]
+fn with_no_witness_in_reach_only_a_pairs_first_write_waits_and_the_floor_catches_up() -> Verdict {
+    let (mut sim, addr) = written(config(), &[])?;
     sim.inject(&[Crash(Host::Coordinators)])?;
     let began = sim.now();
-    (0..100).try_for_each(|_| sim.write(0, addr, Placement::Uncached).map(drop))?;
-    assert!(sim.now() - began < ms(800), "{:?}", sim.now() - began);
+    let last = (0..100).map(|_| sim.write(0, addr, Uncached)).last().unwrap()?;
+    assert!(sim.now() - began < ms(2400), "{:?}", sim.now() - began);
+
+    sim.inject(&[Start(Host::Coordinators)])?;
+    sim.run_for(ms(300))?;
+    assert_eq!(sim.map().locate(addr).floor, last);
+    let next = sim.write(0, addr, Uncached)?;
+    assert_eq!(sim.map().locate(addr).floor, next);
     sim.finish()
+}
+
+#[test]
+fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_over() {
+    needs(Guard::TakeoverOutrunsFloor, Progress, || {
+        let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
+        sim.inject(&[Detour(S1, 400), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
+        let has_taken_over = sim.run_until(ms(4500), |sim| sim.in_sync()[0] == S1)?;
+        ensure(has_taken_over, Progress, || "most nodes still wait for the primary".into())?;
+        sim.finish()
+    });
 }

@@ -14,10 +14,8 @@ use crate::host::Cx;
 impl Primary {
     /// Commits whatever has become durable on every disk that it must be on.
     pub fn commit_durable(&mut self, cx: &mut Cx<'_>) {
-        if !self.has_in_sync_follower()
-            && let Some(position) = self.last_stored(cx)
-        {
-            self.tell_witness(cx, position);
+        if let Some(position) = self.last_stored(cx) {
+            self.note_stored(cx, position);
         }
         if let Phase::Marking(ticket) = self.phase
             && self.is_safe(cx, ticket, self.start)
@@ -55,7 +53,7 @@ impl Primary {
     fn is_safe(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         !matches!(self.phase, Phase::Behind(_))
             && self.is_stored(cx, ticket, version)
-            && self.is_witnessed(version)
+            && self.is_witnessed(cx, version)
             && self.is_leased(cx.now)
     }
 
@@ -96,7 +94,7 @@ impl Primary {
         self.may_relieve |= write.block.is_none();
         cx.host.counters.writes += 1;
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
-        cx.host.review_due |= !self.hand_over.allows_writes() || self.may_report_floor(cx);
+        cx.host.review_due |= !self.hand_over.allows_writes();
 
         let mut grant = None;
         if let Some(content) = write.content()

@@ -11,7 +11,6 @@ mod challenges;
 mod check;
 mod commit;
 mod fetches;
-mod floor;
 mod follower;
 mod hand_over;
 mod holdings;
@@ -109,8 +108,6 @@ pub(super) struct Primary {
     scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
-    /// When the floor was last reported, and as what.
-    floor_reported: Option<(Time, Version)>,
     witnessing: Witnessing,
 }
 
@@ -151,10 +148,10 @@ impl Primary {
             check: Check::new(entry),
             scrub: Scrub::new(cx, entry.term.0),
             warm,
-            floor_reported: None,
             witnessing: Witnessing::default(),
         };
         primary.lease_itself(cx);
+        primary.check_inheritance(entry.floor);
         primary
     }
 
@@ -189,7 +186,6 @@ impl Primary {
         self.expire_turns(cx);
         self.note_ended_writes(cx);
         self.holdings.sweep();
-        self.tend_witnesses(cx);
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
@@ -238,7 +234,6 @@ impl Primary {
         self.review_followers(cx)
             .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
-            .or_else(|| self.report_floor(cx, entry))
     }
 
     /// Ends the term. Returns what this server would have to wait out if it led again.

@@ -1,114 +1,90 @@
-//! A primary with no mirror tells another process how far its disk has got before it commits.
+//! A write commits only once the coordinators hold it as the shard's floor.
 //!
-//! Otherwise a disk that loses its last writes could lead on, and nobody would know. A partner keeps
-//! the position in memory, which costs one round trip. With none, the coordinators take it as the
-//! floor. With nobody in reach, writes go on.
-
-use std::time::Duration;
+//! Otherwise disks that lose their last writes could lead on, and nobody would know. A whole pair
+//! goes on while the coordinators are out of reach. A primary with no mirror waits.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::TICK;
 use onecopy_protocol::versions;
-use onecopy_wire::{Time, Version};
+use onecopy_wire::Version;
 
 use super::{Phase, Primary};
 use crate::host::Cx;
-use crate::witness::Witness;
-
-/// How long a commit waits for a witness.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Witnessing {
-    /// The last position that was told. Every disk that takes the shard's writes holds it.
-    pub told: Version,
-    /// The last that another process is known to have heard.
-    heard: Version,
-    /// Since when an answer is owed.
-    waiting_since: Option<Time>,
-    /// The partner that was the first to answer last time.
-    witness: Option<Witness>,
-    /// No partner is likely to answer.
-    needs_coordinators: bool,
-    is_given_up: bool,
-}
-
-impl Witnessing {
-    /// Whether the floor is wanted at once. One report at a time is on its way.
-    pub fn wants_floor(&self, reported: Version) -> bool {
-        self.needs_coordinators && self.heard < self.told && reported <= self.heard
-    }
+    /// Every disk that takes the shard's writes holds this. A floor past it could lock one out.
+    stored: Version,
+    /// The last that was reported at this revision of the entry.
+    reported: Version,
+    /// The map's floor.
+    floor: Version,
 }
 
 impl Primary {
-    pub(super) fn is_witnessed(&self, version: Version) -> bool {
-        let it = &self.witnessing;
-        self.has_in_sync_follower()
-            || version <= it.heard
-            || it.is_given_up
-            || !Guard::LoneCommitWitnessed.holds()
+    pub(super) fn is_witnessed(&self, cx: &Cx<'_>, version: Version) -> bool {
+        version <= self.witnessing.floor
+            || cx.host.floor_reports.is_given_up && self.has_in_sync_follower()
+            || !self.needs_witness()
     }
 
     pub(super) fn has_in_sync_follower(&self) -> bool {
         self.followers.iter().any(|follower| follower.is_in_sync())
     }
 
-    pub(super) fn tell_witness(&mut self, cx: &mut Cx<'_>, position: Version) {
-        let it = &mut self.witnessing;
-        if position <= it.told || !Guard::LoneCommitWitnessed.holds() {
-            return;
-        }
-        it.told = position;
-        it.waiting_since.get_or_insert(cx.now);
-        if !it.witness.is_some_and(|witness| cx.tell_witness(witness, self.shard, position)) {
-            self.tell_everyone(cx);
+    pub(super) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+        if position > self.witnessing.stored && self.needs_witness() {
+            (self.witnessing.stored, cx.host.floor_reports.is_due) = (position, true);
         }
     }
 
-    /// A partner, or else the coordinators, have heard of `position`.
-    pub fn on_witnessed(&mut self, cx: &mut Cx<'_>, by: Option<Witness>, position: Version) {
-        if self.check_not_set_back(position) {
-            return;
-        }
+    /// The floor that the map should have, if it has not.
+    pub fn report_floor(&mut self) -> Option<Version> {
         let it = &mut self.witnessing;
-        if position <= it.heard {
+        it.reported = if let Phase::Behind(seen) = self.phase { seen } else { it.stored };
+        (it.reported > it.floor).then_some(it.reported)
+    }
+
+    pub fn awaits_floor(&self) -> bool {
+        self.witnessing.reported > self.witnessing.floor
+    }
+
+    /// A report that is on its way names an earlier revision, and so will do nothing.
+    pub(super) fn report_floor_again(&mut self, cx: &mut Cx<'_>) {
+        (self.witnessing.reported, cx.host.floor_reports.is_due) = (Version::ZERO, true);
+    }
+
+    pub fn on_floor(&mut self, cx: &mut Cx<'_>, floor: Version) {
+        if floor <= self.witnessing.floor {
             return;
         }
-        (it.heard, it.witness, it.is_given_up) = (position, by, false);
-        it.needs_coordinators &= by.is_none();
-        it.waiting_since = (position < it.told).then_some(cx.now);
-        cx.host.review_due |= it.needs_coordinators;
+        self.witnessing.floor = floor;
+        cx.host.floor_reports.note_answer();
+        self.check_not_set_back(floor);
         self.commit_durable(cx);
     }
 
+    /// A mirror may come to lead with no word on its position. Only one whose machine was set back
+    /// together with its memory can be behind the `floor` that the earlier terms left.
+    pub(super) fn check_inheritance(&mut self, floor: Version) {
+        self.witnessing.floor = floor;
+        if self.inherited < floor && Guard::BehindDiskRefuses.holds() {
+            self.phase = Phase::Behind(floor);
+        }
+    }
+
     /// Stops serving if this term has `reached` a write that this process never ordered: its
-    /// machine was set back together with its memory. Says whether it was.
-    pub(super) fn check_not_set_back(&mut self, reached: Version) -> bool {
+    /// machine was set back together with its memory.
+    pub(super) fn check_not_set_back(&mut self, reached: Version) {
         let unordered = self.log.next_version()..versions::past_loss(self.log.committed());
-        let is_set_back = unordered.contains(&reached) && Guard::SetBackPrimaryRefuses.holds();
-        if is_set_back {
+        if unordered.contains(&reached) && Guard::SetBackPrimaryRefuses.holds() {
             self.phase = Phase::Behind(reached);
         }
-        is_set_back
     }
 
-    /// Looks further afield while an answer is owed, and in the end goes on without one.
-    pub(super) fn tend_witnesses(&mut self, cx: &mut Cx<'_>) {
-        if self.has_in_sync_follower() {
-            (self.witnessing.waiting_since, self.witnessing.is_given_up) = (None, false);
-        }
-        let Some(since) = self.witnessing.waiting_since else { return };
-        let waited = cx.host.stalls.waited(since);
-        if waited >= TICK {
-            self.tell_everyone(cx);
-            self.witnessing.needs_coordinators = true;
-            self.witnessing.is_given_up = waited >= PATIENCE;
-        }
-    }
-
-    fn tell_everyone(&mut self, cx: &mut Cx<'_>) {
-        if !cx.tell_all_witnesses((self.shard, self.partner), self.witnessing.told) {
-            (self.witnessing.needs_coordinators, cx.host.review_due) = (true, true);
+    fn needs_witness(&self) -> bool {
+        match self.has_in_sync_follower() {
+            true => Guard::PairedCommitWitnessed.holds(),
+            false => Guard::LoneCommitWitnessed.holds(),
         }
     }
 }

@@ -8,12 +8,12 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::{Proposal, Share, Volume};
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{BLOCK_SIZE, LaneId, VolumeId, checksum};
+use onecopy_wire::{BLOCK_SIZE, VolumeId, checksum};
 use rustc_hash::FxHashSet;
 use shuttle::rand::{Rng, thread_rng};
 
 use super::*;
-use crate::{ConnId, LaneMessage, LaneReport};
+use crate::{ConnId, LaneReport};
 
 pub const SHARDS: usize = 8;
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -30,7 +30,6 @@ impl ServerNet for Copies {
     fn to_peer(&mut self, _: ServerLane, _: &PeerMessage<'_>) {}
     fn close_peer(&mut self, _: ServerLane) {}
     fn report(&mut self, _: Arc<LaneReport>) {}
-    fn to_lane(&mut self, _: LaneId, _: LaneMessage) {}
     fn propose(&mut self, _: &[Proposal]) {}
     fn observe(&mut self, event: CopyEvent) {
         match event {

@@ -51,42 +51,36 @@ fn a_lane_that_had_no_work_for_a_hung_disk_leaves_with_the_others() {
     });
 }
 
-/// Server 0 is alone on shard 0, and its disk loses a write that only server 2 has heard of.
+/// Server 0 is alone on shard 0, and its disk loses a write that no node is left to tell of.
 fn loses_its_last_write(lanes: usize, lanes_after: usize) -> Verdict {
     let mut sim = triangle(config(), lanes)?;
     let addr = block_of(&sim, 0);
     sim.excuse(&[Failure::DiskBehind]);
     sim.inject(&[Crash(S1)])?;
     sim.write(0, addr, Placement::Uncached)?;
-    sim.inject(&[Cut(S0, Host::Coordinators)])?;
     sim.write(0, addr, Placement::Uncached)?;
     sim.inject(&[BackUp(0)])?;
     sim.write(0, addr, Placement::Uncached)?;
     sim.inject(&[0, 1, 2].map(|node| Crash(Host::Node(node))))?;
-    sim.inject(&[OldDisk(0), SetLanes(0, lanes_after), Rejoin(Host::Coordinators)])?;
-    sim.inject(&[Start(S0), Start(N0)])?;
+    sim.inject(&[OldDisk(0), SetLanes(0, lanes_after), Start(S0), Start(N0)])?;
     assert_eq!(sim.perform(0, addr, Op::Read)?, Done::Failed(Failure::DiskBehind));
     Ok(())
 }
 
 #[test]
-fn a_lone_lane_has_another_lanes_partner_as_its_witness() {
-    needs(Guard::WitnessOfAnyLane, Fresh, || loses_its_last_write(2, 1));
+fn a_lost_write_is_found_out_whichever_lane_has_the_shard_after_the_restart() {
+    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(2, 1));
+    needs(Guard::LoneCommitWitnessed, Fresh, || loses_its_last_write(1, 2));
 }
 
 #[test]
-fn a_reminder_finds_the_lane_that_has_the_shard_after_the_restart() {
-    needs(Guard::ReminderCrossesLanes, Fresh, || loses_its_last_write(1, 2));
-}
-
-#[test]
-fn a_lone_lane_commits_without_waiting_for_the_coordinators() -> Verdict {
-    let mut sim = triangle(config(), 2)?;
-    let addr = block_of(&sim, 0);
-    sim.inject(&[Crash(S1)])?;
-    sim.write(0, addr, Placement::Uncached)?;
+fn only_one_lane_of_a_pair_waits_long_for_coordinators_that_are_gone() -> Verdict {
+    let mut sim = pair(config())?;
+    let blocks = [0, 1].map(|shard| block_of(&sim, shard));
     sim.inject(&[Crash(Host::Coordinators)])?;
-    for _ in 0..20 {
+    assert!(time_write(&mut sim, 0, blocks[0])? < ms(2400));
+    assert!(time_write(&mut sim, 0, blocks[1])? < ms(500));
+    for addr in blocks.repeat(10) {
         assert!(time_write(&mut sim, 0, addr)? < ms(20));
     }
     sim.finish()
