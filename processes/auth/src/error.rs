@@ -19,6 +19,11 @@ pub enum CredentialError {
     )]
     Missing(PathBuf),
     #[error(
+        "the cluster file names the credential {in_file}, and ONECOPY_CREDENTIAL names \
+         {in_variable}; remove one of the two settings"
+    )]
+    TwoNamed { in_file: PathBuf, in_variable: PathBuf },
+    #[error(
         "cannot read {path}: {cause}; run as the file's owner, or get a credential of your own"
     )]
     Unreadable { path: PathBuf, cause: io::Error },

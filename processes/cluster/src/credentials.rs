@@ -11,7 +11,7 @@ use crate::{ClusterFile, Role};
 
 /// The usual directory of credentials, beside the cluster file.
 pub const CREDENTIALS_DIR: &str = "credentials";
-/// Names the credential of a tool or a database node, unless the cluster file does.
+/// Names the credential of a tool or a database node.
 const CREDENTIAL_VAR: &str = "ONECOPY_CREDENTIAL";
 
 impl From<Role> for Holder {
@@ -56,13 +56,19 @@ impl ClusterFile {
         }
     }
 
-    /// The credential of a tool or a database node: the one that the file names, or else the one
-    /// that `ONECOPY_CREDENTIAL` does, or else the first administrator's.
+    /// The credential of a tool or a database node: the one that the file or `ONECOPY_CREDENTIAL`
+    /// names, or else the first administrator's. If both name one, it must be the same.
     pub fn client_credential(&self) -> Result<Credential, CredentialError> {
-        let from_env = || env::var_os(CREDENTIAL_VAR).filter(|it| !it.is_empty());
+        let from_env = env::var_os(CREDENTIAL_VAR).filter(|it| !it.is_empty()).map(PathBuf::from);
         let named = self.credential.as_ref().map(|name| self.credentials.join(name));
-        let path = named.or_else(|| from_env().map(PathBuf::from));
-        let path = path.unwrap_or_else(|| self.credentials.join(Holder::first_admin().file_name()));
+        let real = |path: &PathBuf| path.canonicalize().unwrap_or_else(|_| path.clone());
+        let path = match (named, from_env) {
+            (Some(in_file), Some(in_variable)) if real(&in_file) != real(&in_variable) => {
+                return Err(CredentialError::TwoNamed { in_file, in_variable });
+            }
+            (Some(path), _) | (None, Some(path)) => path,
+            (None, None) => self.credentials.join(Holder::first_admin().file_name()),
+        };
         let credential = self.load_credential(&path)?;
         match credential.holder() {
             Holder::Admin(_) | Holder::Node(..) => Ok(credential),
@@ -74,6 +80,8 @@ impl ClusterFile {
     }
 
     fn load_credential(&self, path: &Path) -> Result<Credential, CredentialError> {
-        Credential::load(path, self.id, self.encryption)
+        let credential = Credential::load(path, self.id, self.encryption)?;
+        credential.note_revoked(&self.revoked);
+        Ok(credential)
     }
 }

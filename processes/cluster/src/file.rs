@@ -10,7 +10,7 @@ use onecopy_os::random;
 use onecopy_protocol::map_rules;
 use onecopy_protocol::settings::{Fence, Population, ReadAhead, ServerSettings, Sharing};
 use onecopy_wire::map::{ClusterMap, ServerInfo, Servers};
-use onecopy_wire::{BLOCK_SIZE, ClusterId, ServerId};
+use onecopy_wire::{BLOCK_SIZE, ClusterId, Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::units::{cluster_id_text, size_text, time_text};
@@ -83,6 +83,9 @@ pub struct ClusterFile {
     /// The storage servers.
     #[serde(default, rename = "server")]
     pub servers: Vec<ServerEntry>,
+    /// The revocations that [`Self::as_of`] took from a map. They are no part of the text.
+    #[serde(skip)]
+    pub revoked: BTreeSet<Serial>,
 }
 
 fn default_credentials() -> PathBuf {
@@ -139,6 +142,7 @@ impl ClusterFile {
             scrub_period: default_scrub_period(),
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
+            revoked: BTreeSet::new(),
         }
     }
 
@@ -203,10 +207,11 @@ impl ClusterFile {
         }
     }
 
-    /// The file with the servers that `map` needs, and no others.
+    /// The file with the servers that `map` needs, and no others, and with its revocations.
     #[must_use]
     pub fn as_of(&self, map: &ClusterMap) -> Self {
         let mut file = self.clone();
+        file.revoked.extend(&map.revoked);
         file.learn_servers(&map.servers);
         file.servers.retain(|it| map.servers.by_id.contains_key(&it.id) && !map.has_retired(it.id));
         file
