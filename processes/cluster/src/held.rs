@@ -6,6 +6,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use onecopy_os::durable;
+
 /// A file of a running process that its next start would not find.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{} {how}", path.display())]
@@ -44,7 +46,7 @@ pub(crate) struct HeldFiles(BTreeMap<PathBuf, Held>);
 impl HeldFiles {
     /// Takes the file that is at `path` now for the right one.
     pub fn hold(&mut self, path: PathBuf) -> io::Result<()> {
-        let file = File::open(&path)?;
+        let file = durable::open(&path, File::options().read(true))?;
         let found = file.metadata()?;
         self.0
             .insert(path, Held { _file: file, inode: (found.dev(), found.ino()), least_length: 0 });

@@ -21,8 +21,8 @@ const MAX_CALLERS: u64 = 8192;
 const SPARE: usize = 128;
 /// The most connections that have yet to say hello. Each further one displaces another.
 const MAX_STRANGERS: usize = 2048;
-/// Descriptors for the log, the runtimes and our own dials.
-const OWN_FILES: u64 = 64;
+/// Descriptors for the log, the runtimes, our own dials, and the callers of the metrics port.
+const OWN_FILES: u64 = 128;
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 
 pub async fn accept(

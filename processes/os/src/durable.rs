@@ -1,10 +1,33 @@
 //! Changes to small files and to directories. Each is on the disk when its call returns, and a
 //! crash before then leaves either the old state or the new.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{self, Path};
+use std::thread;
+use std::time::Duration;
+
+use rustix::io::Errno;
+
+/// How often, and how far apart, an open is tried while no descriptor is free.
+const OPEN_TRIES: usize = 1200;
+const OPEN_PAUSE: Duration = Duration::from_millis(50);
+
+/// Opens a file, and waits up to a minute for a free descriptor. A change that is half made cannot
+/// simply be given up, and connections take descriptors only for a while.
+pub fn open(path: &Path, options: &OpenOptions) -> io::Result<File> {
+    let is_lack = |error: &io::Error| {
+        matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+    };
+    for _ in 1..OPEN_TRIES {
+        match options.open(path) {
+            Err(error) if is_lack(&error) => thread::sleep(OPEN_PAUSE),
+            opened => return opened,
+        }
+    }
+    options.open(path)
+}
 
 /// Replaces a file, without showing it to anyone whom `mode` keeps out. Callers that may run at
 /// once on one path must hold a lock.
@@ -12,7 +35,7 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     // A draft that a crash left may have another mode. If it stays, the next step fails.
     let _ = fs::remove_file(&draft);
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    let mut file = open(&draft, File::options().write(true).create_new(true).mode(mode))?;
     file.write_all(contents)?;
     file.sync_all()?;
     rename(&draft, path)
@@ -35,7 +58,7 @@ pub fn create_dirs(path: &Path, mode: u32) -> io::Result<()> {
 /// Makes it durable that `path` has been made, renamed or removed.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let path = path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
+    open(path.parent().unwrap_or(&path), File::options().read(true))?.sync_all()
 }
 
 #[cfg(test)]

@@ -1,15 +1,18 @@
 //! Answers one GET on each connection, within fixed limits on threads, memory and time.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use onecopy_net::Strangers;
 
 const MAX_CALLERS: usize = 32;
 const MAX_REQUEST: usize = 8 << 10;
 const PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const PLACE_RETRY: Duration = Duration::from_millis(1);
 
 pub struct Request {
     /// Without its query.
@@ -38,23 +41,31 @@ pub fn serve(
     let respond = Arc::new(respond);
     let thread = || thread::Builder::new().name("metrics".into());
     let accept = move || {
-        for stream in listener.incoming() {
-            match stream {
-                // Each caller's thread holds one count. Past the limit, the connection is closed.
-                Ok(_) if Arc::strong_count(&respond) > MAX_CALLERS => {}
-                Ok(stream) => {
-                    let respond = Arc::clone(&respond);
-                    let _ = thread().spawn(move || answer(stream, &*respond));
-                }
-                Err(_) => thread::sleep(ACCEPT_RETRY),
+        let mut callers = Strangers::<Weak<TcpStream>>::default();
+        loop {
+            let Ok((stream, from)) = listener.accept() else {
+                thread::sleep(ACCEPT_RETRY);
+                continue;
+            };
+            // Silent connections must not keep a probe out. One that has asked is still answered.
+            let displaced = callers.displace(MAX_CALLERS, |it| it.strong_count() > 0);
+            if let Some(other) = displaced.and_then(|it| it.upgrade()) {
+                let _ = other.shutdown(Shutdown::Read);
             }
+            // Each caller's thread holds one count.
+            while Arc::strong_count(&respond) > MAX_CALLERS {
+                thread::sleep(PLACE_RETRY);
+            }
+            let (stream, respond) = (Arc::new(stream), Arc::clone(&respond));
+            callers.push(from.ip(), Arc::downgrade(&stream));
+            let _ = thread().spawn(move || answer(&stream, &*respond));
         }
     };
     thread().spawn(accept).map(drop)
 }
 
-fn answer(mut stream: TcpStream, respond: &dyn Fn(&Request) -> Response) -> io::Result<()> {
-    let Response { status, kind, body } = match read_request(&mut stream)? {
+fn answer(mut stream: &TcpStream, respond: &dyn Fn(&Request) -> Response) -> io::Result<()> {
+    let Response { status, kind, body } = match read_request(stream)? {
         Some(request) => respond(&request),
         None => Response::text("400 Bad Request", "send a plain HTTP GET of at most 8 KiB"),
     };
@@ -65,7 +76,7 @@ fn answer(mut stream: TcpStream, respond: &dyn Fn(&Request) -> Response) -> io::
 }
 
 /// `None` unless it is a GET.
-fn read_request(stream: &mut TcpStream) -> io::Result<Option<Request>> {
+fn read_request(mut stream: &TcpStream) -> io::Result<Option<Request>> {
     let (started, mut bytes, mut length) = (Instant::now(), [0; MAX_REQUEST], 0);
     loop {
         // Once no time is left, this fails.
