@@ -2,9 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use onecopy_auth::{Access, Holder, Pass};
-use onecopy_cluster::{ClusterFile, Control, check_volume_name, parse_time};
+use onecopy_cluster::{ClusterFile, Control, Role, check_volume_name, parse_time};
+use onecopy_inspect::spread_revocation;
 use onecopy_wire::{Serial, ServerId};
 use serde::Serialize;
 
@@ -133,7 +134,7 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
 
 fn revoke(file: &ClusterFile, serial: Serial, unlisted: bool, global: &Global) -> Result<()> {
     let issued = if unlisted { Vec::new() } else { file.authority()?.issued()? };
-    let pass = issued.into_iter().find(|pass| pass.serial == serial);
+    let pass = issued.iter().find(|pass| pass.serial == serial);
     ensure!(
         unlisted || pass.is_some(),
         "no credential has serial {serial}; see `onecopy credential list`, and if that is out of \
@@ -145,12 +146,38 @@ fn revoke(file: &ClusterFile, serial: Serial, unlisted: bool, global: &Global) -
         "this command is using {serial}; run `onecopy credential issue admin NAME` first, \
          and revoke it with the new one"
     );
-    Control::new(file).revoke(serial)?;
+    let control = Control::new(file);
+    control.revoke(serial)?;
+    await_refusal(file, &control, serial)?;
     let Some(pass) = pass else {
         let row = serde_json::json!({ "serial": serial.to_string(), "state": "revoked" });
         return global.print(&row, format!("Revoked {serial}."));
     };
-    global.print(&Row::of(&pass, true), format!("Revoked {serial} of {}.", pass.holder))
+    global.print(&Row::of(pass, true), format!("Revoked {serial} of {}.", pass.holder))
+}
+
+/// Fails unless every server and coordinator refuses the credential from now on.
+fn await_refusal(file: &ClusterFile, control: &Control, serial: Serial) -> Result<()> {
+    let again = "run this command again";
+    let map = control.map().with_context(|| {
+        format!("{serial} is revoked, but some processes may still accept it; {again}")
+    })?;
+    // Its own holder may be gone for good, as may any other that has no valid credential left.
+    let issued = file.authority().and_then(|it| it.issued()).unwrap_or_default();
+    let is_shut_out = |role: Role| {
+        let own = Vec::from_iter(issued.iter().filter(|pass| pass.holder == role.into()));
+        own.iter().any(|pass| pass.serial == serial)
+            || !own.is_empty() && own.iter().all(|pass| map.revoked.contains(&pass.serial))
+    };
+    let left = spread_revocation(&file.as_of(&map), control, serial, is_shut_out);
+    let causes = Vec::from_iter(left.iter().map(|(role, why)| format!("{role} ({why})")));
+    ensure!(
+        causes.is_empty(),
+        "{serial} is revoked, but may still be accepted by {}; the news reaches each by itself \
+         once it is back, so {again} then",
+        causes.join(", ")
+    );
+    Ok(())
 }
 
 fn issue_token(file: &ClusterFile, global: &Global) -> Result<()> {

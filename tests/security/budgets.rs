@@ -22,7 +22,7 @@ use crate::{cluster_with_volumes, file_for, issue};
 
 const FIRST: ServerId = ServerId(0);
 
-fn reader(cluster: &TestCluster, name: &str) -> ClusterFile {
+pub fn reader(cluster: &TestCluster, name: &str) -> ClusterFile {
     raise_open_files_limit().unwrap();
     file_for(cluster, &issue(cluster, &format!("node {name} --volumes db --read-only")).0)
 }
@@ -164,7 +164,7 @@ fn a_credential_that_has_every_place_at_a_server_gives_way_to_others() {
 }
 
 /// A link to coordinator 0, if it lets one in.
-fn link(file: &ClusterFile, credential: &Credential) -> Option<Wire> {
+pub fn link(file: &ClusterFile, credential: &Credential) -> Option<Wire> {
     let socket = TcpStream::connect(&file.coordinators[0].address).unwrap();
     let deadline = Instant::now() + PATIENCE;
     let mut wire =

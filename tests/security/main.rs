@@ -1,14 +1,18 @@
 //! Credentials, what they allow, and what stays private, on real clusters.
 
+mod backlog;
 mod budgets;
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;
+mod crowds;
 mod durable;
+mod impostor;
 mod nonsense;
 mod pests;
 mod privacy;
 mod raw_node;
+mod revocation;
 mod rights;
 mod rotation;
 mod timings;

@@ -103,6 +103,12 @@ impl Credential {
         self.0.revoked.write().extend(serials);
     }
 
+    /// Every revocation that it has heard of, if that is more than `known` of them. None is ever forgotten.
+    pub fn revoked_beyond(&self, known: usize) -> Option<BTreeSet<Serial>> {
+        let revoked = self.0.revoked.read();
+        (revoked.len() > known).then(|| revoked.clone())
+    }
+
     /// The epoch of the map that the process follows. A copy of the cluster has the same
     /// credentials, and only this tells its processes from ours.
     pub fn epoch(&self) -> Option<Epoch> {

@@ -1,16 +1,18 @@
 //! Dials one coordinator, and makes calls on that connection.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{AuthError, Credential, Holder};
 use onecopy_net::{Connection, NetError, handshake};
+use onecopy_wire::Serial;
 use onecopy_wire::frame::{self, FrameError};
 use serde::de::DeserializeOwned;
 
 use crate::CoordinatorEntry;
 use crate::messages::{Answer, Call, Caller, MAX_REPLY, Purpose, Reply, Welcome};
-use crate::roster::Roster;
+use crate::roster::{Report, Roster};
 
 /// A fresh dial gets through a healed network sooner than the kernel's next try would.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -85,9 +87,10 @@ pub(crate) fn open(
     let whom = (to.address.resolve().map_err(NetError::from)?, Holder::Coordinator(to.id));
     let connection = Connection::dial(whom, credential, DIAL_PATIENCE, deadline)?;
     connection.send(&handshake::plain_hello(credential, Caller { coordinator: to.id, purpose }))?;
-    let Welcome { voter_set, epoch, leads } = receive(&connection, deadline)?;
-    roster.learn(voter_set);
-    roster.note_epoch(to.id, epoch);
+    let mut revoked = BTreeSet::new();
+    let Welcome { voter_set, epoch, leads } = receive(&connection, deadline, |it| revoked = it)?;
+    let report = Report { pass: connection.peer(), voter_set, epoch, revoked };
+    roster.note_welcome(credential, to.id, report);
     Ok((connection, leads))
 }
 
@@ -100,10 +103,17 @@ pub(crate) fn call(
     deadline: Instant,
 ) -> Result<(Answer, Connection), Failure> {
     let (connection, leads) = open(credential, roster, to, Purpose::Call, deadline)?;
-    if leads && !matches!(call, Call::Status) {
-        roster.confirm(to.id, deadline.min(after(CONFIRMATION)))?;
+    let is_for_leader = !matches!(call, Call::Status | Call::LastHeard(_) | Call::Refuse(_));
+    let confirm = || roster.confirm(to.id, deadline.min(after(CONFIRMATION)));
+    if leads && is_for_leader {
+        confirm()?;
     }
-    Ok((ask(&connection, call, deadline)?, connection))
+    let answer = ask(&connection, call, deadline)?;
+    // It has been elected since its welcome, or that was false.
+    if !leads && is_for_leader {
+        confirm()?;
+    }
+    Ok((answer, connection))
 }
 
 pub(crate) fn ask(
@@ -112,7 +122,7 @@ pub(crate) fn ask(
     deadline: Instant,
 ) -> Result<Answer, Failure> {
     connection.send(call)?;
-    match receive(connection, deadline)? {
+    match receive(connection, deadline, drop)? {
         Answer::TryAgain(reason) => Err(Failure::TryAgain(reason)),
         answer => Ok(answer),
     }
@@ -121,10 +131,14 @@ pub(crate) fn ask(
 pub(crate) fn receive<T: DeserializeOwned>(
     connection: &Connection,
     deadline: Instant,
+    mut on_revoked: impl FnMut(BTreeSet<Serial>),
 ) -> Result<T, Failure> {
-    match frame::decode(&connection.receive(MAX_REPLY, deadline)?)? {
-        Reply::Message(message) => Ok(message),
-        Reply::Rejected(reason) => Err(Failure::Rejected(reason)),
+    loop {
+        match frame::decode(&connection.receive(MAX_REPLY, deadline)?)? {
+            Reply::Message(message) => return Ok(message),
+            Reply::Rejected(reason) => return Err(Failure::Rejected(reason)),
+            Reply::Revoked(serials) => on_revoked(serials),
+        }
     }
 }
 

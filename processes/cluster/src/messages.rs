@@ -3,15 +3,16 @@
 //! The dialler sends a [`Hello`] and waits for a `Reply<Welcome>`. Its [`Purpose`] decides what follows.
 //! Every frame from a coordinator is a [`Reply`], so it can say why before it hangs up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_protocol::lone_lease::{LeaseRequest, Promise};
 use onecopy_protocol::map_rules::{Action, Order, Outcome, Refusal};
 use onecopy_protocol::runs::Run;
-use onecopy_wire::ServerId;
 use onecopy_wire::history::Epoch;
 pub use onecopy_wire::history::Mark;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, Volumes};
+use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CoordinatorState, Interest, VoterSet};
@@ -66,10 +67,13 @@ pub enum Reply<T> {
     Rejected(String),
     /// The next message.
     Message(T),
+    /// Every revocation that it knows. It comes before a caller's welcome if there is any, and
+    /// before a later message if there are more by then.
+    Revoked(BTreeSet<Serial>),
 }
 
 /// An operator's question or order. Only a leader that a majority confirms answers, except to
-/// [`Call::Status`] and [`Call::LastHeard`].
+/// [`Call::Status`], [`Call::LastHeard`] and [`Call::Refuse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its answer")]
 pub enum Call {
@@ -80,6 +84,7 @@ pub enum Call {
     Execute(Order),
     ChangeVoters(VoterSet),
     LastHeard(ServerId),
+    Refuse(Serial),
 }
 
 /// The answer to a [`Call`].
@@ -110,6 +115,11 @@ pub enum Answer {
     VotersChanged(Result<(), String>),
     /// How long ago this coordinator last heard from the server, if ever.
     LastHeard(Option<Duration>),
+    /// It refuses that credential from now on.
+    Refusing {
+        /// Whether its log has the revocation, so that a restart keeps it.
+        is_logged: bool,
+    },
 }
 
 /// Names a coordinator's time as leader. A later one is greater.

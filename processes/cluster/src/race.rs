@@ -95,11 +95,11 @@ impl Racers {
     pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
         // The runners stop when this is dropped.
         let call = Arc::new(call);
-        let voter_set = self.roster.voter_set();
-        let count = voter_set.members.len();
+        let members = self.roster.to_dial();
+        let count = members.len();
         let (reports, inbox) = mpsc::sync_channel(count);
         let favourite = self.last_winner.load(Ordering::Relaxed);
-        for (index, to) in voter_set.members.iter().cloned().enumerate() {
+        for (index, to) in members.iter().cloned().enumerate() {
             let (credential, roster) = (self.credential()?, Arc::clone(&self.roster));
             let (call, reports) = (Arc::downgrade(&call), reports.clone());
             let racer = move || {
@@ -122,14 +122,14 @@ impl Racers {
                 }
                 Err(failure) => failures[index] = failure,
             }
-            if self.roster.generation() != voter_set.generation {
+            if self.roster.to_dial() != members {
                 return self.race(Arc::unwrap_or_clone(call), deadline);
             }
             if failures.iter().filter(|failure| failure.needs_operator()).count() > count / 2 {
                 break;
             }
         }
-        Err(ControlError::from_failures(voter_set.members.iter().zip(&failures)))
+        Err(ControlError::from_failures(members.iter().zip(&failures)))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_wire::ServerId;
+use onecopy_wire::{Serial, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::{self, Failure};
@@ -12,6 +12,8 @@ use crate::messages::{Answer, Call};
 use crate::{Address, Control, CoordinatorEntry};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most times that one roll call asks everybody.
+const ROUNDS: usize = 4;
 
 /// What a coordinator is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,17 +56,37 @@ pub struct CoordinatorStatus {
 impl Control {
     /// Asks every coordinator at once how it is. Takes about a second at most.
     pub fn coordinators(&self) -> Vec<CoordinatorStatus> {
-        let voter_set = self.racers.roster.voter_set();
-        let all = thread::scope(|scope| {
-            let ask = |entry| scope.spawn(move || self.status_of(entry));
-            let asked: Vec<_> = voter_set.members.iter().map(ask).collect();
-            asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
-        });
-        if self.racers.roster.generation() == voter_set.generation {
-            all
-        } else {
-            self.coordinators()
+        let roster = &self.racers.roster;
+        let mut all = Vec::new();
+        // The answers may name other members, or show that one came from a revoked key.
+        for _ in 0..ROUNDS {
+            let asked = roster.to_dial();
+            all = ask_all(&asked, |entry| self.status_of(entry));
+            let was_misled = all.iter().any(|it| it.pid.is_some() && !roster.has_report(it.id));
+            if roster.to_dial() == asked && !was_misled {
+                break;
+            }
         }
+        let members = roster.voter_set().ids();
+        all.retain(|it| members.contains(&it.id));
+        all
+    }
+
+    /// Makes each coordinator refuse a revoked credential, even one that is cut from the others.
+    /// Returns those that may accept it all the same, now or after a restart, and why.
+    pub fn announce_revocation(&self, serial: Serial) -> Vec<(u32, String)> {
+        let roster = &self.racers.roster;
+        let tell = |entry: &CoordinatorEntry| {
+            let credential = self.racers.credential().map_err(|it| it.to_string())?;
+            let deadline = Instant::now() + STATUS_TIMEOUT;
+            match connection::call(&credential, roster, entry, &Call::Refuse(serial), deadline) {
+                Ok((Answer::Refusing { is_logged: true }, _)) => Ok(()),
+                Ok(_) => Err("its log does not have the revocation yet".into()),
+                Err(failure) => Err(failure.to_string()),
+            }
+        };
+        let told = ask_all(&roster.voter_set().members, |it| Some((it.id, tell(it).err()?)));
+        told.into_iter().flatten().collect()
     }
 
     /// How long ago each coordinator last heard from `server`, for those that answer and ever have.
@@ -77,11 +99,8 @@ impl Control {
                 _ => None,
             }
         };
-        let members = roster.voter_set().members;
-        thread::scope(|scope| {
-            let asked = Vec::from_iter(members.iter().map(|it| scope.spawn(move || ask(it))));
-            asked.into_iter().filter_map(|it| it.join().expect("asking does not panic")).collect()
-        })
+        let heard = ask_all(&roster.voter_set().members, ask).into_iter().flatten();
+        heard.filter(|&(id, _)| roster.has_report(id)).collect()
     }
 
     /// Asks one coordinator how it is, whether or not it is a member.
@@ -112,4 +131,14 @@ impl Control {
             refuses,
         }
     }
+}
+
+fn ask_all<T: Send>(
+    members: &[CoordinatorEntry],
+    ask: impl Fn(&CoordinatorEntry) -> T + Sync,
+) -> Vec<T> {
+    thread::scope(|scope| {
+        let asked = Vec::from_iter(members.iter().map(|it| scope.spawn(|| ask(it))));
+        asked.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
+    })
 }

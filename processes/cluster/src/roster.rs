@@ -1,13 +1,16 @@
 //! Who the coordinators are: those of the cluster file, until one of them tells of a newer set.
 //!
 //! An address may have come to lead to a copy of the cluster. So a leader counts only in an epoch
-//! that a majority of the addresses has shown.
+//! that a majority of the addresses has shown. An address may also lead to a revoked key. So a
+//! coordinator is believed only once a majority has answered, and has not listed it as revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use onecopy_auth::{Credential, Pass};
 use onecopy_os::sync::{Condvar, Mutex};
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::Serial;
 use onecopy_wire::history::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -29,10 +32,14 @@ impl VoterSet {
         self.members.iter().map(|entry| entry.id).collect()
     }
 
+    fn could_follow_a_change(&self) -> bool {
+        [3, 5].contains(&self.members.len()) && self.ids().len() == self.members.len()
+    }
+
     /// Checks that it may follow the set `old`, or says why not.
     pub fn check_after(&self, old: &BTreeSet<u32>) -> Result<(), String> {
         let (ids, count) = (self.ids(), self.members.len());
-        if ![3, 5].contains(&count) || ids.len() != count {
+        if !self.could_follow_a_change() {
             return Err(format!(
                 "a change must leave 3 or 5 coordinators, not {}; add or drain two at once",
                 ids.len()
@@ -46,85 +53,154 @@ impl VoterSet {
     }
 }
 
-/// The newest set that a process has heard of.
+/// What one coordinator has said, which may be false.
+#[derive(Debug)]
+pub(crate) struct Report {
+    pub pass: Pass,
+    pub voter_set: VoterSet,
+    pub epoch: Epoch,
+    pub revoked: BTreeSet<Serial>,
+}
+
+/// The newest set that a process believes, and what each coordinator has told it.
 #[derive(Debug)]
 pub(crate) struct Roster {
     listed: Vec<CoordinatorEntry>,
-    newest: Mutex<VoterSet>,
-    epochs: Mutex<Epochs>,
-    epoch_shown: Condvar,
+    state: Mutex<State>,
+    reported: Condvar,
     /// Read once, since calls run on threads of their own.
     needs_majority: bool,
+    needs_vouching: bool,
 }
 
 #[derive(Debug, Default)]
-struct Epochs {
-    shown: BTreeMap<u32, Epoch>,
+struct State {
+    newest: VoterSet,
+    reports: BTreeMap<u32, Report>,
     confirmed: Option<Epoch>,
 }
 
 impl Roster {
     pub fn new(file: &ClusterFile) -> Self {
         let listed = file.coordinators.clone();
-        let newest = Mutex::new(VoterSet { generation: 0, members: listed.clone() });
-        let needs_majority = Guard::LeaderOfShownEpoch.holds();
+        let newest = VoterSet { generation: 0, members: listed.clone() };
         Self {
-            newest,
             listed,
-            epochs: Mutex::default(),
-            epoch_shown: Condvar::new(),
-            needs_majority,
+            state: Mutex::new(State { newest, ..State::default() }),
+            reported: Condvar::new(),
+            needs_majority: Guard::LeaderOfShownEpoch.holds(),
+            needs_vouching: Guard::MajorityVouchesForCoordinator.holds(),
         }
     }
 
     /// For a process that had `epoch` confirmed before it restarted.
     pub fn resume(&self, epoch: Epoch) {
-        self.epochs.lock().confirmed = Some(epoch);
+        self.state.lock().confirmed = Some(epoch);
     }
 
-    pub fn note_epoch(&self, coordinator: u32, epoch: Epoch) {
-        self.epochs.lock().shown.insert(coordinator, epoch);
-        self.epoch_shown.notify_all();
-    }
-
-    /// Waits until a majority has shown the epoch that `leader` has.
-    pub fn confirm(&self, leader: u32, deadline: Instant) -> Result<(), Failure> {
-        let ids = self.voter_set().ids();
-        let mut epochs = self.epochs.lock();
-        loop {
-            let epoch = epochs.shown.get(&leader).copied();
-            let agreeing = ids.iter().filter(|id| epochs.shown.get(id).copied() == epoch);
-            if epoch == epochs.confirmed || agreeing.count() > ids.len() / 2 || !self.needs_majority
-            {
-                epochs.confirmed = epoch;
-                return Ok(());
+    /// Takes a welcome. The file's own addresses stand.
+    pub fn note_welcome(&self, own: &Credential, coordinator: u32, mut report: Report) {
+        for member in &mut report.voter_set.members {
+            if let Some(listed) = self.listed.iter().find(|it| it.id == member.id) {
+                member.clone_from(listed);
             }
-            if Instant::now() >= deadline {
-                return Err(Failure::Unconfirmed);
-            }
-            let left = deadline.saturating_duration_since(Instant::now());
-            (epochs, _) = self.epoch_shown.wait_timeout(epochs, left);
         }
+        self.change(own, |reports| drop(reports.insert(coordinator, report)));
+    }
+
+    /// Takes what a coordinator says later.
+    pub fn amend(&self, own: &Credential, coordinator: u32, edit: impl FnOnce(&mut Report)) {
+        self.change(own, |reports| reports.get_mut(&coordinator).map_or((), edit));
+    }
+
+    /// Then it believes the revocations and the set of each coordinator that is vouched for.
+    fn change(&self, own: &Credential, edit: impl FnOnce(&mut BTreeMap<u32, Report>)) {
+        let mut state = self.state.lock();
+        edit(&mut state.reports);
+        state.reports.retain(|_, report| own.check(&report.pass).is_ok());
+        let believed = state.reports.values().filter(|it| self.is_vouched_for(&state, it));
+        believed.clone().for_each(|report| own.note_revoked(&report.revoked));
+        let sets = believed.map(|report| &report.voter_set);
+        let newer = sets.filter(|set| set.generation > state.newest.generation);
+        if let Some(set) = newer.max_by_key(|set| set.generation).cloned() {
+            state.newest = set;
+        }
+        state.reports.retain(|_, report| own.check(&report.pass).is_ok());
+        self.reported.notify_all();
+    }
+
+    /// Most of the known set may be gone, so the set that it names counts too. One key cannot be a
+    /// majority of that.
+    fn is_vouched_for(&self, state: &State, report: &Report) -> bool {
+        let vouches = |other: &Report| !other.revoked.contains(&report.pass.serial);
+        let named = &report.voter_set;
+        state.has_majority(&state.newest, vouches)
+            || state.may_be_next(named) && state.has_majority(named, vouches)
+            || !self.needs_vouching
+    }
+
+    /// Waits until a majority has shown the epoch that `leader` has, and has vouched for it.
+    pub fn confirm(&self, leader: u32, deadline: Instant) -> Result<(), Failure> {
+        let mut state = self.state.lock();
+        loop {
+            if let Some(report) = state.reports.get(&leader).filter(|it| self.trusts(&state, it)) {
+                let epoch = report.epoch;
+                let is_shown = state.has_majority(&state.newest, |other| other.epoch == epoch);
+                if Some(epoch) == state.confirmed || is_shown || !self.needs_majority {
+                    state.confirmed = Some(epoch);
+                    return Ok(());
+                }
+            }
+            let left =
+                deadline.checked_duration_since(Instant::now()).ok_or(Failure::Unconfirmed)?;
+            (state, _) = self.reported.wait_timeout(state, left);
+        }
+    }
+
+    /// Waits until `coordinator` may be believed, whatever its epoch.
+    pub fn trust(&self, coordinator: u32, deadline: Instant) -> Result<(), Failure> {
+        let mut state = self.state.lock();
+        while !state.reports.get(&coordinator).is_some_and(|it| self.trusts(&state, it)) {
+            let left =
+                deadline.checked_duration_since(Instant::now()).ok_or(Failure::Unconfirmed)?;
+            (state, _) = self.reported.wait_timeout(state, left);
+        }
+        Ok(())
+    }
+
+    /// A process that has followed the map has been told of revocations, and may reach only one
+    /// coordinator now.
+    fn trusts(&self, state: &State, report: &Report) -> bool {
+        let is_accused = state.reports.values().any(|it| it.revoked.contains(&report.pass.serial));
+        self.is_vouched_for(state, report) || state.confirmed.is_some() && !is_accused
+    }
+
+    /// Whether it has answered, with a credential that is not known to be revoked.
+    pub fn has_report(&self, coordinator: u32) -> bool {
+        self.state.lock().reports.contains_key(&coordinator)
     }
 
     pub fn voter_set(&self) -> VoterSet {
-        self.newest.lock().clone()
+        self.state.lock().newest.clone()
     }
 
-    pub fn generation(&self) -> u64 {
-        self.newest.lock().generation
+    /// The members, and then those of any newer set that it has heard of and does not believe yet.
+    pub fn to_dial(&self) -> Vec<CoordinatorEntry> {
+        let state = self.state.lock();
+        let named = state.reports.values().map(|it| &it.voter_set);
+        let sets = [&state.newest].into_iter().chain(named.filter(|it| state.may_be_next(it)));
+        let mut ids = BTreeSet::new();
+        sets.flat_map(|set| &set.members).filter(|it| ids.insert(it.id)).cloned().collect()
+    }
+}
+
+impl State {
+    fn may_be_next(&self, set: &VoterSet) -> bool {
+        set.generation > self.newest.generation && set.could_follow_a_change()
     }
 
-    /// The file's own addresses stand.
-    pub fn learn(&self, mut voter_set: VoterSet) {
-        let mut newest = self.newest.lock();
-        if voter_set.generation > newest.generation {
-            for member in &mut voter_set.members {
-                if let Some(own) = self.listed.iter().find(|it| it.id == member.id) {
-                    member.clone_from(own);
-                }
-            }
-            *newest = voter_set;
-        }
+    fn has_majority(&self, set: &VoterSet, agrees: impl Fn(&Report) -> bool) -> bool {
+        let reports = set.members.iter().filter_map(|member| self.reports.get(&member.id));
+        reports.filter(|it| agrees(it)).count() > set.members.len() / 2
     }
 }

@@ -1,7 +1,9 @@
 //! Answers operators' and nodes' calls.
 
+use futures_util::FutureExt;
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
+use onecopy_protocol::map_rules::Order;
 use tokio::time::timeout;
 
 use crate::consensus::PATIENCE;
@@ -21,19 +23,24 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 
 /// Answers a call that came on a link. One that is forbidden must not end the link, so its caller
 /// learns why on a connection of its own.
-pub async fn answer_on_link(node: &Node, holder: Holder, call: Call) -> Answer {
-    match (check(&holder, &call), call) {
-        (Err(refusal), _) => Answer::TryAgain(refusal.to_string()),
+pub fn answer_on_link(node: &Node, holder: Holder, call: Call) -> impl Future<Output = Answer> {
+    // Checked at once, so that a forbidden call takes no memory while it waits for its turn.
+    let allowed = match (check(&holder, &call), call) {
+        (Err(refusal), _) => Err(refusal.to_string()),
         // It must not stop half-way when the link ends.
-        (_, Call::ChangeVoters(_)) => Answer::TryAgain("it needs its own connection".into()),
-        (_, call) => answer(node, call).await.unwrap_or_else(Answer::TryAgain),
-    }
+        (_, Call::ChangeVoters(_)) => Err("it needs its own connection".into()),
+        (_, call) => Ok(call),
+    };
+    let answered = async move { answer(node, allowed?).await };
+    answered.map(|it| it.unwrap_or_else(Answer::TryAgain))
 }
 
 fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
     match call {
-        Call::Execute(order) => rights::check_action(holder, &order.action),
-        Call::ChangeVoters(_) => rights::check_admin(holder),
+        Call::Execute(Order { action, .. }) | Call::Basis(action) => {
+            rights::check_action(holder, action)
+        }
+        Call::ChangeVoters(_) | Call::Refuse(_) => rights::check_admin(holder),
         _ => Ok(()),
     }
 }
@@ -50,6 +57,11 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             })
         }
         Call::LastHeard(server) => Ok(Answer::LastHeard(node.heartbeats.age(server))),
+        Call::Refuse(serial) => {
+            node.credential.note_revoked(&[serial].into());
+            let is_logged = node.machine.ledger.borrow().state.map().revoked.contains(&serial);
+            Ok(Answer::Refusing { is_logged })
+        }
         Call::Map => read(node, |ledger| Answer::Map(ledger.state.map().clone())).await,
         Call::Volumes => {
             read(node, |ledger| Answer::Volumes(ledger.state.map().volumes.clone())).await

@@ -61,6 +61,8 @@ pub struct Framed {
     permit: Option<Permit>,
     /// When a caller's unfinished frame must be whole.
     frame_due: Option<Instant>,
+    /// How many revocations a caller has been told of.
+    revocations_told: usize,
 }
 
 impl Framed {
@@ -79,7 +81,13 @@ impl Framed {
 
     fn new(stream: TcpStream, channel: Channel) -> io::Result<Self> {
         socket::tune(&stream, stream.peer_addr()?)?;
-        Ok(Self { stream, framer: Framer::new(channel), permit: None, frame_due: None })
+        Ok(Self {
+            stream,
+            framer: Framer::new(channel),
+            permit: None,
+            frame_due: None,
+            revocations_told: 0,
+        })
     }
 
     /// From now on it is held to a caller's limits.
@@ -104,9 +112,17 @@ impl Framed {
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
     pub fn handed_over(self) -> impl Future<Output = io::Result<Self>> {
-        let Self { stream, framer, permit, frame_due } = self;
+        let Self { stream, framer, permit, frame_due, revocations_told } = self;
         let stream = stream.into_std();
-        async move { Ok(Self { stream: TcpStream::from_std(stream?)?, framer, permit, frame_due }) }
+        async move {
+            Ok(Self {
+                stream: TcpStream::from_std(stream?)?,
+                framer,
+                permit,
+                frame_due,
+                revocations_told,
+            })
+        }
     }
 
     /// The next frame's body. Cancelling this loses nothing.
@@ -137,7 +153,14 @@ impl Framed {
 
     pub async fn reply(&mut self, message: impl Serialize) -> Result<(), Ended> {
         self.framer.channel().check_peer()?;
-        self.send(Reply::Message(message)).await
+        let own = self.permit.as_ref().map(|_| self.framer.channel().credential());
+        let Some(revoked) = own.and_then(|it| it.revoked_beyond(self.revocations_told)) else {
+            return self.send(Reply::Message(message)).await;
+        };
+        self.revocations_told = revoked.len();
+        let news = self.framer.encode(Reply::<()>::Revoked(revoked));
+        let wire = [news, self.framer.encode(Reply::Message(message))].concat();
+        self.write(wire).await
     }
 
     /// Reads from the socket once. Cancelling this loses nothing.

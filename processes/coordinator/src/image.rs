@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use onecopy_protocol::map_rules::{Action, Order};
+use onecopy_wire::Serial;
 use onecopy_wire::history::{HistoryId, Mark};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
@@ -101,6 +103,15 @@ impl Image {
     /// Those after `index`, committed or not.
     pub fn commands_after(&self, index: u64) -> impl Iterator<Item = &Command> {
         self.entries.range(index + 1..).filter_map(|(_, entry)| Some(&stamped(entry)?.command))
+    }
+
+    /// Every credential that an administrator has revoked, even if the entry may not be committed.
+    pub fn revoked(&self) -> BTreeSet<Serial> {
+        let logged = self.commands_after(self.snapshot.position()).filter_map(|it| match *it {
+            Command::Execute(Order { action: Action::Revoke(serial), .. }) => Some(serial),
+            _ => None,
+        });
+        logged.chain(self.snapshot.state.map().revoked.iter().copied()).collect()
     }
 
     /// Those after the snapshot, up to and with `last`.

@@ -105,7 +105,10 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         let knows = || format!("{} has seen it", link.framed.peer().holder);
                         node.machine.store.earlier_run.get_or_init(knows);
                     }
-                    FromLink::Introduce(run) => link.introduced = Some(run),
+                    FromLink::Introduce(run) => {
+                        rights::check_run(&link.framed.peer().holder, &run)?;
+                        link.introduced = Some(run);
+                    }
                     FromLink::Alive(run) => link.server_lock.defend(node, link.framed, run).await?,
                     FromLink::Heartbeat => node.heartbeats.note(&link.framed.peer().holder),
                     FromLink::Call(number, _) if calls.len() == MAX_CALLS => {

@@ -57,7 +57,7 @@ pub struct Node {
 impl Node {
     pub fn new(file: ClusterFile, id: u32, credential: Credential, store: Store) -> Self {
         let ledger = watch::Sender::new(store.image().snapshot.clone());
-        credential.note_revoked(&ledger.borrow().state.map().revoked);
+        credential.note_revoked(&store.image().revoked());
         let (voter_set, alone) =
             (ledger.borrow().voter_set.clone(), ledger.borrow().voters.len() == 1);
         let (successor, epoch) = (watch::Sender::new(None), ledger.borrow().epoch);

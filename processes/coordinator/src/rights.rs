@@ -2,7 +2,8 @@
 
 use onecopy_auth::{AuthError, Holder};
 use onecopy_cluster::messages::Purpose;
-use onecopy_protocol::map_rules::{Action, VolumeEdit};
+use onecopy_protocol::map_rules::{Action, VolumeEdit, check_volume_name};
+use onecopy_protocol::runs::Run;
 use onecopy_wire::ServerId;
 use onecopy_wire::map::{Change, ClusterMap, Proposal};
 
@@ -19,6 +20,8 @@ pub fn check_action(holder: &Holder, action: &Action) -> Result<(), AuthError> {
     match (holder, action) {
         (Holder::Node(_, access), Action::Volume { volume, edit: Attach { .. } | Detach(_) }) => {
             let name = &volume.name;
+            // A refusal may wait in memory, so it repeats no long name.
+            check_volume_name(name).map_err(|_| holder.may_not("writing to that volume"))?;
             let refusal = || holder.may_not(format!("writing to volume {name:?}"));
             access.may_write(name).then_some(()).ok_or_else(refusal)
         }
@@ -31,6 +34,13 @@ pub fn check_admin(holder: &Holder) -> Result<(), AuthError> {
         Holder::Admin(_) => Ok(()),
         _ => Err(holder.may_not("changing the cluster; use an administrator's")),
     }
+}
+
+/// Only a server says which of its processes it is.
+pub fn check_run(holder: &Holder, run: &Run) -> Result<(), AuthError> {
+    let server = run.member.server;
+    let refusal = || holder.may_not(format!("being server {server}"));
+    (*holder == Holder::Server(server)).then_some(()).ok_or_else(refusal)
 }
 
 /// Only a server proposes, and only in its own name. Returns the server.

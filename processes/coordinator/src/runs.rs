@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use onecopy_auth::Holder;
 use onecopy_cluster::messages::ToLink;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::runs::{CHALLENGE_PATIENCE, Run};
@@ -67,10 +66,6 @@ pub struct ServerLock {
 impl ServerLock {
     /// Makes this link its server's, or tells its process to exit.
     pub async fn seek(&mut self, node: &Node, framed: &mut Framed, run: Run) -> Result<(), Ended> {
-        let holder = &framed.peer().holder;
-        if *holder != Holder::Server(run.member.server) {
-            return Err(holder.may_not(format!("being server {}", run.member.server)).into());
-        }
         if self.challenges.is_some() {
             return self.check();
         }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use onecopy_auth::{Credential, Holder};
-use onecopy_wire::frame::{self, Caller, MAX_FRAME, PartnerHello};
+use onecopy_wire::frame::{self, Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{Member, ServerId};
 
@@ -12,6 +12,8 @@ use crate::{Connection, NetError, handshake, socket};
 /// How long a dial or an answer should be given. It is longer than a server waits
 /// for a node, so a silent node shows as [`Answer::Unavailable`].
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A status lists every node of every lane.
+const MAX_ANSWER: usize = 32 << 20;
 
 /// Asks one server questions, one at a time. After an error, connect again.
 pub struct ServerClient {
@@ -33,7 +35,7 @@ impl ServerClient {
     /// Sends a query and waits for its answer.
     pub fn ask(&mut self, query: &Query) -> Result<Answer, NetError> {
         let (connection, deadline) = (&self.connection, Instant::now() + self.timeout);
-        let answer = connection.send(query).and_then(|()| connection.receive(MAX_FRAME, deadline));
+        let answer = connection.send(query).and_then(|()| connection.receive(MAX_ANSWER, deadline));
         // Otherwise a late answer could pass for that of the next query.
         let answer = answer.inspect_err(|_| connection.hang_up())?;
         handshake::check_not_dismissed(&answer)?;

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Channel, Credential, Holder, MAX_RECORD};
+use onecopy_auth::{Channel, Credential, Holder, MAX_RECORD, Pass};
 use onecopy_os::sync::Mutex;
 use rustix::net::{self, SendFlags};
 use serde::Serialize;
@@ -35,6 +35,11 @@ impl Connection {
             connection.fill(deadline)?;
         }
         Ok(connection)
+    }
+
+    /// Who is at the other end.
+    pub fn peer(&self) -> Pass {
+        self.framer.lock().channel().peer().expect("the dial shook hands").clone()
     }
 
     /// Sends a message.

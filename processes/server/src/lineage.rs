@@ -30,6 +30,8 @@ pub struct Lineage {
     bookmark: Mutex<Option<Bookmark>>,
     /// What it has heard of the map, and from its first map on, the file that holds that.
     known: Mutex<(LastKnown, Option<KnownFile>)>,
+    /// The revocations that are in that file, or go into it when it is opened.
+    kept: Mutex<BTreeSet<Serial>>,
     /// The latest mark that a partner has told of.
     told: Mutex<Mark>,
     /// The position of the bookmark's last durable mark.
@@ -59,6 +61,7 @@ impl Lineage {
             seen,
             bookmark,
             known,
+            kept: Mutex::default(),
             told,
             bell,
             durable,
@@ -135,16 +138,18 @@ impl Lineage {
         self.failure.get().is_none()
     }
 
-    /// The credentials that this server knows to be revoked, from before its start too.
-    #[expect(dead_code, reason = "only a restore reads them so far")]
-    pub fn revoked(&self) -> BTreeSet<Serial> {
-        self.known.lock().0.revoked.clone()
+    /// Whether a restart would find this revocation. It never waits for the disk.
+    pub fn has_kept(&self, serial: Serial) -> bool {
+        self.kept.lock().contains(&serial)
     }
 
     /// Durably adds revocations that came from elsewhere than the map.
-    #[expect(dead_code, reason = "only the map brings any so far")]
     pub fn keep_revoked(&self, revoked: BTreeSet<Serial>) {
-        self.remember(None, &MapUpdate { revoked, ..MapUpdate::default() }, true);
+        let update = MapUpdate { revoked, ..MapUpdate::default() };
+        self.remember(None, &update, true);
+        if self.failure.get().is_none() {
+            *self.kept.lock() = update.revoked;
+        }
     }
 
     fn remember(&self, mark: Option<Mark>, update: &MapUpdate, durably: bool) {

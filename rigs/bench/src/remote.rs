@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_auth::{Credential, Holder, MAX_RECORD, Stream};
-use onecopy_cluster::{ClusterFile, Role};
+use onecopy_cluster::{ClusterFile, Control, Role};
 use onecopy_net::socket::{self, ClosedPort};
 
 use crate::progress::note;
@@ -30,7 +30,7 @@ pub(crate) struct Line {
 impl Line {
     /// Joins the run at `address`, waiting for it to start if need be.
     pub fn dial(address: &str, cluster: &ClusterFile) -> Result<Self> {
-        let credential = cluster.client_credential()?;
+        let credential = with_revocations(cluster)?.client_credential()?;
         let (address, give_up) = (socket::resolve(address)?, Instant::now() + PATIENCE);
         let socket = loop {
             match TcpStream::connect_timeout(&address, PATIENCE) {
@@ -54,13 +54,14 @@ impl Line {
 
     fn accept(socket: TcpStream, credential: &Credential) -> Result<Self> {
         let (stream, deadline) = (Stream::accept(socket, credential)?, Instant::now() + PATIENCE);
-        let holder = loop {
+        let pass = loop {
             match stream.peer() {
-                Some(pass) => break pass.holder,
+                Some(pass) => break pass,
                 None => stream.receive(&mut Vec::new(), deadline)?,
             }
         };
-        ensure!(matches!(holder, Holder::Admin(_)), "{holder} is no administrator");
+        credential.check(&pass)?;
+        ensure!(matches!(pass.holder, Holder::Admin(_)), "{} is no administrator", pass.holder);
         Self::new(stream)
     }
 
@@ -96,6 +97,10 @@ impl Write for Line {
     }
 }
 
+fn with_revocations(cluster: &ClusterFile) -> Result<ClusterFile> {
+    Ok(cluster.as_of(&Control::new(cluster).map()?))
+}
+
 fn role(cluster: &ClusterFile) -> Role {
     Role::Coordinator(cluster.coordinators[0].id)
 }
@@ -107,7 +112,9 @@ pub(crate) fn gather(
     nodes: u32,
     turn: impl Fn() -> Result<()>,
 ) -> Result<Vec<Line>> {
-    let credential = cluster.credential_of(role(cluster)).context("--listen needs this key")?;
+    let credential = with_revocations(cluster)?
+        .credential_of(role(cluster))
+        .context("--listen needs this key")?;
     socket::raise_open_files_limit()?;
     let listener = ClosedPort::claim(address)
         .and_then(ClosedPort::listen)

@@ -118,6 +118,8 @@ pub enum Guard {
     PeersAreVetted,
     /// 36: a caller believes a leader only in an epoch that a majority of the addresses has shown.
     LeaderOfShownEpoch,
+    /// 36: a caller believes a coordinator only if a majority has not listed it as revoked.
+    MajorityVouchesForCoordinator,
     /// 36: a server admits only callers of its own epoch.
     CallerOfOwnEpoch,
     /// 36: a server with no mark takes its volumes for older than any that the epoch has made.

@@ -19,6 +19,10 @@ const LATELY: Duration = Duration::from_millis(600);
 const PROBE_GAP: Duration = Duration::from_millis(250);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
+/// The most bytes kept of a node's label.
+const MAX_LABEL: usize = 256;
+/// The most bytes of labels in a lane's status, which must fit a tool's frame.
+const LABELS_IN_STATUS: usize = 128 << 10;
 
 /// One of a node's lanes, on one connection.
 #[derive(Clone, Copy)]
@@ -141,7 +145,7 @@ impl Nodes {
         let new = || Listing { listed: self.revision + 1, ..Listing::default() };
         let listing = self.roster.entry(node).or_insert_with(new);
         let (lane, listed) = (NodeLane::of_dial(dial), listing.listed);
-        listing.label = label.into();
+        listing.label = cut(label, MAX_LABEL);
         listing.lanes.insert(lane, (dial, Some(conn)));
         self.revision = self.revision.max(listed);
         let now_connected = (self.advance_time(), node);
@@ -212,7 +216,7 @@ impl Nodes {
     pub fn statuses(&self) -> Vec<NodeStatus> {
         let status = |(&node, listing): (&NodeId, &Listing)| NodeStatus {
             node,
-            label: listing.label.clone(),
+            label: cut(&listing.label, LABELS_IN_STATUS / self.roster.len()),
             connected: listing.is_connected(),
         };
         self.roster.iter().map(status).collect()
@@ -293,4 +297,8 @@ impl Caller {
     ) -> ToNode<'_> {
         ToNode::Reply { id: self.id, addr: self.addr, time, grant, reply }
     }
+}
+
+fn cut(label: &str, bytes: usize) -> String {
+    label[..label.floor_char_boundary(bytes)].into()
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::status::{
     Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
 };
-use crate::{BlockAddr, Checksum, NodeId, ServerId, ShardId, Token, Version, VolumeId};
+use crate::{BlockAddr, Checksum, NodeId, Serial, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,9 @@ pub enum Query {
         /// A connected node, or `None` for the server that is asked.
         by: Option<NodeId>,
     },
+    /// Refuse this credential from now on, and end its connections. Only an administrator may ask.
+    /// Answered by [`Answer::Revoked`], once that is on the server's disk.
+    Revoke(Serial),
 }
 
 /// The most rows in a page.
@@ -121,6 +124,8 @@ pub enum Answer {
     Unavailable(String),
     /// How long ago, if ever. See [`Query::LastHeard`].
     LastHeard(Option<Duration>),
+    /// See [`Query::Revoke`].
+    Revoked,
 }
 
 /// A block of which a server has no copy that it can read.

@@ -2,7 +2,7 @@
 //! and every cached copy ([`audit()`]).
 //!
 //! Copies are found in the frames and slots themselves, and the directory is only checked against
-//! them. Nothing here changes the cluster or pauses it, no call waits without a limit, and a process
+//! them. Nothing here changes the map or pauses the cluster, no call waits without a limit, and a process
 //! that does not answer is named instead of being taken for empty.
 
 mod audit;
@@ -20,6 +20,7 @@ mod parallel;
 mod partner_disks;
 mod placement;
 mod plan;
+mod revocation;
 mod scanner;
 mod server_report;
 mod status;
@@ -39,6 +40,7 @@ pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::lost_blocks::{LostBlocks, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};
 pub use self::placement::Placement;
+pub use self::revocation::spread_revocation;
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};
 pub use self::status::{Resync, Shards, Status, Verdict, status};

@@ -66,6 +66,11 @@ impl Channel {
         }
     }
 
+    /// What this end shows.
+    pub fn credential(&self) -> &Credential {
+        &self.credential
+    }
+
     /// Who is at the other end, once the handshake is done.
     pub fn peer(&self) -> Option<&Pass> {
         self.peer.as_ref()

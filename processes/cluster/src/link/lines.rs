@@ -21,8 +21,11 @@ impl Shared {
     /// Starts a thread for each coordinator that has none. One that is refused is tried next time.
     pub fn dial_members(self: &Arc<Self>) {
         let mut state = self.state.lock();
+        if state.dropped {
+            return;
+        }
         state.thread_error = None;
-        for to in self.roster.voter_set().members {
+        for to in self.roster.to_dial() {
             if state.failures.contains_key(&to.id) {
                 continue;
             }
@@ -48,14 +51,16 @@ impl Shared {
                 tracing::warn!("coordinator {id} at {address}: {failure}");
                 warned = Some(failure.to_string());
             }
-            let is_member = self.roster.voter_set().ids().contains(&to.id);
+            let is_member = self.roster.to_dial().contains(to);
             // A call may have heard of this one's successor.
             self.dial_members();
             let mut state = self.state.lock();
             state.lines.remove(&to.id);
             if !is_member {
                 state.failures.remove(&to.id);
-                return;
+                drop(state);
+                // Its id may stand for another address now.
+                return self.dial_members();
             }
             state.failures.insert(to.id, (to.clone(), failure));
             self.changed.notify_all();
@@ -79,14 +84,23 @@ impl Shared {
         }
         let (line, own_run) = (Arc::new(line), self.own_run.as_ref());
         self.state.lock().lines.insert(to.id, (Arc::clone(&line), None));
-        let mut next_heartbeat = Instant::now();
+        let (mut next_heartbeat, mut is_trusted) = (Instant::now(), false);
         while !self.state.lock().dropped {
             if own_run.is_some() && Instant::now() >= next_heartbeat {
                 line.send_or_hang_up(&FromLink::Heartbeat);
                 next_heartbeat = after(KEEPALIVE / 2);
             }
-            match connection::receive(&line, after(SILENCE))? {
-                ToLink::Epoch(epoch) => self.roster.note_epoch(to.id, epoch),
+            let message = connection::receive(&line, after(SILENCE), |revoked| {
+                self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
+            })?;
+            if !is_trusted && !matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_)) {
+                self.roster.trust(to.id, after(KEEPALIVE))?;
+                is_trusted = true;
+            }
+            match message {
+                ToLink::Epoch(epoch) => {
+                    self.roster.amend(&self.credential, to.id, |it| it.epoch = epoch);
+                }
                 ToLink::Leading(reign) => self.watch(to.id, &line, reign)?,
                 ToLink::NotLeading(reason) => {
                     let mut state = self.state.lock();

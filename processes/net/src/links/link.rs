@@ -63,6 +63,8 @@ pub(super) struct Link<T> {
     pub reader_wait: Duration,
     /// It was accepted, and has had no greeting yet.
     pub awaits_greeting: bool,
+    /// How many revocations the other end has been told of, if it is a server's partner or node.
+    pub revocations_told: Option<usize>,
     /// Its owner takes no more frames from it for now.
     pub is_deferred: bool,
     pub turn_frames: usize,
@@ -85,6 +87,7 @@ impl<T> Link<T> {
             id,
             tag,
             awaits_greeting: matches!(phase, Phase::AwaitingHello),
+            revocations_told: None,
             is_deferred: false,
             turn_frames: TURN_FRAMES,
             phase,

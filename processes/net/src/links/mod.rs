@@ -11,6 +11,7 @@ mod moves;
 mod open;
 mod receive;
 mod resolver;
+mod revocations;
 mod send;
 mod tcp;
 
@@ -170,6 +171,11 @@ impl<T: Copy> Links<T> {
     /// The address of a link's other end.
     pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
         self.table.get(id)?.socket.as_ref()?.remote_address().ok()
+    }
+
+    /// What its links show.
+    pub fn credential(&self) -> &Credential {
+        &self.credential
     }
 
     /// Who is at an open link's other end.

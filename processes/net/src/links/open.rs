@@ -140,7 +140,11 @@ impl<T: Copy> Links<T> {
         };
         let socket = link.socket.as_mut().expect("it has just been read");
         match credential.holder() {
-            Holder::Server(_) => socket.set_up_for_server()?,
+            Holder::Server(_) => {
+                socket.set_up_for_server()?;
+                let is_tool = matches!(event, LinkEvent::Hello(Caller::Admin));
+                link.revocations_told = (!is_tool).then_some(0);
+            }
             _ => socket.set_up_for_node(),
         }
         (link.peer, link.phase) = (Some(peer.clone().into()), Phase::Open);
@@ -166,7 +170,7 @@ impl<T: Copy> Links<T> {
     }
 
     /// Ends the links whose other end's credential has since been revoked or has expired, and the
-    /// callers that have stalled. Call it at every tick.
+    /// callers that have stalled, and passes revocations on. Call it at every tick.
     pub fn check_credentials(&mut self, now: Time) {
         if now < self.next_check {
             return;
@@ -176,13 +180,8 @@ impl<T: Copy> Links<T> {
             link.sent_lately /= 2;
             link.socket.iter_mut().for_each(Tcp::tend);
         }
-        let links = self.table.0.iter().filter(|(_, link)| link.is_open());
-        let invalid = links.filter_map(|(_, link)| {
-            Some((link.id, self.credential.check(link.peer.as_ref()?).err()?))
-        });
-        for (id, error) in Vec::from_iter(invalid) {
-            self.reject(id, error.into());
-        }
+        self.dismiss_revoked();
+        self.tell_revocations();
         self.expire_stalls();
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::link::Phase;
-use super::{Inbox, LinkEvent, LinkId, Links};
+use super::{Inbox, LinkEvent, LinkId, Links, revocations};
 use crate::{NetError, Ready, handshake};
 
 /// The most turns in a round that go to handshakes. Each takes about 0.1 ms, and a crowd of them
@@ -16,6 +16,8 @@ const HANDSHAKE_TURNS: usize = 4;
 enum Step {
     Frame(Range<usize>),
     Handshake(LinkEvent<'static>),
+    /// The frame was not for the owner.
+    Taken,
 }
 
 impl<T: Copy> Links<T> {
@@ -66,6 +68,7 @@ impl<T: Copy> Links<T> {
                     Ok(Some((tag, Step::Frame(at)))) => {
                         return Some((id, tag, LinkEvent::Frame(inbox.body(at))));
                     }
+                    Ok(Some((_, Step::Taken))) => {}
                     Ok(None) => self.end_turn(id, inbox),
                     Err(error) => self.reject(id, error),
                 }
@@ -110,8 +113,12 @@ impl<T: Copy> Links<T> {
         link.frame_wait = Duration::ZERO;
         let step = match link.phase {
             Phase::Open => {
-                handshake::check_not_dismissed(inbox.body(at.clone()))?;
-                Step::Frame(at)
+                let body = inbox.body(at.clone());
+                handshake::check_not_dismissed(body)?;
+                match revocations::take(body, link.peer.as_deref(), &self.credential)? {
+                    true => Step::Taken,
+                    false => Step::Frame(at),
+                }
             }
             _ => {
                 let (credential, accounts) = (&self.credential, &mut self.accounts);

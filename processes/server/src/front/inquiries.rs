@@ -49,6 +49,10 @@ impl Front {
         if let Err(why) = self.check_query(tool, &query) {
             return self.links.send(tool, &Answer::Unavailable(why));
         }
+        if let Query::Revoke(serial) = query {
+            self.links.credential().note_revoked(&[serial].into());
+            self.links.dismiss_revoked();
+        }
         let lanes = match query {
             Query::Digests(shard)
             | Query::PastEnd { shard, .. }
@@ -92,6 +96,11 @@ impl Front {
         if let Answer::Status(status) = &mut answer {
             self.describe_process(status);
         }
+        if let (Query::Revoke(serial), Answer::Revoked) = (&inquiry.query, &answer)
+            && !self.process.lineage.has_kept(*serial)
+        {
+            answer = Answer::Unavailable("the revocation is not on its disk yet".into());
+        }
         self.reply(inquiry.tool, &answer);
     }
 
@@ -130,6 +139,7 @@ impl Front {
             Query::Kept(..) if !may_inspect() => {
                 Err("only an administrator may read kept bytes".into())
             }
+            Query::Revoke(_) if !may_inspect() => Err("only an administrator may revoke".into()),
             _ => Ok(()),
         }
     }

@@ -146,7 +146,7 @@ impl Drop for Lanes {
 }
 
 /// Keeps the newer of each part.
-fn add_update(sum: &mut MapUpdate, update: &MapUpdate) {
+pub fn add_update(sum: &mut MapUpdate, update: &MapUpdate) {
     let MapUpdate { shards, volumes, servers, revoked } = update;
     let earlier = sum.shards.len();
     for entry in shards {

@@ -23,6 +23,7 @@ use onecopy_wire::map::MapUpdate;
 use self::gate::Gate;
 use self::inquiries::Inquiries;
 use self::lanes::Lanes;
+pub use self::lanes::add_update;
 use crate::lane::Lane;
 use crate::mail::News;
 use crate::network::Remote;

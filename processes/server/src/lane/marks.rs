@@ -9,6 +9,7 @@ use std::time::Duration;
 use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::ServerNet;
+use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::Time;
 use onecopy_wire::history::{Epoch, Mark};
 use onecopy_wire::lanes::ServerLane;
@@ -25,7 +26,9 @@ pub struct Marks {
     /// The epoch that the partners were last told.
     epoch: Epoch,
     /// The latest mark that a partner of the same epoch has told of.
-    pub awaited: Mark,
+    awaited: Mark,
+    /// Writes that are durable, and the mark that their acknowledgement waits for.
+    held: Option<(Ticket, Mark)>,
     /// The partners whose mark is of another epoch, and since when.
     foreign: BTreeMap<ServerLane, (Mark, Time)>,
 }
@@ -37,6 +40,14 @@ impl Lane {
         if std::mem::replace(&mut self.marks.epoch, epoch) != epoch || update.volumes.is_some() {
             self.machine.net.partners.ids().into_iter().for_each(|id| self.tell_mark(id));
         }
+    }
+
+    /// The next ticket that the machine may take as durable. A write waits only for the marks that
+    /// came before it, or a run of them would starve it.
+    pub(super) fn next_durable(&mut self) -> Option<Ticket> {
+        let stored = Some(self.machine.store.durable()).filter(|&it| it > self.durable)?;
+        let (ticket, mark) = *self.marks.held.get_or_insert((stored, self.marks.awaited));
+        self.marks.held.take_if(|_| self.process.lineage.is_durable(mark)).map(|_| ticket)
     }
 
     /// Call it before anything else is sent on a new link.

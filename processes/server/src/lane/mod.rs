@@ -228,14 +228,12 @@ impl Lane {
             machine.store.recycle(read);
             self.poller.stay_awake(clock::now());
         }
-        if machine.store.durable() > self.durable
-            && self.process.lineage.is_durable(self.marks.awaited)
-        {
-            self.durable = machine.store.durable();
-            machine.apply(|server, io| server.on_durable(io, self.durable));
+        while let Some(durable) = self.next_durable() {
+            self.durable = durable;
+            self.machine.apply(|server, io| server.on_durable(io, durable));
             self.poller.stay_awake(clock::now());
         }
-        machine.net.links.flush(clock::now());
+        self.machine.net.links.flush(clock::now());
         Ok(())
     }
 

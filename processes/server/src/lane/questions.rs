@@ -24,6 +24,10 @@ impl Lane {
                 (node, ToNode::LastHeard(number, server))
             }
             Query::Kept(shard, addr) => return machine.store.read_kept(shard, addr, number),
+            Query::Revoke(_) => {
+                machine.net.links.dismiss_revoked();
+                return self.to_front.answer(number, Answer::Revoked);
+            }
             Query::Status => {
                 let status = self.status();
                 return self.to_front.answer(number, Answer::Status(status.into()));

@@ -1,29 +1,30 @@
 //! Gathers what a server needs, with the checks that can fail quickly first.
 
 mod lanes;
+mod map_feed;
 
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onecopy_auth::Credential;
-use onecopy_cluster::{ClusterFile, ControlError, Interest, MapLink, OwnRun, Role};
+use onecopy_cluster::{ClusterFile, ControlError, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
-use onecopy_net::{Links, Poller, Waker, socket};
+use onecopy_net::{Links, Poller, socket};
 use onecopy_os::random;
 use onecopy_protocol::runs::Run;
 use onecopy_server_rules::Arena;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::lanes::LaneTable;
-use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use self::lanes::{Parts, Site};
+use self::map_feed::follow_map;
 use crate::complaints::Complaints;
 use crate::directories::Directories;
 use crate::front::Front;
@@ -32,7 +33,7 @@ use crate::mail::Mailbox;
 use crate::original::{self, Search};
 use crate::places::Places;
 use crate::process::{Flags, Process};
-use crate::{ServerError, arena, labels};
+use crate::{ServerError, arena, known, labels};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -41,8 +42,6 @@ const CHECKS_PER_WARNING: u64 = 100;
 const FIRST_WARNING: u64 = 10;
 /// How many reads the disk behind a flash cache serves at once.
 const DISK_QUEUE: usize = 32;
-/// With this many updates unread, the map link waits.
-const MAX_UPDATES: usize = 256;
 
 /// A server that is ready to run, or `None` if it was stopped while it waited for the map.
 pub fn start(
@@ -54,6 +53,8 @@ pub fn start(
 ) -> Result<Option<Front>, ServerError> {
     let credential = file.credential_of(Role::Server(id))?;
     credential.follow_file()?;
+    // Before it dials anyone, as a revoked key may answer.
+    credential.note_revoked(&known::read(directories.data.path())?.unwrap_or_default().revoked);
     let cannot_listen = |cause| ServerError::Listen { address, cause };
     let port = socket::ClosedPort::claim(address).map_err(cannot_listen)?;
     let open_files = socket::raise_open_files_limit()?;
@@ -74,7 +75,7 @@ pub fn start(
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
     let (map_link, map_updates) =
-        follow_map(file, credential.clone(), &own_run, Arc::clone(&lineage), poller.waker());
+        follow_map(file, credential.clone(), &own_run, &lineage, poller.waker())?;
     let map = match wait_for_map(&map_link, &own_run, &lineage, &store, stop) {
         Ok(Some(map)) => map,
         stopped_or_refused => {
@@ -181,25 +182,6 @@ pub fn tier_options(
         },
         flash_blocks: (file.flash_cache > 0).then_some(file.flash_cache as usize / BLOCK_SIZE),
     })
-}
-
-fn follow_map(
-    file: &ClusterFile,
-    credential: Credential,
-    own_run: &OwnRun,
-    lineage: Arc<Lineage>,
-    waker: Waker,
-) -> (MapLink, Receiver<MapUpdate>) {
-    let (seen, lineage) = (lineage.seen, Arc::downgrade(&lineage));
-    let (sender, updates) = mpsc::sync_channel(MAX_UPDATES);
-    let (interest, own_run) = (Interest::Server(own_run.member().server), Some(own_run.clone()));
-    let link = MapLink::resume(file, credential, interest, seen, own_run, move |mark, update| {
-        let is_marked = lineage.upgrade().is_some_and(|it| it.advance(mark, &update));
-        if is_marked && sender.send(update).is_ok() {
-            waker.wake();
-        }
-    });
-    (link, updates)
 }
 
 fn wait_for_map(

@@ -59,7 +59,7 @@ fn add(mut sum: Answer, more: Answer) -> Answer {
         (Answer::LastHeard(sum), Answer::LastHeard(more)) => {
             *sum = sum.iter().copied().chain(more).min()
         }
-        (Answer::Unavailable(_), _) => {}
+        (Answer::Unavailable(_), _) | (Answer::Revoked, Answer::Revoked) => {}
         (sum, unavailable @ Answer::Unavailable(_)) => *sum = unavailable,
         _ => unreachable!("every lane answers a query for the whole server in kind"),
     }

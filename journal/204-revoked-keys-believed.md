@@ -1,0 +1,18 @@
+# 204: commands and starting servers believed revoked keys
+
+**How it showed.** A revoked coordinator's key, at its old address, said that it was the only coordinator. Commands and a restarted server
+believed it. `status` and `audit` took a revoked server for a healthy one.
+
+**Cause.** Only a map link noted revocations, and one welcome could replace the whole set of coordinators.
+
+**Fix.** A coordinator lists its revocations before its welcome. Its set, its answers and its own list count only once a majority has answered and has
+not listed it (rule 36). The majority may be of the set that it names, if that has 3 or 5 members, so an old cluster file with one living member still works.
+A server reads `map.known` before it dials. The tools take the map's revocations with its servers, and so does `bench --listen`.
+
+**Tests.** `tests/security/impostor.rs`, and `the_tools_refuse_a_revoked_server`.
+
+**What lost.** Believing every list of revocations: the revoked key would then revoke the true coordinators.
+
+**What remains.** A process with no memory cannot tell a majority of revoked keys from the true set. docs/security.md lists the cases.
+
+**Cost.** A new frame from coordinators. `status` asks the servers twice once anything has been revoked.

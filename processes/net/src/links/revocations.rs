@@ -1,0 +1,52 @@
+//! Servers pass every revocation on to their partners and nodes, which may hear no coordinator.
+
+use onecopy_auth::{Credential, Holder, Pass};
+use onecopy_wire::frame;
+
+use super::Links;
+use crate::NetError;
+
+/// Starts a frame of revoked serials. Every message starts with the number of its variant, and none
+/// has this many.
+const REVOCATIONS: u8 = 0x7e;
+const SERIALS_PER_FRAME: usize = 1024;
+
+impl<T: Copy> Links<T> {
+    /// Ends the links whose other end's credential has been revoked or has expired.
+    pub fn dismiss_revoked(&mut self) {
+        let links = self.table.0.iter().filter(|(_, link)| link.is_open());
+        let invalid = links.filter_map(|(_, link)| {
+            Some((link.id, self.credential.check(link.peer.as_ref()?).err()?))
+        });
+        for (id, error) in Vec::from_iter(invalid) {
+            self.reject(id, error.into());
+        }
+    }
+
+    pub(super) fn tell_revocations(&mut self) {
+        let links = self.table.0.iter().map(|(_, link)| link);
+        let hearers = links.filter(|link| link.is_open() && !link.awaits_greeting);
+        let told = hearers.filter_map(|link| Some((link.id, link.revocations_told?)));
+        let fewest = told.clone().map(|(_, told)| told).min();
+        let Some(revoked) = fewest.and_then(|it| self.credential.revoked_beyond(it)) else {
+            return;
+        };
+        let serials = Vec::from_iter(revoked);
+        for (id, _) in Vec::from_iter(told.filter(|&(_, told)| told < serials.len())) {
+            self.table.0[id.slot()].revocations_told = Some(serials.len());
+            serials.chunks(SERIALS_PER_FRAME).for_each(|part| self.send(id, &(REVOCATIONS, part)));
+        }
+    }
+}
+
+/// Says whether `body` held revocations instead of a message. Only a server is believed.
+pub(super) fn take(body: &[u8], from: Option<&Pass>, own: &Credential) -> Result<bool, NetError> {
+    match (body, from) {
+        ([REVOCATIONS, serials @ ..], Some(pass @ Pass { holder: Holder::Server(_), .. })) => {
+            own.check(pass)?;
+            own.note_revoked(&frame::decode(serials)?);
+            Ok(true)
+        }
+        _ => Ok(false),
+    }
+}

@@ -1,0 +1,197 @@
+//! A revocation reaches every process that some path leads to, and the command names the others.
+
+use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::{io, thread};
+
+use onecopy_auth::Holder;
+use onecopy_cluster::{Address, ClusterFile, Control, Role};
+use onecopy_net::admin::ServerClient;
+use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::{Serial, ServerId};
+
+use crate::common::{PATIENCE, TestCluster, eventually, server};
+use crate::wire::{Wire, node};
+use crate::{cluster_with_volumes, file_for, issue};
+
+/// A way to the coordinators that can be cut.
+struct Relays {
+    /// `None` once they are cut.
+    open: Arc<Mutex<Option<Vec<TcpStream>>>>,
+    /// The cluster file of a process that takes it.
+    path: PathBuf,
+}
+
+impl Relays {
+    fn start(cluster: &TestCluster) -> Self {
+        let (open, mut file) = (Arc::new(Mutex::new(Some(Vec::new()))), cluster.file().clone());
+        for entry in &mut file.coordinators {
+            let (listener, open) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::clone(&open));
+            let to = std::mem::replace(&mut entry.address, listener.local_addr().unwrap().into());
+            thread::spawn(move || {
+                for near in listener.incoming().flatten() {
+                    if let Some(open) = &mut *open.lock().unwrap() {
+                        open.extend(relay(near, &to));
+                    }
+                }
+            });
+        }
+        let path = cluster.dir().join("relayed.toml");
+        file.save(&path).unwrap();
+        Self { open, path }
+    }
+
+    fn cut(&self) {
+        for socket in self.open.lock().unwrap().take().unwrap() {
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+}
+
+fn relay(near: TcpStream, to: &Address) -> io::Result<TcpStream> {
+    let far = TcpStream::connect(to)?;
+    for (from, to) in [(&near, &far), (&far, &near)] {
+        let (mut from, mut to) = (from.try_clone()?, to.try_clone()?);
+        to.set_nodelay(true)?;
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+    }
+    Ok(near)
+}
+
+/// Server 0 hears its partner, nodes and tools, but no coordinator.
+fn cluster_with_cut_server() -> TestCluster {
+    let mut cluster = cluster_with_volumes();
+    let relays = Relays::start(&cluster);
+    cluster.set_cluster_file(server(0), &relays.path);
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    relays.cut();
+    cluster
+}
+
+pub fn serial_of(cluster: &TestCluster, holder: Holder) -> Serial {
+    let issued = cluster.file().authority().unwrap().issued().unwrap();
+    issued.iter().rfind(|pass| pass.holder == holder).unwrap().serial
+}
+
+fn is_refused(file: &ClusterFile, at: ServerId) -> bool {
+    let greeting = Wire::greet(file, at, Caller::Admin).receive();
+    matches!(greeting, Greeting::Refused(why) if why.contains("is revoked"))
+}
+
+#[test]
+fn a_server_that_hears_no_coordinator_refuses_the_credential_when_the_command_returns() {
+    let cluster = cluster_with_cut_server();
+    let (path, serial) = issue(&cluster, "node former --volumes db");
+    let file = file_for(&cluster, &path);
+    let connections = Wire::open_all(&file, ServerId(0), &node(1, 1));
+
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    assert!(is_refused(&file, ServerId(0)));
+    connections.into_iter().for_each(|wire| wire.expect_dismissal("is revoked"));
+}
+
+#[test]
+fn a_partner_passes_a_revocation_on() {
+    let cluster = cluster_with_cut_server();
+    let file = file_for(&cluster, &issue(&cluster, "node former --volumes db").0);
+    Control::new(cluster.file()).revoke(file.client_credential().unwrap().serial()).unwrap();
+    eventually("server 0 has heard", || is_refused(&file, ServerId(0)));
+}
+
+#[test]
+fn a_server_passes_a_revocation_on_to_its_nodes() {
+    let cluster = cluster_with_volumes();
+    let mut hearer = Wire::open(cluster.file(), ServerId(0), node(1, 1));
+    cluster.onecopy("credential revoke ff --unlisted").ok();
+    let mut bodies = std::iter::repeat_with(|| hearer.next_body().unwrap()).take(200);
+    let news = bodies.find(|it| it[0] == 0x7e).unwrap();
+    assert_eq!(onecopy_wire::frame::decode(&news).ok(), Some((0x7e_u8, vec![Serial(0xff)])));
+}
+
+#[test]
+fn the_command_names_each_process_that_it_cannot_reach() {
+    let mut cluster = cluster_with_volumes();
+    let (path, serial) = issue(&cluster, "node former --volumes db");
+    let line = format!("credential revoke {serial}");
+    cluster.kill(server(1));
+    cluster.kill(Role::Coordinator(2));
+    let output = cluster.onecopy(&line).output();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(said.contains("by server 1 (") && said.contains(", coordinator 2 ("), "{said}");
+    assert!(is_refused(&file_for(&cluster, &path), ServerId(0)));
+
+    cluster.restart(server(1)).unwrap();
+    cluster.restart(Role::Coordinator(2)).unwrap();
+    cluster.settle();
+    cluster.onecopy(&line).ok();
+}
+
+#[test]
+fn a_coordinator_that_restarts_alone_still_refuses_the_credential() {
+    let mut cluster = cluster_with_volumes();
+    let (path, serial) = issue(&cluster, "admin carol");
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    cluster.restart(Role::Coordinator(0)).unwrap();
+    let status = |file| Control::new(file).status_of(&cluster.file().coordinators[0]);
+    eventually("it runs", || status(cluster.file()).pid.is_some());
+    let revoked = file_for(&cluster, &path);
+    eventually("it names the cause", || {
+        let status = status(&revoked);
+        assert_eq!(status.pid, None, "it answered");
+        status.problem.unwrap().contains("is revoked")
+    });
+}
+
+#[test]
+fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
+    let cluster = cluster_with_volumes();
+    let (admin, first) = (serial_of(&cluster, Holder::first_admin()), &cluster.file().servers[0]);
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    for credential in [file.client_credential(), file.credential_of(server(0))] {
+        let credential = credential.unwrap();
+        let tool = ServerClient::connect(first.address.as_str(), first.id, &credential, PATIENCE);
+        let answer = tool.unwrap().ask(&Query::Revoke(admin)).unwrap();
+        assert!(matches!(answer, Answer::Unavailable(_)), "{answer:?}");
+        assert_eq!(Control::with_credential(&file, credential).announce_revocation(admin).len(), 3);
+    }
+    let mut forger = Wire::open(&file, first.id, node(1, 1));
+    forger.send(&(0x7e_u8, vec![admin]));
+    forger.expect_dismissal("malformed");
+    cluster.onecopy("status --wait 90s").ok();
+}
+
+#[test]
+fn the_tools_refuse_a_revoked_server() {
+    let cluster = TestCluster::start(3);
+    let serial = serial_of(&cluster, Holder::Server(ServerId(2)));
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    let status = || {
+        let printed = cluster.onecopy("status --json").output().stdout;
+        serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["servers"][2].take()
+    };
+    eventually("status names it", || status()["state"] == "mismatch");
+    let audit = cluster.onecopy("audit").output();
+    let said = [audit.stdout, audit.stderr].concat();
+    assert!(!audit.status.success() && String::from_utf8_lossy(&said).contains("is revoked"));
+}
+
+#[test]
+fn two_settings_that_name_different_credentials_are_refused() {
+    let cluster = cluster_with_volumes();
+    let wide = issue(&cluster, "node payments --volumes db").0;
+    let narrow = issue(&cluster, "node reports --volumes db --read-only").0;
+    let (path, text) = (cluster.dir().join("host.toml"), fs::read_to_string(cluster.file_path()));
+    fs::write(&path, format!("credential = \"node-payments.pem\"\n{}", text.unwrap())).unwrap();
+    let write = |named| {
+        let call = crate::command_for(&cluster, named, "write db 0").cluster(&path);
+        call.stdin(&crate::common::pattern(0, 0))
+    };
+    write(&narrow).fails("remove one of the two settings");
+    write(&wide).ok();
+}

@@ -1,0 +1,47 @@
+//! Tells every process of a revocation, and waits until each refuses the credential for good.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use onecopy_cluster::{ClusterFile, Control, Role, ServerEntry};
+use onecopy_wire::Serial;
+use onecopy_wire::inspect::{Answer, Query};
+
+use crate::census::{Silence, dial};
+use crate::parallel;
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+/// Time for an election, a restart or a slow disk.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Returns the processes that may still accept the credential, and why. Those that are `shut_out`
+/// of the cluster are told too, but not waited for.
+pub fn spread_revocation(
+    file: &ClusterFile,
+    control: &Control,
+    serial: Serial,
+    shut_out: impl Fn(Role) -> bool,
+) -> Vec<(Role, String)> {
+    let tell = |server: &ServerEntry| match dial(file, server, ANSWER_PATIENCE)?
+        .ask(&Query::Revoke(serial))?
+    {
+        Answer::Revoked => Ok(()),
+        other => Err(Silence::from(other)),
+    };
+    let (mut servers, began) = (file.servers.clone(), Instant::now());
+    loop {
+        let failures = parallel::map(&servers, |it| {
+            tell(it).err().map(|why| (Role::Server(it.id), why.to_string()))
+        });
+        let coordinators = control.announce_revocation(serial).into_iter();
+        let coordinators = coordinators.map(|(id, why)| (Role::Coordinator(id), why));
+        let all = failures.into_iter().flatten().chain(coordinators);
+        let left = Vec::from_iter(all.filter(|&(role, _)| !shut_out(role)));
+        if left.is_empty() || began.elapsed() > PATIENCE {
+            return left;
+        }
+        servers.retain(|server| left.iter().any(|&(role, _)| role == Role::Server(server.id)));
+        thread::sleep(PAUSE);
+    }
+}
