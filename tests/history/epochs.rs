@@ -48,7 +48,11 @@ fn a_copys_leader_is_not_believed_while_the_original_coordinators_are_away() {
         let control = |at| Control::new(&crossed(at)).with_timeout(TRIAL);
         (0..3).any(|at| control(at).volume("staging").is_ok())
     };
-    eventually("the copy answers", || Guard::LeaderOfShownEpoch.without(sees_copy));
+    // One answer is no majority for either guard, so the other is off throughout.
+    Guard::MajorityVouchesForCoordinator.without(|| {
+        eventually("the copy answers", || Guard::LeaderOfShownEpoch.without(sees_copy));
+        assert!(!sees_copy());
+    });
     assert!(!sees_copy());
     COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
 }
