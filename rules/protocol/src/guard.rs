@@ -128,6 +128,8 @@ pub enum Guard {
     MirrorTakesMark,
     /// 38: a server whose files have gone acknowledges no write, and stays for its last copies.
     FilelessServerEvacuates,
+    /// 38: it leaves the lead to a partner that has restarted with every acknowledged write.
+    FilelessServerDefers,
     /// 19: an older map is ignored.
     MapNeverGoesBack,
     /// 20: a server whose disk hangs or crawls leaves service.
@@ -160,8 +162,12 @@ pub enum Guard {
     HoldersReadFirst,
     /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
+    /// 49: one that ends in its own CRC is not read until the partner has answered.
+    BlindCrcAwaitsPartner,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
+    /// 51: so is one that may have been set back.
+    OldDiskIsReread,
     /// 45: a repair never overwrites a later write.
     MendYieldsToWrite,
     /// 45: a repair is flushed and read back before it replaces a block's bytes.
@@ -174,6 +180,10 @@ pub enum Guard {
     OwedIsAskedAgain,
     /// 48: an unacknowledged write that a crash tore is undone before its disk leads.
     TornWriteUndone,
+    /// 48: a disk reads the writes that only it has before it leads.
+    UnmirroredIsRead,
+    /// 48: a mirror that takes over keeps the bytes of the writes that it had not seen commit.
+    InheritedIsKept,
     /// 48: a torn write stays if the mirror that lacks it has been set back.
     UndoSparesAcknowledged,
     /// 21: a primary refuses every node but the attached one.
@@ -226,6 +236,8 @@ pub enum Guard {
     HeirMergesPartner,
     /// 53: it takes no write that an earlier loss gave up.
     GivenUpStaysLost,
+    /// 53: an heir that goes on alone with an incomplete disk gives up every earlier version.
+    IncompleteHeirGivesUpAll,
     /// 54: a version that an uncommitted write has replaced still repairs other copies.
     ReplacedIsSupplied,
     /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
