@@ -1,11 +1,18 @@
 //! Disks that really run out of space, under more writes at once than the reserve holds.
 
+use std::path::Path;
+use std::process::Command;
 use std::thread;
 
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Request};
+use onecopy_cluster::Role;
+use onecopy_launch::LocalCluster;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::common::{
+    BINARY, TestCluster, assert_holds, eventually, fill, in_lanes, pattern, scratch, server,
+};
+use crate::small_disk::SmallDisk;
 
 const FILE_LIMIT: u64 = 64 << 20;
 const WRITERS: u64 = 4;
@@ -69,4 +76,60 @@ fn a_full_server_that_missed_the_discards_gets_them_and_catches_up() {
     cluster.settle();
     cluster.kill(server(0));
     assert_holds(&volume, 0..128, 1);
+}
+
+#[test]
+fn a_store_that_takes_its_space_again_leaves_the_last_of_it_to_others() {
+    let Some(disk) = SmallDisk::new(96) else { return };
+    let mut cluster = TestCluster::start(2);
+    cluster.kill(server(0));
+    disk.take(&cluster.dir().join("server-0"));
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    cluster.onecopy("volume create flooded --size 1TiB").ok();
+    flood(&cluster, 0);
+    cluster.onecopy("volume delete flooded --yes").ok();
+    eventually("the store gives space back", || disk.free_bytes() > 24 << 20);
+    disk.fill(16 << 20);
+    cluster.settle();
+    cluster.onecopy("volume create flooded --size 1TiB").ok();
+    flood(&cluster, 0);
+    assert!(disk.free_bytes() > 3 << 20, "{} bytes are left", disk.free_bytes());
+}
+
+#[test]
+fn coordinators_on_a_full_disk_change_the_map_and_restart() {
+    let Some(disk) = SmallDisk::new(8) else { return };
+    let mut cluster = TestCluster::start(2);
+    let restart_each = |cluster: &mut TestCluster, meanwhile: &dyn Fn(u32)| {
+        for id in 0..3 {
+            cluster.kill(Role::Coordinator(id));
+            meanwhile(id);
+            cluster.restart(Role::Coordinator(id)).unwrap();
+            cluster.settle();
+        }
+    };
+    let dir = cluster.dir().to_owned();
+    restart_each(&mut cluster, &|id| disk.take(&dir.join(format!("coordinator-{id}"))));
+    for number in 0..60 {
+        disk.fill(u64::MAX);
+        cluster.onecopy(&format!("volume create {number:v>60} --size 1MiB")).ok();
+    }
+    restart_each(&mut cluster, &|_| disk.fill(u64::MAX));
+    cluster.onecopy(&format!("volume delete {:v>60} --yes", 0)).ok();
+}
+
+#[test]
+fn an_upgrade_on_a_full_disk_serves_the_data() {
+    let (Some(disk), dir) = (SmallDisk::new(64), scratch()) else { return };
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.tar.gz");
+    let mut tar = Command::new("tar");
+    tar.current_dir(&dir).args(["--extract", "--no-same-owner", "--file", archive]);
+    assert!(tar.status().unwrap().success());
+    disk.take(&dir.path().join("server-0"));
+    disk.fill(u64::MAX);
+    let mut cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.kill(server(1));
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    assert_holds(&client.volume("db").unwrap(), 0..400, 0);
 }

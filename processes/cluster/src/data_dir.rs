@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::held::{Gone, HeldFiles};
 use crate::identity::Identity;
+use crate::reserve;
 
 const IDENTITY: &str = "identity.toml";
 const PRIVATE: u32 = 0o700;
@@ -121,6 +122,7 @@ impl DataDir {
             durable::sync_parent(&dir.path).map_err(failed)?;
         }
         dir.hold(IDENTITY)?;
+        dir.fill_reserve();
         Ok(dir)
     }
 
@@ -168,8 +170,22 @@ impl DataDir {
         let (mut held, path) = (self.held.lock(), self.path.join(name));
         held.check()?;
         self.check_token()?;
-        let replaced = replace_file(&path, contents).and_then(|()| held.hold(path));
-        replaced.map_err(|cause| self.failed(name, cause))
+        let replaced = self.with_reserve(|| replace_file(&path, contents));
+        replaced.and_then(|()| held.hold(path)).map_err(|cause| self.failed(name, cause))?;
+        drop(held);
+        // The old file's space is free now.
+        self.fill_reserve();
+        Ok(())
+    }
+
+    /// Runs `write`, and on a full disk runs it again with space that the directory has kept back.
+    pub fn with_reserve<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        reserve::draw_on(&self.path, write)
+    }
+
+    /// Takes what its reserve lacks, and says whether the disk had all of that.
+    pub fn fill_reserve(&self) -> bool {
+        reserve::fill(&self.path)
     }
 
     /// Whether a new process would find the files that this one has. It may block.

@@ -18,6 +18,7 @@ mod link;
 pub mod messages;
 mod race;
 mod relocation;
+mod reserve;
 mod roll_call;
 mod roster;
 mod threads;

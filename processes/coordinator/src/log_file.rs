@@ -169,6 +169,8 @@ impl Writer {
                 Change::Replace(bytes) => {
                     // The new image holds whatever came before it.
                     added.clear();
+                    // Closed, the old file's space goes back to the reserve.
+                    self.file = None;
                     self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
                     let file = File::options().append(true).open(self.dir.path().join(NAME))?;
                     self.dir.check().map_err(io::Error::other)?;
@@ -183,7 +185,9 @@ impl Writer {
             self.dir.expect_length(NAME, u64::MAX);
             return Err(io::Error::other("it was overwritten"));
         }
-        file.write_all(&added)?;
+        self.dir.with_reserve(|| {
+            file.write_all(&added).or_else(|cause| file.set_len(self.length).and(Err(cause)))
+        })?;
         self.length += added.len() as u64;
         self.dir.expect_length(NAME, self.length);
         if is_awaited {

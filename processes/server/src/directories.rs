@@ -51,6 +51,11 @@ impl Directories {
         for dir in self.each().filter(|dir| dir.path().join(BLOCKS).exists()) {
             dir.hold(BLOCKS)?;
         }
+        // A start may need new files, above all the first of a release.
+        if !self.data.fill_reserve() {
+            store.make_room_beside();
+            self.data.fill_reserve();
+        }
         *self.stores.lock() = store.watches();
         Ok(self.check()?)
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use crate::device::{Device, Slot};
-use crate::format::Copies;
+use crate::format::{Copies, PAGE_BYTES};
 use crate::journal::Group;
 use crate::slot_set::{SlotSet, Used};
 
@@ -15,7 +15,7 @@ pub const RESERVE: u64 = 2048;
 const JOURNAL_RESERVE: i64 = 128;
 /// Slots for this many pages are taken at once, which keeps a page's copies as many slots apart.
 const PAGES_AT_ONCE: i64 = 32;
-/// And one more for this many in use, so that the journal can always be rewritten.
+/// Beyond the reserve, at least one slot for this many in use is kept for rewriting the journal.
 const USED_PER_RESERVED: i64 = 128;
 const GROWTH: Slot = 256;
 /// On tmpfs the caller's thread grows the file, at a few microseconds a slot.
@@ -28,6 +28,8 @@ const PREPARED_AHEAD: Slot = 32;
 const RELEASES_PER_TURN: usize = 1024;
 /// Free slots beyond the reserve that are kept, so that a burst of overwrites gives nothing back.
 const SLACK: u64 = 2 * RESERVE;
+/// The most that a start on a full disk gives to the files beside the store.
+const GIVEN_UP: i64 = 128;
 /// Each run of slots that is given back is one call, which commits wait behind.
 const RUNS_AT_ONCE: usize = 16;
 
@@ -54,6 +56,8 @@ pub struct Space {
     holes: SlotSet,
     /// With the commit from which on the journal has no use for each.
     retired: VecDeque<(u64, Slot)>,
+    /// The most that a compaction takes. Discarded blocks have entries, though they have no slots.
+    for_compaction: i64,
 }
 
 impl Space {
@@ -67,7 +71,15 @@ impl Space {
             free.move_to(&mut hollow, run.start..run.end.min(capacity));
         }
         let retired = VecDeque::new();
-        Ok(Self { capacity, frontier, prepared: frontier, free, holes: hollow, retired })
+        Ok(Self {
+            capacity,
+            frontier,
+            prepared: frontier,
+            free,
+            holes: hollow,
+            retired,
+            for_compaction: 0,
+        })
     }
 
     /// The lowest free slot, which keeps the file small and reuses prepared space.
@@ -126,6 +138,11 @@ impl Space {
         self.capacity
     }
 
+    /// Keeps room for both copies of that many bytes of entries.
+    pub fn keep_for_compaction(&mut self, bytes: u64) {
+        self.for_compaction = 2 * (bytes / PAGE_BYTES as u64) as i64;
+    }
+
     /// The free slots that the file has.
     fn unused(&self) -> i64 {
         i64::from(self.capacity) - i64::from(self.frontier) + i64::from(self.free.len())
@@ -134,7 +151,7 @@ impl Space {
     /// Those, less the ones kept for rewriting the journal.
     fn spare(&self) -> i64 {
         let used = i64::from(self.frontier - self.free.len() - self.holes.len());
-        self.unused() - used / USED_PER_RESERVED
+        self.unused() - self.for_compaction.max(used / USED_PER_RESERVED)
     }
 
     pub fn is_short(&self) -> bool {
@@ -191,6 +208,14 @@ impl Space {
         Resize::GiveBack(slots)
     }
 
+    /// As [`Self::give_back`], out of the reserve. Most of that stays.
+    pub fn give_up_some(&mut self) -> Resize {
+        let count = ((self.unused() - JOURNAL_RESERVE / 2) / 4).clamp(0, GIVEN_UP);
+        let slots = Vec::from_iter((0..count).map(|_| self.take()));
+        slots.iter().for_each(|&slot| self.holes.insert(slot));
+        Resize::GiveBack(slots)
+    }
+
     pub fn resized(&mut self, resize: Resize) {
         match resize {
             Resize::Extend(slots) => {
@@ -206,16 +231,14 @@ impl Space {
 }
 
 impl Resize {
-    /// Blocks. Refilled slots are written once, as new ones are, to make their next write cheaper.
+    /// Blocks. Refilled slots are written once, as new ones are, which makes their next write cheaper
+    /// and tells them from holes on any file system.
     pub fn apply(&self, device: &dyn Device) -> io::Result<()> {
         match self {
             Self::Extend(slots) => device.set_aside(slots.clone()),
             Self::GiveBack(slots) => runs(slots).try_for_each(|run| device.give_back(run)),
             Self::Refill(slots) => {
                 runs(slots).try_for_each(|run| device.set_aside(run))?;
-                if device.is_memory() {
-                    return Ok(());
-                }
                 let mut zeros = Group::default();
                 zeros.add_zeros(slots.iter().copied());
                 device.write(&zeros.writes)

@@ -1,6 +1,6 @@
 //! Linux AIO: has a commit's writes at the device together, and lets a lane read without waiting.
 //!
-//! The crate's only `unsafe`. Its rule is that a buffer is owned here, and not touched, for as long
+//! The rule for its `unsafe` is that a buffer is owned here, and not touched, for as long
 //! as the kernel has it.
 
 use std::fs::File;

@@ -3,7 +3,7 @@
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +11,11 @@ use std::time::Duration;
 use onecopy_os::{Bell, durable};
 use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek, statfs};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs, statfs};
 use rustix::io::Errno;
 
 use super::aio::{self, Reader, Writer};
-use super::{Buffer, Device, Slot, Write, byte_offset};
+use super::{Buffer, Device, Slot, Write, byte_offset, extents};
 use crate::error::Unusable;
 use crate::fault;
 use crate::reads::FinishedRead;
@@ -23,7 +23,7 @@ use crate::reads::FinishedRead;
 /// The file's name in the data directory.
 pub const FILE_NAME: &str = "blocks";
 
-/// What a growing file leaves of its file system. A coordinator may share that, and without it no
+/// What the file leaves of its file system. A coordinator may share that, and without it no
 /// volume could be deleted to make room.
 const LEFT_FOR_OTHERS: u64 = 4 << 20;
 
@@ -85,12 +85,25 @@ impl Device for FileDevice {
     }
 
     fn set_aside(&self, slots: Range<Slot>) -> io::Result<()> {
-        let (growth, usage) = (slots.end.saturating_sub(self.slots()?), fstatvfs(&self.file)?);
+        let size = self.slots()?;
+        let inside = byte_offset(slots.start)..byte_offset(slots.end.min(size));
+        let growth = byte_offset(slots.end.saturating_sub(size));
+        let total = |runs: Vec<Range<u64>>| runs.iter().map(|it| it.end - it.start).sum::<u64>();
+        let wanted = match extents::unallocated(&self.file, inside.clone())? {
+            // A full XFS would refuse even that.
+            Some(holes) if holes.is_empty() && growth == 0 => return Ok(()),
+            Some(holes) => growth + total(holes),
+            None => {
+                let lacking =
+                    byte_offset(size).saturating_sub(self.file.metadata()?.blocks() * 512);
+                growth + total(extents::unwritten(&self.file, inside)?).min(lacking)
+            }
+        };
+        let usage = fstatvfs(&self.file)?;
         // A file system with no limit reports no blocks.
         let is_tight = usage.f_blocks > 0
-            && usage.f_bavail.saturating_mul(usage.f_frsize)
-                < byte_offset(growth) + LEFT_FOR_OTHERS;
-        if growth > 0 && is_tight {
+            && usage.f_bavail.saturating_mul(usage.f_frsize) < wanted + LEFT_FOR_OTHERS;
+        if wanted > 0 && is_tight {
             return Err(Errno::NOSPC.into());
         }
         self.allocate(FallocateFlags::empty(), slots)
@@ -101,18 +114,13 @@ impl Device for FileDevice {
     }
 
     fn holes(&self) -> io::Result<Vec<Range<Slot>>> {
-        let (size, end) = (BLOCK_SIZE as u64, byte_offset(self.slots()?));
-        let find = |what| match seek(&self.file, what) {
-            Err(Errno::NXIO) => Ok(end),
-            found => found.map(|offset| offset.min(end)),
+        let (size, all) = (BLOCK_SIZE as u64, 0..byte_offset(self.slots()?));
+        let holes = match extents::unallocated(&self.file, all.clone())? {
+            Some(holes) => holes,
+            None => extents::unwritten(&self.file, all)?,
         };
-        let (mut holes, mut start) = (Vec::new(), find(SeekFrom::Hole(0))?);
-        while start < end {
-            let data = find(SeekFrom::Data(start))?;
-            holes.push((start / size) as Slot..data.div_ceil(size) as Slot);
-            start = find(SeekFrom::Hole(data))?;
-        }
-        Ok(holes)
+        let slots = |it: Range<u64>| (it.start / size) as Slot..it.end.div_ceil(size) as Slot;
+        Ok(holes.into_iter().map(slots).collect())
     }
 
     fn read(&self, slot: Slot, into: &mut Buffer) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The seam between the store and its medium. Its calls block, and those of a [`Reader`] do not.
 
 mod aio;
+mod extents;
 mod file;
 
 use std::collections::VecDeque;

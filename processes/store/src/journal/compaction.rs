@@ -47,6 +47,8 @@ pub struct Compaction {
     pub index_bytes: Vec<u64>,
     /// What the last compaction took to repeat the shards' states and the staged blocks.
     preamble_bytes: u64,
+    /// The journal's length after the last compaction.
+    compacted_bytes: u64,
     /// What is left of the present step.
     step_bytes: usize,
     /// The journal must come to start past this page, which is damaged.
@@ -62,15 +64,30 @@ impl Compaction {
     /// free some can still be written.
     pub fn is_due(&self, journal: &Journal, space: &Space) -> bool {
         match self.stage {
-            Stage::Resting => self.is_wanted(journal) && space.has_room_for_upkeep(),
+            Stage::Resting => self.is_wanted(journal, space) && space.has_room_for_upkeep(),
             Stage::Repeating(..) => self.step_bytes == 0 && space.has_room_for_upkeep(),
             Stage::Through(..) => true,
         }
     }
 
-    fn is_wanted(&self, journal: &Journal) -> bool {
-        let needed = self.preamble_bytes + self.index_bytes.iter().sum::<u64>();
+    /// A journal that has used up the reserve must shrink while there is still room to repeat it.
+    fn is_wanted(&self, journal: &Journal, space: &Space) -> bool {
+        let needed = match space.has_room_after(0) {
+            true => self.needed_bytes(),
+            false => self.needed_bytes().min(self.compacted_bytes),
+        };
         self.damaged.is_some() || journal.closed_bytes() > SHORT_BYTES + needed
+    }
+
+    fn needed_bytes(&self) -> u64 {
+        self.preamble_bytes + self.index_bytes.iter().sum::<u64>()
+    }
+
+    /// Takes [`bytes_to_repeat`] of a lane's index.
+    pub fn note_index(&mut self, lane: usize, bytes: u64, space: &mut Space) {
+        self.index_bytes[lane] = bytes;
+        // Changes go on meanwhile.
+        space.keep_for_compaction(self.needed_bytes() * (PACE as u64 + 1) / PACE as u64);
     }
 
     pub fn begin_if_due(&mut self, facts: &Facts, journal: &mut Journal, space: &mut Space) {
@@ -88,6 +105,7 @@ impl Compaction {
             self.stage = Stage::Resting;
             self.damaged.take_if(|page| *page < start.page());
             journal.trim(start, space);
+            self.compacted_bytes = journal.closed_bytes();
         }
         if matches!(self.stage, Stage::Repeating(..)) && space.has_room_for_upkeep() {
             let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };

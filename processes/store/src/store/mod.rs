@@ -190,6 +190,13 @@ impl Store {
         Watch::new(&self.shared)
     }
 
+    pub(crate) fn make_room_beside(&self) {
+        let resize = self.shared.with(|state| state.space.give_up_some());
+        if let Err(cause) = resize.apply(&*self.shared.device) {
+            tracing::warn!("cannot give space back: {cause}");
+        }
+    }
+
     /// Gives no space back from now on. A cache would only take it again.
     pub(crate) fn keep_space(&mut self) {
         self.shared.with(|state| state.growth.give_back_at = Time::NEVER);

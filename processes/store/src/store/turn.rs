@@ -60,7 +60,7 @@ impl Store {
         self.has_added = false;
         let mut news = self.shared.with(|state| {
             self.slots.retired.drain(..).for_each(|(slot, it)| state.space.retire(slot, it));
-            state.compaction.index_bytes[lane] = index_bytes;
+            state.compaction.note_index(lane, index_bytes, &mut state.space);
             state.tend(now);
             state.news(lane, now)
         });

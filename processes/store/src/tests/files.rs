@@ -7,6 +7,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::directories;
 use super::driver::{Driver, block, open_flash};
+use crate::device::{Device, FileDevice};
 use crate::{
     Label, Store, StoreOptions, Target, damage, damage_block, damage_blocks, find_damage,
     offsets_of,
@@ -146,4 +147,24 @@ fn a_new_store_has_its_label_from_the_moment_that_it_exists() {
     let ([dir, _], label) = (directories(), Label { owner: 1, start: 2 });
     Store::create(&dir.path().join("blocks"), Some(label)).unwrap();
     assert_eq!(Store::label_in(dir.path()).unwrap(), Some(label));
+}
+
+/// XFS refuses to set space aside again on a full disk, so a start must know what the file has.
+#[test]
+fn space_that_is_set_aside_and_never_written_is_no_hole() {
+    let [dir, _] = directories();
+    let path = dir.path().join("blocks");
+    Store::create(&path, None).unwrap();
+    let device = FileDevice::open(&path, Default::default()).unwrap();
+    if !["ext4", "xfs"].contains(&device.kind()) {
+        return eprintln!("skipped: {} may not list a file's extents", device.kind());
+    }
+    device.set_aside(256..1024).unwrap();
+    // More than one call lists.
+    let holes =
+        Vec::from_iter((0..200).map(|it| 300 + 3 * it..301 + 3 * it).chain(Some(1000..1024)));
+    holes.iter().for_each(|hole| device.give_back(hole.clone()).unwrap());
+    assert_eq!(device.holes().unwrap(), holes);
+    device.set_aside(0..1024).unwrap();
+    assert_eq!(device.holes().unwrap(), []);
 }

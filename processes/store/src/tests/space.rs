@@ -146,3 +146,28 @@ fn writes_beyond_the_reserve_wait_for_space() {
     medium.state.lock().max_slots = None;
     driver.assert_contents();
 }
+
+#[test]
+fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end() {
+    const TOMBSTONES: u64 = 60_000;
+    let medium = Medium::of(Image::default());
+    medium.state.lock().max_slots = Some(5000);
+    let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Default::default());
+    let discard_all = |driver: &mut Driver| {
+        for number in 0..TOMBSTONES {
+            driver.set(block(number), false);
+            if number % 200 == 199 {
+                (0..4).for_each(|_| driver.poll(Duration::from_millis(5)));
+                assert!(driver.in_doubt.is_empty(), "the journal has run out of space");
+            }
+        }
+    };
+    discard_all(&mut driver);
+    let mut numbers = TOMBSTONES..;
+    while driver.store.has_room() {
+        driver.write(numbers.next());
+    }
+    (0..4).for_each(|_| discard_all(&mut driver));
+    driver.store.close().unwrap();
+    Driver::new(medium.open().unwrap(), driver.model).assert_contents();
+}

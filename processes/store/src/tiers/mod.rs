@@ -168,6 +168,11 @@ impl Tiers {
         self.stores().map(Store::watch).collect()
     }
 
+    /// Gives a little of flash's reserve to the files beside it. Call it before the first poll. Blocks.
+    pub fn make_room_beside(&self) {
+        self.flash.make_room_beside();
+    }
+
     /// The flash tier's file system.
     pub fn device_kind(&self) -> &'static str {
         self.flash.device_kind()

@@ -1,0 +1,17 @@
+# Discarding discarded blocks on a full disk stopped both mirrors
+
+**Shown by** filling the disks of a volume with 524,288 discarded blocks, and discarding those again. Reads stopped too, and a restart did not help.
+
+**Cause.** Such a discard adds to the journal and frees nothing. Only a compaction wins that back. Its room was reckoned from the slots in use, which
+leaves out discarded blocks, and it began only at a length that the reserve could not hold.
+
+**Fix.** The store keeps room for repeating its whole index, and compacts early once the journal has used up the reserve.
+A disk tier that has no room takes only discards of blocks that it lists, since any other would make its index grow.
+
+**Test.** `a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end`.
+
+**Not taken.** The primary could answer such a discard with the block's present version. That covers one kind of entry, and would let two
+conditional discards succeed on one version.
+
+**Cost.** The file keeps about 70 bytes free for each block that was ever written, or 1/128 of its slots if that is more. A store that an earlier build
+filled has that room only once some space has been freed.

@@ -1,0 +1,46 @@
+//! A file that only holds space, so that a process can still write its small files on a full disk.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+const NAME: &str = "reserve";
+const BYTES: u64 = 1 << 20;
+/// Little is let go at a time, since whatever filled the disk may take it.
+const STEP: u64 = 32 << 10;
+
+/// Takes as much of its space as there is, and says whether that is all.
+pub fn fill(dir: &Path) -> bool {
+    let lacking = BYTES.saturating_sub(length(dir));
+    let append = || {
+        let mut file = File::options().append(true).create(true).open(dir.join(NAME))?;
+        file.write_all(&vec![0; lacking as usize]).and(file.sync_all())
+    };
+    lacking == 0 || append().is_ok()
+}
+
+/// Repeats `write` with more and more of the reserve, for as long as it finds the disk full.
+pub fn draw_on<T>(dir: &Path, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        let outcome = write();
+        let kind = outcome.as_ref().err().map(io::Error::kind);
+        if !matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)) {
+            return outcome;
+        }
+        let left = length(dir);
+        if left == 0 || shrink(dir, left.saturating_sub(STEP)).is_err() {
+            return outcome;
+        }
+    }
+}
+
+fn length(dir: &Path) -> u64 {
+    dir.join(NAME).metadata().map_or(0, |it| it.len())
+}
+
+fn shrink(dir: &Path, length: u64) -> io::Result<()> {
+    let file = File::options().write(true).open(dir.join(NAME))?;
+    file.set_len(length)?;
+    // Some file systems free space only once that is durable.
+    file.sync_all()
+}
