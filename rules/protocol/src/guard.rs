@@ -104,6 +104,16 @@ pub enum Guard {
     TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
     CoordinatorRecovers,
+    /// 19: a leader commits an entry before it hands its image to one that recovers.
+    ImageFollowsCommit,
+    /// 19: one that starts from the most advanced log takes the highest vote of all.
+    RecoveryKeepsHighestVote,
+    /// 19: it compares the logs only once the same processes have answered twice.
+    RecoveryAsksTwice,
+    /// 19: the image that one leaves as it stops serves only its very next process.
+    DepositServesOnce,
+    /// 34: a set does not start on disks from before a change that one of its hosts remembers.
+    EndedSetStaysEnded,
     /// 19: a set of coordinators applies nothing after the entry that names the next.
     LastEntryEndsSet,
     /// 19: a coordinator answers only its own set's requests.
