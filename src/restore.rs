@@ -53,9 +53,13 @@ pub struct PlanOptions {
     /// The new file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Go on though a disk is missing or behind, losing the writes that no other has
+    /// Go on despite the risks that it names, such as losing the writes that no surveyed disk has
     #[arg(long)]
     accept_data_loss: bool,
+    /// Take disks that last ran under different starts of the coordinators. One from a copy of the
+    /// cluster would overwrite the original's blocks
+    #[arg(long)]
+    no_disk_is_a_copy: bool,
     /// What `restore survey` wrote, for every server
     #[arg(required = true, value_name = "SURVEY")]
     surveys: Vec<PathBuf>,
@@ -102,39 +106,62 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
 }
 
 fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()> {
-    let PlanOptions { coordinator, backup, out, accept_data_loss, surveys } = options;
+    let PlanOptions { coordinator, backup, out, accept_data_loss, no_disk_is_a_copy, surveys } =
+        options;
     let surveys = surveys.iter().map(|path| load(file, path, "survey"));
     let surveys = surveys.collect::<Result<Vec<Survey>>>()?;
-    let plan = onecopy_coordinator::restore::plan(file, coordinator, &backup, surveys)?;
-    let Findings { behind, missing, recovered, grown, empty } = &plan.findings;
-
-    let risks = [
-        name_some("server", missing).map(|it| format!("no survey shows a shard on {it}")),
-        name_some("shard", behind).map(|it| format!("no disk has every write of {it}")),
-    ];
-    let risks = Vec::from_iter(risks.into_iter().flatten());
+    let plan =
+        onecopy_coordinator::restore::plan(file, coordinator, &backup, surveys, no_disk_is_a_copy)?;
+    let risks = risks(&plan.findings);
     ensure!(
         risks.is_empty() || accept_data_loss,
-        "{}; survey every server on its own latest disk, or if that is gone for good, \
-         add --accept-data-loss",
-        risks.join(", and ")
+        "{}; use the latest backup, and survey every server on its own latest disk, or if nothing \
+         later is left, add --accept-data-loss",
+        risks.join("; ")
     );
     save(file, &out, &plan)?;
 
     let mut lines = Vec::from_iter(risks.iter().map(|risk| format!("AT RISK: {risk}")));
+    let Findings { recovered, grown, empty, importing, shrinking, .. } = &plan.findings;
     let volumes = [
-        ("volumes that the backup cannot name, sized to their last block", recovered),
+        ("volumes that nothing names, sized to their last block, and perhaps not whole", recovered),
         ("volumes that are now sized to their last block", grown),
         ("volumes with no blocks, which may have been deleted since the backup", empty),
+        ("imports that no server saw finish, which must be run again", importing),
+        ("shrinks to finish with `onecopy volume resize`", shrinking),
     ];
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));
     lines.push(
         "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
-         revoke again any credential that was revoked since the backup, and restart the databases"
+         and restart the databases"
             .into(),
     );
     global.print(&plan.findings, lines.join("\n"))
+}
+
+fn risks(findings: &Findings) -> Vec<String> {
+    let Findings { behind, missing, doubtful, uninformed, superseded, .. } = findings;
+    let risks = [
+        name_some("server", missing).map(|it| format!("no survey shows a shard on {it}")),
+        name_some("shard", doubtful).map(|it| format!("a missing disk may be ahead in {it}")),
+        name_some("shard", behind).map(|it| format!("no disk has every write of {it}")),
+        name_some("server", uninformed).map(|it| {
+            format!(
+                "{it} saw a later map than the backup's and kept no map.known, so revoked \
+                 credentials may work again, volumes may have outdated names and sizes, and an \
+                 outdated disk may pass for a current one"
+            )
+        }),
+        name_some("server", superseded).map(|it| {
+            format!(
+                "{it} missed a start of the coordinators, and later disks replace its blocks, \
+                 which loses them if one is from a copy of the cluster (if none is, add \
+                 --no-disk-is-a-copy)"
+            )
+        }),
+    ];
+    risks.into_iter().flatten().collect()
 }
 
 /// These files travel between hosts, so the first line ties the rest to its cluster and its bytes.

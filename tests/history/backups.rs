@@ -1,6 +1,7 @@
 //! `onecopy restore`, and the copies of a cluster that it and a deleted file must not let in.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
@@ -8,8 +9,9 @@ use std::time::Duration;
 
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::{Control, ServerEntry};
-use onecopy_launch::{LocalCluster, Role};
-use onecopy_wire::ServerId;
+use onecopy_launch::{LocalCluster, Process, Role, spawn_tied};
+use onecopy_store::{Target, damage};
+use onecopy_wire::{Serial, ServerId};
 use tempfile::TempDir;
 
 use crate::common::{Onecopy, TestCluster, eventually, fill, pattern, server};
@@ -19,12 +21,12 @@ use crate::{
     BLOCKS, COORDINATORS, copy, expect, expect_exit, filled, kill_all, supervise, swap_disk, write,
 };
 
-fn servers(cluster: &TestCluster) -> Vec<u32> {
+pub fn servers(cluster: &TestCluster) -> Vec<u32> {
     cluster.file().servers.iter().map(|it| it.id.0).collect()
 }
 
 /// Surveys these servers afresh, and returns the command that plans from `backup`.
-fn plan(cluster: &TestCluster, backup: &Path, servers: &[u32]) -> Onecopy {
+pub fn plan(cluster: &TestCluster, backup: &Path, servers: &[u32]) -> Onecopy {
     let fresh = |name: &str| {
         let path = cluster.dir().join(name);
         let _ = fs::remove_file(&path);
@@ -39,7 +41,7 @@ fn plan(cluster: &TestCluster, backup: &Path, servers: &[u32]) -> Onecopy {
     })
 }
 
-fn apply(cluster: &TestCluster, role: Role) -> Onecopy {
+pub fn apply(cluster: &TestCluster, role: Role) -> Onecopy {
     let command = cluster.onecopy(&format!("restore apply --{role} --data"));
     command.arg(cluster.data_dir(role)).arg(cluster.dir().join("plan"))
 }
@@ -50,14 +52,30 @@ fn apply_all(cluster: &TestCluster) {
     }
 }
 
-fn backup(cluster: &TestCluster) -> PathBuf {
+pub fn backup(cluster: &TestCluster) -> PathBuf {
     cluster.data_dir(COORDINATORS[0]).with_extension("spare")
 }
 
 /// Stops everything, and leaves only the backup of the coordinators.
-fn lose_coordinators(cluster: &mut TestCluster) {
+pub fn lose_coordinators(cluster: &mut TestCluster) {
     kill_all(cluster);
     COORDINATORS.into_iter().for_each(|role| fs::remove_dir_all(cluster.data_dir(role)).unwrap());
+}
+
+pub fn add_server(cluster: &mut TestCluster) {
+    let (id, mut file) = (servers(cluster).len() as u32, cluster.file().clone());
+    file.servers.push(ServerEntry::new(ServerId(id), cluster.provide(server(id)).unwrap()));
+    Control::new(&file).change_servers(file.servers.last(), &[]).unwrap();
+    cluster.set_file(file).unwrap();
+    cluster.restart(server(id)).unwrap();
+    cluster.settle();
+}
+
+/// Leaves the servers' directories as earlier releases did.
+fn forget_the_map(cluster: &TestCluster) {
+    for id in servers(cluster) {
+        let _ = fs::remove_file(cluster.data_dir(server(id)).join("map.known"));
+    }
 }
 
 /// Returns what the plan said.
@@ -66,6 +84,26 @@ fn restore_from(cluster: &mut TestCluster, backup: &Path) -> String {
     apply_all(cluster);
     supervise(cluster);
     said
+}
+
+/// The same, for a plan that must first be refused for `risk`.
+fn restore_despite(cluster: &mut TestCluster, backup: &Path, risk: &str) -> String {
+    plan(cluster, backup, &servers(cluster)).fails(risk);
+    let said = plan(cluster, backup, &servers(cluster)).arg("--accept-data-loss").ok();
+    assert!(said.contains(risk), "{said}");
+    apply_all(cluster);
+    supervise(cluster);
+    said
+}
+
+/// Waits until the server has joined the cluster `times` times.
+fn await_start(cluster: &TestCluster, id: u32, times: usize) {
+    let log = || fs::read_to_string(cluster.log_path(server(id))).unwrap();
+    eventually("it has started", || log().matches("listens on").count() == times);
+}
+
+fn spoil_journal_page(cluster: &TestCluster, id: u32, page: usize) {
+    assert_eq!(damage(cluster.data_dir(server(id)), Target::Page(page), 2).unwrap(), 2);
 }
 
 /// A stopped cluster at round 2, with its own server 0 set aside for that of a copy at round 78.
@@ -149,7 +187,7 @@ fn a_backup_is_restored_after_restarts_new_volumes_and_a_stale_mirror() {
 
     let backup = backup(&cluster);
     plan(&cluster, &backup, &[0]).fails("no survey shows a shard on server 1");
-    assert!(restore_from(&mut cluster, &backup).contains("recovered-3"));
+    restore_from(&mut cluster, &backup);
     cluster.onecopy("volume create new --size 4MiB").ok();
     let pages = cluster.client(0).volume("new").unwrap().read_many(BLOCKS).unwrap();
     assert!(pages.iter().all(|page| page.iter().all(|&byte| byte == 0)));
@@ -161,13 +199,17 @@ fn a_backup_is_restored_after_restarts_new_volumes_and_a_stale_mirror() {
     apply_all(&cluster);
     supervise(&mut cluster);
     cluster.terminate(server(1)).unwrap();
-    for (volume, round) in [("v", 2), ("small", 3), ("recovered-3", 4), ("new", 5)] {
+    for (volume, round) in [("v", 2), ("small", 3), ("w", 4), ("new", 5)] {
         expect(&cluster, volume, round);
     }
 }
 
 #[test]
 fn a_backup_that_has_run_lends_no_new_name_to_a_lost_volume() {
+    [true, false].into_iter().for_each(restore_a_backup_that_has_run);
+}
+
+fn restore_a_backup_that_has_run(is_known: bool) {
     let mut cluster = filled(TestCluster::start(2));
     back_up(&cluster);
     cluster.onecopy("volume create w --size 4MiB").ok();
@@ -181,22 +223,22 @@ fn a_backup_that_has_run_lends_no_new_name_to_a_lost_volume() {
     kill_all(&mut cluster);
 
     let ran = cluster.data_dir(COORDINATORS[0]).to_owned();
-    restore_from(&mut cluster, &ran);
+    if is_known {
+        restore_from(&mut cluster, &ran);
+    } else {
+        forget_the_map(&cluster);
+        restore_despite(&mut cluster, &ran, "revoked credentials may work again");
+    }
     assert!(Control::new(cluster.file()).volume("new").is_err());
     expect(&cluster, "v", 1);
-    expect(&cluster, "recovered-2", 2);
+    expect(&cluster, if is_known { "w" } else { "recovered-2" }, 2);
 }
 
 #[test]
 fn a_backup_is_restored_after_shards_have_moved_to_a_server_that_it_lacks() {
     let mut cluster = filled(TestCluster::start(2));
     back_up(&cluster);
-    let (address, mut file) = (cluster.provide(server(2)).unwrap(), cluster.file().clone());
-    file.servers.push(ServerEntry::new(ServerId(2), address));
-    Control::new(&file).change_servers(file.servers.last(), &[]).unwrap();
-    cluster.set_file(file).unwrap();
-    cluster.restart(server(2)).unwrap();
-    cluster.settle();
+    add_server(&mut cluster);
     write(&cluster, "v", 2);
     lose_coordinators(&mut cluster);
     let backup = backup(&cluster);
@@ -214,9 +256,7 @@ fn the_only_copy_is_served_again_after_its_record_is_lost() {
     fs::write(cluster.data_dir(server(0)).join("map.seen"), "damaged").unwrap();
     cluster.start_all().unwrap();
     expect_exit(&mut cluster, server(0), "onecopy restore");
-    let log = cluster.log_path(server(1)).to_owned();
-    let starts = || fs::read_to_string(&log).unwrap().matches("listens on").count();
-    eventually("its partner has joined the new epoch", || starts() == 2);
+    await_start(&cluster, 1, 2);
     kill_all(&mut cluster);
     let live = cluster.data_dir(COORDINATORS[0]).to_owned();
     restore_from(&mut cluster, &live);
@@ -260,4 +300,176 @@ fn a_restore_after_failovers_and_a_crash_under_load_keeps_every_acknowledged_wri
     cluster.assert_audit_is_clean();
     fill(&volume, BLOCKS, 9, Placement::Uncached);
     expect(&cluster, "v", 9);
+}
+
+#[test]
+fn an_outdated_mirror_takes_the_newer_blocks_of_a_disk_that_lost_a_page() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.allow_error("bookkeeping is lost");
+    back_up(&cluster);
+    cluster.kill(server(1));
+    (2..5).for_each(|round| write(&cluster, "v", round));
+    lose_coordinators(&mut cluster);
+    spoil_journal_page(&cluster, 0, 0);
+    let backup = backup(&cluster);
+    restore_despite(&mut cluster, &backup, "no disk has every write");
+    expect(&cluster, "v", 4);
+}
+
+#[test]
+fn two_disks_that_each_lost_a_page_are_merged() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.allow_error("bookkeeping is lost");
+    for name in ["a", "b", "c", "d", "e"] {
+        cluster.onecopy(&format!("volume create {name} --size 4MiB")).ok();
+        write(&cluster, name, 1);
+    }
+    back_up(&cluster);
+    lose_coordinators(&mut cluster);
+    spoil_journal_page(&cluster, 0, 1);
+    spoil_journal_page(&cluster, 1, 5);
+    let backup = backup(&cluster);
+    restore_despite(&mut cluster, &backup, "no disk has every write");
+    ["v", "a", "b", "c", "d", "e"].into_iter().for_each(|name| expect(&cluster, name, 1));
+}
+
+#[test]
+fn a_plan_asks_for_a_server_that_was_added_after_the_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    add_server(&mut cluster);
+    lose_coordinators(&mut cluster);
+    swap_disk(&mut cluster, server(2));
+    let (backup, risk) = (backup(&cluster), "no survey shows a shard on server 2");
+    plan(&cluster, &backup, &[0, 1, 2]).fails(risk);
+
+    // The servers know of it where the cluster file does not, and the other way round.
+    let (mut older, path) = (cluster.file().clone(), cluster.dir().join("older.toml"));
+    older.servers.pop();
+    older.save(&path).unwrap();
+    plan(&cluster, &backup, &[0, 1]).cluster(&path).fails(risk);
+    forget_the_map(&cluster);
+    plan(&cluster, &backup, &[0, 1]).fails(risk);
+}
+
+#[test]
+fn the_only_current_disk_is_used_though_it_missed_a_cold_start() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    kill_all(&mut cluster);
+    COORDINATORS.into_iter().chain([server(1)]).for_each(|role| cluster.restart(role).unwrap());
+    await_start(&cluster, 1, 2);
+    lose_coordinators(&mut cluster);
+    let backup = backup(&cluster);
+    plan(&cluster, &backup, &[0, 1]).ok();
+
+    // Nothing else shows that the one epoch came of the other.
+    forget_the_map(&cluster);
+    let planned = || plan(&cluster, &backup, &[0, 1]).arg("--accept-data-loss");
+    planned().fails("from a copy");
+    planned().arg("--no-disk-is-a-copy").ok();
+    apply_all(&cluster);
+    supervise(&mut cluster);
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_plan_names_a_copys_disk_that_would_replace_one_of_the_epoch_before() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    let (mut staging, _dir) = copy_of(&cluster);
+    staging.start_in_order().unwrap();
+    write(&staging, "v", 77);
+    write(&cluster, "v", 2);
+    kill_all(&mut staging);
+    lose_coordinators(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    copy(staging.data_dir(server(0)), cluster.data_dir(server(0)));
+    plan(&cluster, &backup(&cluster), &[0, 1]).fails("from a copy");
+}
+
+#[test]
+fn a_plan_that_was_applied_in_part_can_be_made_again() {
+    let mut cluster = filled(TestCluster::start(2));
+    kill_all(&mut cluster);
+    let live = cluster.data_dir(COORDINATORS[0]).to_owned();
+    for applied in [server(0), COORDINATORS[0], server(1)] {
+        plan(&cluster, &live, &[0, 1]).ok();
+        apply(&cluster, applied).ok();
+    }
+    let earlier = fs::read(cluster.dir().join("plan")).unwrap();
+    restore_from(&mut cluster, &live);
+    expect(&cluster, "v", 1);
+
+    // A disk that has run under one plan takes no other.
+    kill_all(&mut cluster);
+    fs::write(cluster.dir().join("plan"), earlier).unwrap();
+    apply(&cluster, server(1)).fails("not as any survey");
+}
+
+#[test]
+fn a_plan_names_a_disk_that_was_set_back_beside_a_later_incomplete_one() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    back_up(&cluster);
+    let disk = cluster.data_dir(server(0)).to_owned();
+    cluster.freeze(server(0)).unwrap();
+    copy(&disk, &disk.with_extension("spare"));
+    cluster.thaw(server(0)).unwrap();
+    write(&cluster, "v", 3);
+    supervise(&mut cluster);
+    lose_coordinators(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    spoil_journal_page(&cluster, 1, 0);
+    plan(&cluster, &backup(&cluster), &[0, 1]).fails("no disk has every write");
+}
+
+#[test]
+fn a_plan_names_the_shards_of_a_lone_disk_that_was_replaced_and_has_run() {
+    let mut cluster = filled(TestCluster::start(3));
+    back_up(&cluster);
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    swap_disk(&mut cluster, server(0));
+    cluster.restart(server(0)).unwrap();
+    let control = Control::new(cluster.file());
+    await_start(&cluster, 0, 2);
+    let pair = [ServerId(0), ServerId(2)];
+    eventually("it has been refilled from server 2", || {
+        let mut shards = control.map().unwrap().shards.into_iter();
+        shards.any(|it| it.term.0 > 1 && pair.iter().all(|&id| it.has_in_sync(id)))
+    });
+    lose_coordinators(&mut cluster);
+    plan(&cluster, &backup(&cluster), &[0, 1, 2]).fails("no disk has every write");
+}
+
+#[test]
+fn a_restore_keeps_names_revocations_and_unfinished_work_from_after_the_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    let control = Control::new(cluster.file());
+    control.revoke(Serial(7)).unwrap();
+    control.delete_volume(&control.volume("v").unwrap()).unwrap();
+    for (name, round) in [("v", 2), ("cut", 3)] {
+        control.create_volume(name, BLOCKS.end).unwrap();
+        write(&cluster, name, round);
+    }
+    control.resize_volume(&control.volume("cut").unwrap(), 8).unwrap();
+    let import = cluster.onecopy("volume import half - --size 64MiB");
+    let mut import = Process(spawn_tied(import.command).unwrap());
+    // It takes these only once it has written most of them.
+    import.0.stdin.as_mut().unwrap().write_all(&vec![1; 24 << 20]).unwrap();
+    let before = control.volumes().unwrap().by_id;
+    lose_coordinators(&mut cluster);
+    drop(import);
+
+    let backup = backup(&cluster);
+    let said = restore_from(&mut cluster, &backup);
+    assert!(said.contains("run again: half") && said.contains("resize`: cut"), "{said}");
+    let map = Control::new(cluster.file()).map().unwrap();
+    assert_eq!((map.volumes.by_id, map.revoked), (before, [Serial(7)].into()));
+    expect(&cluster, "v", 2);
 }

@@ -5,13 +5,13 @@ use std::path::Path;
 use std::process::Command;
 
 use onecopy_client::{Client, Options};
-use onecopy_cluster::Control;
+use onecopy_cluster::{Control, HostNotes};
 use onecopy_launch::{LocalCluster, Role, Spec};
 
 use crate::common::{BINARY, TestCluster, assert_holds, scratch, server};
 use crate::{
-    COORDINATORS, expect, expect_exit, expect_warning, filled, kill_all, supervise, swap_disk,
-    write,
+    COORDINATORS, copy, expect, expect_exit, expect_warning, filled, kill_all, supervise,
+    swap_disk, write,
 };
 
 fn start_on_other_disks(cluster: &mut LocalCluster) {
@@ -100,6 +100,41 @@ fn two_foundings_never_merge_and_neither_erases_the_other() {
     for (volume, round) in [("v", 1), ("w", 2)] {
         return_one_by_one(&mut cluster);
         expect(&cluster, volume, round);
+    }
+}
+
+#[test]
+fn a_wrong_history_goes_with_the_directory_that_is_moved_aside() {
+    let mut cluster = filled(TestCluster::start(2));
+    let role = COORDINATORS[2];
+    let [data, wrong, aside] =
+        ["", "wrong", "aside"].map(|it| cluster.data_dir(role).with_extension(it));
+    kill_all(&mut cluster);
+    forget_earlier_runs(&cluster);
+    fs::rename(&data, &wrong).unwrap();
+    start_on_other_disks(&mut cluster);
+    cluster.settle();
+    let notes = HostNotes::new(cluster.file(), role);
+    for is_rescued in [false, true] {
+        cluster.kill(role);
+        fs::remove_dir_all(&data).unwrap();
+        match is_rescued {
+            true => drop(notes.write("map", &fs::read(wrong.join("map.log")).unwrap()).unwrap()),
+            false => copy(&wrong, &data),
+        }
+        cluster.restart(role).unwrap();
+        expect_warning(&cluster, "coordinator-recovering", "another history");
+        if is_rescued {
+            cluster.terminate(role).unwrap();
+        }
+        fs::rename(&data, &aside).unwrap();
+        if !is_rescued {
+            expect_exit(&mut cluster, role, "so this coordinator stops");
+        }
+        assert!(notes.read("map").is_none());
+        assert!(aside.join(if is_rescued { "map.rescued" } else { "map.log" }).exists());
+        fs::remove_dir_all(&aside).unwrap();
+        supervise(&mut cluster);
     }
 }
 

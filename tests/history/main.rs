@@ -12,6 +12,8 @@ mod epochs;
 mod files;
 mod foundings;
 mod losses;
+#[cfg(debug_assertions)]
+mod random_restores;
 mod restored;
 mod strays;
 

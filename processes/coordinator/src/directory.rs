@@ -2,15 +2,17 @@
 //!
 //! One whose files go away may hold the last copy of the map. So it leaves that among the host's
 //! notes before it exits, and its next start takes the note as it would an old disk.
+//! But an operator moves a directory of the wrong history aside on purpose, and its map must go too.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role};
+use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role, replace_file};
 use onecopy_wire::history::{HistoryId, Mark};
 
 use crate::Error;
@@ -18,6 +20,10 @@ use crate::image::Image;
 use crate::log_file::{self, Found};
 
 const RESCUED: &str = "map";
+/// The note of a map that no start takes up.
+const PARTED: &str = "parted";
+/// A rescued map that has been moved into the directory.
+const TAKEN_IN: &str = "map.rescued";
 const COMMITTED: &str = "mark";
 
 #[derive(Clone)]
@@ -26,6 +32,8 @@ pub struct Directory {
     notes: HostNotes,
     /// A rescued map that the directory's own is about to make needless.
     rescued: Option<PathBuf>,
+    /// It does not vote, and has met a coordinator of another history.
+    has_parted: Arc<AtomicBool>,
 }
 
 impl Directory {
@@ -38,11 +46,34 @@ impl Directory {
         if matches!(found, Found::Damaged) {
             tracing::warn!("{log:?} is damaged, and will be replaced from another coordinator");
         }
-        let (rescued, found) = match rescued(&notes, &found) {
-            Some((path, image)) => (Some(path), Found::Image(image)),
-            None => (None, found),
+        let taken_in = data.path().join(TAKEN_IN);
+        let taken_in = fs::read(&taken_in).ok().map(|bytes| (taken_in, bytes));
+        let (mut rescued, mut found) = (None, found);
+        for saved in [taken_in, notes.read(RESCUED)] {
+            if let Some((path, image)) = saved.and_then(|it| better_than(&found, it)) {
+                (rescued, found) = (Some(path), Found::Image(image));
+            }
+        }
+        Ok((Self { data, notes, rescued, has_parted: Arc::default() }, found))
+    }
+
+    /// Call it when the others turn out to hold another history. One of the two will be moved aside,
+    /// so from now on the directory alone holds this one.
+    pub fn note_parted(&self) {
+        let inside = self.data.path().join(TAKEN_IN);
+        let is_news = !self.has_parted.swap(true, Ordering::Relaxed);
+        let Some(note) = self.rescued.as_ref().filter(|it| is_news && **it != inside) else {
+            return;
         };
-        Ok((Self { data, notes, rescued }, found))
+        let moved = match self.data.check() {
+            Ok(()) => fs::read(note)
+                .and_then(|bytes| replace_file(&inside, &bytes))
+                .and_then(|()| fs::remove_file(note)),
+            Err(_) => fs::rename(note, note.with_extension(PARTED)),
+        };
+        if let Err(cause) = moved {
+            tracing::warn!("cannot move {note:?} into the directory: {cause}");
+        }
     }
 
     /// Why the cluster must have been founded before, if this host can tell.
@@ -66,19 +97,32 @@ impl Directory {
 
     /// Call it once the directory durably holds a map of `history`.
     pub fn note_history(&mut self, history: HistoryId) {
+        self.has_parted.store(false, Ordering::Relaxed);
         if let Err(error) = self.data.bind(history, None) {
             return tracing::warn!("{error}");
         }
         self.notes.note_run(history);
         // One that stays is older than the directory's, and so is passed over.
-        self.rescued.take().map(fs::remove_file);
+        if let Some(path) = self.rescued.take() {
+            let _ = [path, self.data.path().join(TAKEN_IN)].map(fs::remove_file);
+        }
     }
 
     /// Saves `image`, and returns the error to exit with.
     pub fn rescue(&self, gone: Gone, image: &Image) -> Error {
-        let earlier = rescued(&self.notes, &Found::Nothing).and_then(|(_, it)| it.mark());
+        let earlier = self.notes.read(RESCUED).and_then(|it| better_than(&Found::Nothing, it));
+        let earlier = earlier.and_then(|(_, it)| it.mark());
         let fate = if image.mark().is_none() {
             "it held no map yet".into()
+        } else if self.has_parted.load(Ordering::Relaxed) {
+            match self.notes.write(PARTED, &log_file::encode(image)) {
+                Ok(path) => format!(
+                    "its map is of another history than the others', so no start takes it up; \
+                     {} is a copy of its map.log",
+                    path.display()
+                ),
+                Err(cause) => format!("its map could not be saved ({cause})"),
+            }
         } else if earlier.is_some_and(|mark| !image.holds(mark)) {
             "its map is not saved, as one of another history was saved before".into()
         } else {
@@ -110,8 +154,7 @@ impl Memory {
 }
 
 /// The map that an earlier process saved, if that is all that `found` is and more.
-fn rescued(notes: &HostNotes, found: &Found) -> Option<(PathBuf, Box<Image>)> {
-    let (path, bytes) = notes.read(RESCUED)?;
+fn better_than(found: &Found, (path, bytes): (PathBuf, Vec<u8>)) -> Option<(PathBuf, Box<Image>)> {
     let Ok(Found::Image(saved)) = log_file::parse(&bytes, &path) else { return None };
     let is_better = match found {
         Found::Image(own) => {

@@ -39,7 +39,7 @@ const NORMAL_WAIT: Duration = Duration::from_secs(5);
 const FOUNDING_WAIT: Duration = Duration::from_millis(500);
 
 const PARTED: &str = "neither is erased; start each coordinator on its own latest directory, \
-    or move the directory of the wrong history aside, and keep it";
+    or stop those of the wrong history, move their directories aside, and keep them";
 
 /// What one coordinator tells a recovering one about itself.
 #[derive(Debug, Serialize, Deserialize)]
@@ -119,6 +119,11 @@ pub async fn recover(node: &Node) -> Image {
         sleep(pause).await;
         pause = (pause * 5 / 4).min(LONGEST_PAUSE);
     }
+}
+
+/// Whether it waits for an operator to choose between two histories.
+pub fn has_parted(node: &Node) -> bool {
+    node.raft().is_err_and(|obstacle| obstacle.ends_with(PARTED))
 }
 
 struct Recovery<'a> {

@@ -1,5 +1,7 @@
 //! The coordinators' side of a restore from a backup: making the plan, and installing its map.
 
+mod kinship;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::fs;
 use std::io::ErrorKind;
@@ -9,13 +11,14 @@ use onecopy_cluster::{ClusterFile, DataDir, DataDirError, FileError, Role};
 use onecopy_os::random;
 use onecopy_protocol::map_rules::MapState;
 pub use onecopy_protocol::restore::{Findings, Survey};
-use onecopy_protocol::restore::{ShardCopy, rebuild};
+use onecopy_protocol::restore::{learn, rebuild};
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, ServerInfo};
-use onecopy_wire::{ServerId, ShardId};
+use onecopy_wire::{Serial, ServerId, VolumeId};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use self::kinship::Kinship;
 use crate::consensus::{self, LogId, Vote};
 use crate::image::Image;
 use crate::ledger::{Command, Ledger};
@@ -53,29 +56,28 @@ pub enum RestoreError {
     OtherHistory(ServerId),
     #[error(
         "the disks of servers {0} and {1} last ran under different starts of the coordinators, so \
-         one may be from a copy of the cluster; survey the original, or leave the other's survey out"
+         one may be from a copy of the cluster; survey the original, or if you are sure that \
+         neither is, add --no-disk-is-a-copy"
     )]
     TwoEpochs(ServerId, ServerId),
     #[error("the plan is for coordinators {0:?}; make it again with the present cluster file")]
     OtherVoters(BTreeSet<u32>),
 }
 
-/// Plans a restore from `backup`, a directory of coordinator `id`.
+/// Plans a restore from `backup`, a directory of coordinator `id`. If it `is_vouched` that no disk
+/// is from a copy of the cluster, they need not show it.
 pub fn plan(
     file: &ClusterFile,
     id: u32,
     backup: &Path,
     surveys: Vec<Survey>,
+    is_vouched: bool,
 ) -> Result<Plan, RestoreError> {
-    let Found::Image(image) = log_file::read(&backup.join(log_file::NAME))? else {
-        return Err(RestoreError::NoMap(backup.into()));
-    };
+    let (ledger, revoked) = read_backup(backup, &surveys)?;
     DataDir::open(backup, file.id, Role::Coordinator(id))?;
-    let ledger = Some(replay(*image)).filter(Ledger::is_formed);
-    let ledger = ledger.ok_or_else(|| RestoreError::NoMap(backup.into()))?;
-    let has_parted = check_kinship(&ledger, &surveys)?;
-
-    let mut map = ledger.state.map().clone();
+    let kinship = Kinship::check(&ledger, &surveys, is_vouched)?;
+    let (mut map, last_proven) = last_known_map(&ledger, &kinship);
+    map.revoked = revoked;
     for Survey { server, .. } in surveys.iter().filter(|it| !it.shards.is_empty()) {
         if !map.servers.by_id.contains_key(server) {
             let entry = file.server(*server)?;
@@ -84,8 +86,15 @@ pub fn plan(
             map.servers.revision += 1;
         }
     }
-    let last_proven = ledger.unserved_after.filter(|_| has_parted).unwrap_or(map.volumes.last_id);
-    let findings = rebuild(&mut map, &surveys, last_proven);
+    // One that joined after all that is known of the map may have held some shards alone.
+    let listed = file.servers.iter().map(|it| it.id);
+    let mut findings = Findings {
+        missing: listed.filter(|id| !map.servers.by_id.contains_key(id)).collect(),
+        uninformed: kinship.uninformed(),
+        superseded: kinship.superseded(),
+        ..Findings::default()
+    };
+    rebuild(&mut map, &surveys, last_proven, &mut findings);
 
     let author = random::number();
     let epoch = Epoch { id: author, last_volume: map.volumes.last_id };
@@ -106,7 +115,7 @@ pub fn apply(file: &ClusterFile, id: u32, data: &Path, plan: &Plan) -> Result<()
     // A plan that is applied again must not set back what has happened since.
     if !matches!(log_file::read(&path)?, Found::Image(image) if image.holds(plan.mark)) {
         match fs::read(&path) {
-            Ok(old) => dir.replace(&format!("{}.before-{history}", log_file::NAME), &old)?,
+            Ok(old) => dir.replace(&set_aside_for(history), &old)?,
             Err(cause) if cause.kind() == ErrorKind::NotFound => {}
             Err(cause) => return Err(crate::Error::Disk { path, cause }.into()),
         }
@@ -127,6 +136,53 @@ impl Plan {
     }
 }
 
+/// The backup's ledger in the surveys' history, and all that it knows to be revoked. If earlier
+/// plans were applied to it, that is the map which they set aside.
+fn read_backup(dir: &Path, surveys: &[Survey]) -> Result<(Ledger, BTreeSet<Serial>), RestoreError> {
+    let read = |name: &str| match log_file::read(&dir.join(name))? {
+        Found::Image(image) => Ok(Some(replay(*image)).filter(Ledger::is_formed)),
+        Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
+    };
+    let mut ledger = read(log_file::NAME)?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
+    let mut revoked = ledger.state.map().revoked.clone();
+    let mut passed = BTreeSet::new();
+    while let Some(history) = ledger.history.filter(|&it| passed.insert(it))
+        && surveys.iter().all(|it| it.shards.is_empty() || it.history != Some(history))
+        && surveys.iter().any(|it| it.history.is_some())
+        && let Some(earlier) = read(&set_aside_for(history))?
+    {
+        revoked.extend(&earlier.state.map().revoked);
+        ledger = earlier;
+    }
+    Ok((ledger, revoked))
+}
+
+fn set_aside_for(history: HistoryId) -> String {
+    format!("{}.before-{history}", log_file::NAME)
+}
+
+/// The newest of each part of the map, and the last id that surely names the volume on the disks.
+fn last_known_map(backup: &Ledger, kinship: &Kinship<'_>) -> (ClusterMap, VolumeId) {
+    let mut map = backup.state.map().clone();
+    let mut unserved_after = None;
+    if kinship.has_parted() {
+        // A backup that has run gives the same revisions and ids to other things.
+        match kinship.kin().filter(|it| it.known.volumes.is_some()).max_by_key(|it| it.mark) {
+            Some(survey) if kinship.uninformed().is_empty() => {
+                map = ClusterMap {
+                    shards: survey.known.shards.values().copied().collect(),
+                    ..ClusterMap::default()
+                };
+                map.servers = survey.known.servers.clone();
+            }
+            _ => unserved_after = backup.unserved_after,
+        }
+    }
+    kinship.kin().for_each(|it| learn(&mut map, &it.known));
+    let last_proven = unserved_after.unwrap_or(map.volumes.last_id);
+    (map, last_proven)
+}
+
 /// The ledger that coordinators would reach if they all started from `image`.
 fn replay(Image { snapshot: mut ledger, mut entries, .. }: Image) -> Ledger {
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
@@ -138,40 +194,4 @@ fn replay(Image { snapshot: mut ledger, mut entries, .. }: Image) -> Ledger {
         }
     }
     ledger
-}
-
-/// Refuses disks that may have given one version to different bytes. A history never forks within an
-/// epoch, so those of one epoch agree. Returns whether the backup may have forked from them.
-fn check_kinship(backup: &Ledger, surveys: &[Survey]) -> Result<bool, RestoreError> {
-    let mut seen = BTreeSet::new();
-    if let Some(second) = surveys.iter().find(|it| !seen.insert(it.server)) {
-        return Err(RestoreError::Twice(second.server));
-    }
-    let holders = || surveys.iter().filter(|it| !it.shards.is_empty());
-    if let Some(other) = holders().find(|it| it.history.is_some() && it.history != backup.history) {
-        return Err(RestoreError::OtherHistory(other.server));
-    }
-    let Some(ahead) = holders().find(|it| !is_covered(backup, it)) else { return Ok(false) };
-    let has_parted = ahead.epoch.unwrap_or_default() != backup.epoch.id;
-    let agrees = |it: &Survey| it.epoch == ahead.epoch || !has_parted && is_covered(backup, it);
-    match holders().find(|it| !agrees(it)) {
-        Some(other) => Err(RestoreError::TwoEpochs(ahead.server, other.server)),
-        None => Ok(has_parted),
-    }
-}
-
-/// Whether the backup knows all that the disk has seen. Without a mark it is enough that the disk
-/// ran in one of the backup's epochs, and that no partner has gone on without it.
-fn is_covered(backup: &Ledger, survey: &Survey) -> bool {
-    if let Some(mark) = survey.mark {
-        return backup.has_passed(mark);
-    }
-    let map = backup.state.map();
-    let is_current = |(shard, copy): (&ShardId, &ShardCopy)| {
-        let entry = map.shards.get(shard.0 as usize);
-        entry.is_some_and(|it| it.has_in_sync(survey.server) && copy.term <= it.term)
-    };
-    survey.epoch.is_some_and(|epoch| backup.has_author(epoch))
-        && survey.last_volume <= backup.unserved_after.unwrap_or(map.volumes.last_id)
-        && survey.shards.iter().all(is_current)
 }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::directory::Directory;
 use crate::image::Image;
 use crate::node::Node;
-use crate::{Error, leading, listener};
+use crate::{Error, leading, listener, recovery};
 
 /// What lasts from one generation to the next.
 pub struct Threads {
@@ -80,6 +80,7 @@ impl Threads {
 
         accepting.abort();
         watching.abort();
+        recovery::has_parted(&node).then(|| directory.note_parted());
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
         [callers, raft].into_iter().for_each(Runtime::shutdown_background);
@@ -103,6 +104,7 @@ impl Threads {
 async fn watch(mut directory: Directory, node: Arc<Node>) {
     let mut memory = None;
     while directory.data.check().is_ok() {
+        recovery::has_parted(&node).then(|| directory.note_parted());
         let mark =
             Some(node.machine.ledger.borrow()).filter(|it| it.is_formed()).map(|it| it.mark());
         if let Some(mark) = mark.filter(|_| node.raft().is_ok()) {

@@ -2,6 +2,7 @@
 //! its directory into the history that was planned from that.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,22 +11,28 @@ use onecopy_protocol::restore::{ShardCopy, Survey};
 use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
-use onecopy_wire::history::{Epoch, Mark};
+use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 
-use crate::ServerError;
 use crate::bookmark::{self, Found};
 use crate::directories::Directories;
 use crate::lineage::Lineage;
 use crate::start::tier_options;
+use crate::{ServerError, known, record};
 
 /// How many blocks are listed at a time.
 const PAGE: usize = 4096;
 
+/// A survey's history, epoch and mark.
+type Origin = (Option<HistoryId>, Option<u64>, Option<Mark>);
+
 /// What the directory of stopped server `id` holds.
 pub fn survey(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Survey, ServerError> {
     let directories = open(file, id, data)?;
-    Lineage::read(Arc::clone(&directories))?;
+    // An `apply` that was cut short leaves the files in two histories.
+    if origin_before_plan(&directories)?.is_none() {
+        Lineage::read(Arc::clone(&directories))?;
+    }
     read(file, id, &directories)
 }
 
@@ -40,11 +47,13 @@ pub fn apply(
     let directories = open(file, id, data)?;
     let found = read(file, id, &directories)?;
     // An earlier run may have got this far, and the server may have run since.
-    let own = found.mark.filter(|it| it.history == mark.history);
+    let own = mark_of(&directories)?.filter(|it| it.history == mark.history);
     if own.is_none() {
         if !surveys.contains(&found) {
             return Err(ServerError::NotSurveyed(data.into()));
         }
+        let origin: Origin = (found.history, found.epoch, found.mark);
+        directories.data.replace(&set_aside_for(mark.history), &record::encode(&(mark, origin)))?;
         bookmark::replace(&directories.data, mark)?;
     }
     Ok(directories.bind(own.unwrap_or(mark))?)
@@ -59,23 +68,47 @@ fn open(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Arc<Directories
 }
 
 fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, ServerError> {
-    let mark = match bookmark::read(dirs.data.path())? {
+    let (history, epoch, mark) = origin_before_plan(dirs)?.map_or_else(|| origin(dirs), Ok)?;
+    let mut known = known::read(dirs.data.path())?.unwrap_or_default();
+    // An earlier release has run here since, or the disk had no room.
+    if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
+        known = known.lasting();
+    }
+    let store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
+    let shards = store.shards().map(|shard| (shard, copy_of(&store, shard))).collect();
+    let last_volume = store.last_volume().unwrap_or_default();
+    store.close()?;
+    Ok(Survey { server: id, history, epoch, mark, known, last_volume, shards })
+}
+
+fn mark_of(dirs: &Directories) -> Result<Option<Mark>, ServerError> {
+    Ok(match bookmark::read(dirs.data.path())? {
         Found::Mark(mark) => Some(mark),
         Found::Nothing | Found::Damaged => None,
-    };
+    })
+}
+
+fn origin(dirs: &Directories) -> Result<Origin, ServerError> {
+    let mark = mark_of(dirs)?;
     let history = match mark {
         Some(mark) => Some(mark.history),
         None => dirs.history()?,
     };
     let epoch = mark.map(|it| it.epoch).filter(|it| *it != Epoch::default());
     let epoch = epoch.map(|it| it.id).or(dirs.data.identity().epoch);
+    Ok((history, epoch, mark.filter(|it| it.position > 0)))
+}
 
-    let store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
-    let shards = store.shards().map(|shard| (shard, copy_of(&store, shard))).collect();
-    let last_volume = store.last_volume().unwrap_or_default();
-    store.close()?;
-    let mark = mark.filter(|it| it.position > 0);
-    Ok(Survey { server: id, history, epoch, mark, last_volume, shards })
+/// Until the server has run in a plan's history, its data is as before, and another plan may have it.
+fn origin_before_plan(dirs: &Directories) -> Result<Option<Origin>, ServerError> {
+    let Some(mark) = mark_of(dirs)? else { return Ok(None) };
+    let bytes = fs::read(dirs.data.path().join(set_aside_for(mark.history))).unwrap_or_default();
+    let saved = record::parse::<(Mark, Origin)>(&bytes);
+    Ok(saved.filter(|(applied, _)| *applied == mark).map(|(_, origin)| origin))
+}
+
+fn set_aside_for(history: HistoryId) -> String {
+    format!("{}.before-{history}", bookmark::NAME)
 }
 
 fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
@@ -92,5 +125,5 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         }
     }
     let ShardState { complete, term, position, .. } = *store.state(shard);
-    ShardCopy { complete, term, position, ends }
+    ShardCopy { complete, term, position, is_torn: !store.torn(shard).is_empty(), ends }
 }

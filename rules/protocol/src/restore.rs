@@ -2,18 +2,22 @@
 //!
 //! The result starts a new history, so no disk or process that was not surveyed can join it.
 
+mod shards;
+mod volumes;
+
 use std::collections::BTreeMap;
 
 use onecopy_wire::history::{HistoryId, Mark};
-use onecopy_wire::map::{ClusterMap, Servers, ShardEntry, Volume, Volumes};
-use onecopy_wire::{Member, ServerId, ShardId, Term, Version, VolumeId};
+use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::{ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::map_rules::NOBODY;
-use crate::versions;
+use self::shards::Copies;
+use crate::known_map::{merge_entry, merge_volumes};
+use crate::last_known::LastKnown;
 
 /// What a stopped server's directory holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     /// Whose it is.
     pub server: ServerId,
@@ -23,6 +27,9 @@ pub struct Survey {
     pub epoch: Option<u64>,
     /// How far it has seen the map, if the directory still says.
     pub mark: Option<Mark>,
+    /// What it last knew of the map, as far as the directory still says.
+    #[serde(default)]
+    pub known: LastKnown,
     /// The highest id of a volume that it stores.
     pub last_volume: VolumeId,
     /// The shards that it has anything of.
@@ -30,7 +37,7 @@ pub struct Survey {
 }
 
 /// One disk's copy of a shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardCopy {
     /// Whether it holds every write up to its position.
     pub complete: bool,
@@ -38,145 +45,94 @@ pub struct ShardCopy {
     pub term: Term,
     /// Its last write.
     pub position: Version,
+    /// A crash left it with writes whose bytes never landed.
+    #[serde(default)]
+    pub is_torn: bool,
     /// For each volume, the size that takes in its last block with bytes.
     pub ends: BTreeMap<VolumeId, u64>,
 }
 
 /// What a restore made of the backup, beyond moving it on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Findings {
-    /// Shards whose best disk is known to lack acknowledged writes.
+    /// Shards of which no one disk is known to have every acknowledged write.
     pub behind: Vec<ShardId>,
-    /// Servers that the backup gives shards to, and that show none.
+    /// Servers that may have been given shards, and that show none.
     pub missing: Vec<ServerId>,
-    /// The names given to volumes that the backup cannot name.
+    /// The other shards of those servers, which they may have gone on with alone.
+    pub doubtful: Vec<ShardId>,
+    /// Servers that have seen a later map than the backup's, and kept no record of it.
+    pub uninformed: Vec<ServerId>,
+    /// Servers that missed a start of the coordinators, and whose blocks later disks replace.
+    pub superseded: Vec<ServerId>,
+    /// The names given to volumes that neither the backup nor a survey can name.
     pub recovered: Vec<String>,
-    /// Volumes that hold blocks past the backup's size.
+    /// Volumes that hold blocks past their last known size.
     pub grown: Vec<String>,
     /// Volumes with no block, which may have been deleted since the backup.
     pub empty: Vec<String>,
+    /// Volumes whose import had not finished.
+    pub importing: Vec<String>,
+    /// Volumes with blocks that a shrink has cut off, and has yet to discard.
+    pub shrinking: Vec<String>,
 }
 
-/// Moves `map` past all that `surveys` show. It must list their servers. Its volumes after
-/// `last_proven` may have been given the ids of others.
-pub fn rebuild(map: &mut ClusterMap, surveys: &[Survey], last_proven: VolumeId) -> Findings {
-    let shows_shards = |id| surveys.iter().any(|it| it.server == id && !it.shards.is_empty());
-    let is_needed = |id| map.shards.iter().any(|it| it.primary.is_some() && it.home.contains(&id));
-    let servers = map.servers.by_id.keys().copied();
-    let missing = servers.filter(|&id| is_needed(id) && !shows_shards(id)).collect();
-    let mut findings = Findings { missing, ..Findings::default() };
-
-    let mut ends = BTreeMap::new();
+/// Takes into `map` what a server of its history knew later.
+pub fn learn(map: &mut ClusterMap, known: &LastKnown) {
+    known.volumes.clone().map(|heard| merge_volumes(&mut map.volumes, heard));
+    if known.servers.revision > map.servers.revision {
+        map.servers = known.servers.clone();
+    }
     for entry in &mut map.shards {
-        let copies = ranked(surveys, entry.shard);
-        if is_behind(entry, &copies) {
-            findings.behind.push(entry.shard);
-        }
-        for (&volume, &end) in copies.first().into_iter().flat_map(|(_, best)| &best.ends) {
-            ends.entry(volume).and_modify(|it| *it = end.max(*it)).or_insert(end);
-        }
-        rehome(entry, &copies, &map.servers);
-        begin_term(entry, &copies);
-    }
-    name_volumes(&mut map.volumes, &ends, last_proven, &mut findings);
-    let stored = surveys.iter().map(|it| it.last_volume);
-    map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
-    findings
-}
-
-type Copies<'a> = [(ServerId, &'a ShardCopy)];
-
-/// Best first. A deposed primary may be further on than its heir, with writes that nobody was told of.
-fn ranked(surveys: &[Survey], shard: ShardId) -> Vec<(ServerId, &ShardCopy)> {
-    let held = surveys.iter().filter_map(|it| Some((it.server, it.shards.get(&shard)?)));
-    let mut copies = Vec::from_iter(held);
-    copies.sort_by_key(|(_, it)| std::cmp::Reverse((it.complete, it.term, it.position)));
-    copies
-}
-
-fn is_behind(entry: &ShardEntry, copies: &Copies<'_>) -> bool {
-    let Some((_, best)) = copies.first() else { return entry.primary.is_some() };
-    let is_later = |it: &ShardCopy| it.term > best.term && it.position > best.position;
-    !best.complete || best.position < entry.floor || copies.iter().any(|(_, it)| is_later(it))
-}
-
-/// The shard may have moved since the backup. Every other holder keeps its blocks until a check.
-fn rehome(entry: &mut ShardEntry, copies: &Copies<'_>, servers: &Servers) {
-    let Some(&(best, _)) = copies.first() else { return };
-    let domain = |id| servers.by_id[&id].domain.as_ref().ok_or(id);
-    let holders = || copies.iter().map(|&(id, _)| id);
-    let mut candidates = holders().chain(entry.home).chain(servers.by_id.keys().copied());
-    let partner = candidates.find(|&id| domain(id) != domain(best));
-    let partner = partner.unwrap_or(entry.partner_of(best));
-    if entry.home != [partner, best] {
-        entry.home = [best, partner];
-    }
-    entry.newcomer = None;
-    entry.home.into_iter().for_each(|id| entry.former.remove(id));
-    holders().filter(|id| !entry.home.contains(id)).for_each(|id| entry.former.push_front(id));
-}
-
-/// The best disk leads alone, and its partner is made equal to it.
-fn begin_term(entry: &mut ShardEntry, copies: &Copies<'_>) {
-    let terms = copies.iter().map(|(_, it)| it.term);
-    entry.term = Term(terms.fold(entry.term, Term::max).0 + 1);
-    let positions = copies.iter().map(|(_, it)| it.position);
-    entry.start = versions::past_loss(positions.fold(entry.start.max(entry.floor), Version::max));
-    entry.revision += 1;
-    let server = copies.first().map_or(entry.home[0], |&(id, _)| id);
-    (entry.primary, entry.mirror) = (Some(Member { server, incarnation: NOBODY }), None);
-    match copies.first() {
-        Some((_, best)) if best.complete => entry.floor = best.position,
-        _ => (entry.floor, entry.loss_accepted_below) = (Version::ZERO, entry.start),
+        known.shards.get(&entry.shard).map(|&heard| merge_entry(entry, heard));
     }
 }
 
-/// Servers erase a volume whose id the map has passed and does not list, so each gets a name.
-fn name_volumes(
-    volumes: &mut Volumes,
-    ends: &BTreeMap<VolumeId, u64>,
+/// Moves `map` past all that `surveys` show, and adds to `findings`. It must list their servers.
+/// Its volumes after `last_proven` may have been given the ids of others.
+pub fn rebuild(
+    map: &mut ClusterMap,
+    surveys: &[Survey],
     last_proven: VolumeId,
     findings: &mut Findings,
 ) {
-    for (&id, &blocks) in ends {
-        match volumes.by_id.get_mut(&id) {
-            None if id <= last_proven => {}
-            // An import may have finished since, and the next one would replace it.
-            Some(volume) if id <= last_proven && !volume.importing => {
-                if blocks > volume.blocks {
-                    (volume.blocks, volume.shrinking) = (blocks, false);
-                    findings.grown.push(volume.name.clone());
-                }
-            }
-            _ => {
-                let volume = recovered(volumes, id, blocks);
-                findings.recovered.push(volume.name.clone());
-                volumes.by_id.insert(id, volume);
-            }
+    let servers = map.servers.by_id.keys().copied();
+    findings.missing.extend(servers.filter(|&id| is_missing(map, surveys, id)));
+    findings.missing.sort();
+
+    let mut ends = BTreeMap::new();
+    for entry in &mut map.shards {
+        let copies = Copies::of(surveys, entry);
+        if copies.is_behind {
+            findings.behind.push(entry.shard);
+        } else if findings.missing.iter().any(|&id| entry.involves(id)) {
+            findings.doubtful.push(entry.shard);
         }
+        for (&volume, &end) in copies.kept().flat_map(|it| &it.ends) {
+            ends.entry(volume).and_modify(|it| *it = end.max(*it)).or_insert(end);
+        }
+        copies.rehome(entry, &map.servers);
+        copies.begin_term(entry);
     }
-    for volume in volumes.by_id.values_mut() {
-        volume.attachment = None;
-        findings.empty.extend((!ends.contains_key(&volume.id)).then(|| volume.name.clone()));
-    }
-    volumes.revision += 1;
+    volumes::name(&mut map.volumes, &ends, last_proven, findings);
+    let stored = surveys.iter().map(|it| it.last_volume);
+    map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
+    let generations = map.shards.iter().map(|it| it.generation);
+    map.volumes.revision = generations.fold(map.volumes.revision, u64::max) + 1;
+    map.revoked.extend(surveys.iter().flat_map(|it| &it.known.revoked));
 }
 
-fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
-    let mut name = format!("recovered-{}", id.0);
-    while volumes.named(&name).is_some() {
-        name.push('_');
+/// Whether the server may hold blocks on a disk that no survey shows. The entries alone cannot say,
+/// since a move may have begun after the last of them.
+fn is_missing(map: &ClusterMap, surveys: &[Survey], id: ServerId) -> bool {
+    let survey = surveys.iter().find(|it| it.server == id);
+    if survey.is_some_and(|it| !it.shards.is_empty()) {
+        return false;
     }
-    Volume {
-        id,
-        name,
-        blocks,
-        victim_cache: true,
-        // Its owner may have opted out.
-        compression: false,
-        ram_limit: None,
-        shrinking: false,
-        importing: false,
-        attachment: None,
-    }
+    let info = &map.servers.by_id[&id];
+    let was_given_none =
+        info.is_draining || info.is_absent || survey.is_some_and(|it| it.known.volumes.is_some());
+    let is_needed = |it: &ShardEntry| it.involves(id) && (it.primary.is_some() || survey.is_none());
+    !was_given_none || map.shards.iter().any(is_needed)
 }

@@ -1,0 +1,22 @@
+# 140, 141, 145: a restore went on from one disk, and erased the other's newer blocks
+
+**How it showed.** A disk that had lost one journal page was overwritten by a long outdated mirror: 2,048 of 2,048 blocks went back,
+half of them in shards that the plan never named. When both disks had lost a page, blocks that one still had became zeros.
+
+**Cause.** The plan let the best complete disk lead and never merged. It took another disk for proof of later writes only if that
+had a later term, but a mirror drops out and is refilled within a term.
+
+**Fix.** A later position in the same term counts too. So does the shard's last known entry, from the servers' `map.known`: its floor, and an
+in-sync set of which no complete copy is left. A shard that is behind awaits a merge, as after `accept-loss`, and every other
+holder is listed as a source. A disk with a torn write lets its partner lead and merge, as a merge takes no torn write.
+The shards of a missing server are named as well.
+
+**Tests.** `an_outdated_mirror_takes_the_newer_blocks_of_a_disk_that_lost_a_page`, `two_disks_that_each_lost_a_page_are_merged`,
+`a_plan_names_a_disk_that_was_set_back_beside_a_later_incomplete_one` and `a_plan_names_the_shards_of_a_lone_disk_that_was_replaced_and_has_run`.
+`tests/history/random_restores.rs` checks restores against a model, on real processes: random failovers, cold starts, new servers and changes to volumes,
+and then each disk whole, damaged, emptied, set back or left out.
+
+**Cost.** A shard that merges waits for its other holders. A crash during a resync can make the plan ask for `--accept-data-loss`, for a write
+that only the newcomer had and nobody was told of.
+
+**What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then.

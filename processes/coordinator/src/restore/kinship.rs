@@ -1,0 +1,145 @@
+//! Whether the surveyed disks and the backup are of one cluster, and not of it and a copy.
+//!
+//! Copies give one version to different bytes. A history never forks within an epoch, so disks of
+//! one epoch agree. So do those of two, if some server went from the one on to the other.
+
+use std::collections::BTreeSet;
+
+use onecopy_protocol::restore::{ShardCopy, Survey};
+use onecopy_wire::history::Mark;
+use onecopy_wire::{ServerId, ShardId, VolumeId};
+
+use super::RestoreError;
+use crate::ledger::Ledger;
+
+pub struct Kinship<'a> {
+    backup: &'a Ledger,
+    surveys: &'a [Survey],
+    /// The disk of the last epoch, unless the backup knows all that any has seen.
+    latest: Option<&'a Survey>,
+    /// The operator says that none is from a copy.
+    is_vouched: bool,
+}
+
+impl<'a> Kinship<'a> {
+    pub fn check(
+        backup: &'a Ledger,
+        surveys: &'a [Survey],
+        is_vouched: bool,
+    ) -> Result<Self, RestoreError> {
+        let mut seen = BTreeSet::new();
+        if let Some(second) = surveys.iter().find(|it| !seen.insert(it.server)) {
+            return Err(RestoreError::Twice(second.server));
+        }
+        let with = |latest| Self { backup, surveys, latest, is_vouched };
+        if let Some(other) = with(None).holders().find(|it| !with(None).is_of_history(it)) {
+            return Err(RestoreError::OtherHistory(other.server));
+        }
+        let ahead = with(None).holders().filter(|it| !is_covered(backup, it));
+        let Some(latest) = ahead.max_by_key(|it| last_seen(it)) else { return Ok(with(None)) };
+        let kinship = with(Some(latest));
+        match kinship.holders().find(|it| !kinship.is_kin(it)) {
+            Some(other) => Err(RestoreError::TwoEpochs(latest.server, other.server)),
+            None => Ok(kinship),
+        }
+    }
+
+    /// Whether the disks went on in another epoch than the backup's, which may have forked from them.
+    pub fn has_parted(&self) -> bool {
+        self.latest.is_some_and(|it| it.epoch.unwrap_or_default() != self.backup.epoch.id)
+    }
+
+    /// The surveys whose knowledge of the map counts, with shards or without.
+    pub fn kin(&self) -> impl Iterator<Item = &'a Survey> {
+        self.surveys.iter().filter(|it| self.is_of_history(it) && self.is_kin(it))
+    }
+
+    /// The servers that may have acted on changes to the map that nobody has a record of.
+    pub fn uninformed(&self) -> Vec<ServerId> {
+        let informed = self.kin().filter(|it| it.known.volumes.is_some());
+        // A server gets the whole map when it enters an epoch.
+        let recorded = informed.filter_map(|it| it.known.epochs.last().copied()).max();
+        let is_recorded =
+            |it: &Survey| it.known.volumes.is_some() || it.mark.is_some() && it.mark <= recorded;
+        let ahead = self.holders().filter(|it| !is_covered(self.backup, it));
+        ahead.filter(|it| !is_recorded(it)).map(|it| it.server).collect()
+    }
+
+    /// The servers that took themselves to be in sync, and that a later epoch went on without.
+    /// That is also how a disk of the original looks beside one of a copy.
+    pub fn superseded(&self) -> Vec<ServerId> {
+        let Some(latest) = self.latest.filter(|_| !self.is_vouched) else { return Vec::new() };
+        let is_superseded = |old: &Survey, shard: &ShardId, copy: &ShardCopy| {
+            let later = self.holders().filter(|it| last_seen(it) > last_seen(old));
+            let later = later.filter(|it| it.epoch != old.epoch);
+            old.known.shards.get(shard).is_none_or(|it| it.has_in_sync(old.server))
+                && later.filter_map(|it| it.shards.get(shard)).any(|it| it.term > copy.term)
+        };
+        let earlier = self.holders().filter(|it| it.epoch != latest.epoch);
+        earlier
+            .filter(|it| self.has_parted() || !is_covered(self.backup, it))
+            .filter(|old| old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy)))
+            .map(|it| it.server)
+            .collect()
+    }
+
+    fn holders(&self) -> impl Iterator<Item = &'a Survey> + use<'a> {
+        self.surveys.iter().filter(|it| !it.shards.is_empty())
+    }
+
+    fn is_of_history(&self, survey: &Survey) -> bool {
+        survey.history.is_none() || survey.history == self.backup.history
+    }
+
+    fn is_kin(&self, survey: &Survey) -> bool {
+        let Some(latest) = self.latest else {
+            return is_covered(self.backup, survey) || survey.epoch == Some(self.backup.epoch.id);
+        };
+        let backup_volume = self.backup.state.map().volumes.last_id;
+        let backup_precedes =
+            || !self.has_parted() || self.leads_to(self.backup.mark(), backup_volume, latest);
+        let last_volume = survey.known.volumes.as_ref().map_or(survey.last_volume, |it| it.last_id);
+        self.is_vouched
+            || survey.epoch == latest.epoch
+            || is_covered(self.backup, survey) && backup_precedes()
+            || survey.mark.is_some_and(|mark| self.leads_to(mark, last_volume, latest))
+    }
+
+    /// Whether servers went on from the epoch of `mark` to that of `latest`, and the map was not
+    /// set back to before `mark` on the way, as far as positions and volumes' ids show.
+    fn leads_to(&self, mark: Mark, last_volume: VolumeId, latest: &Survey) -> bool {
+        let steps = self.surveys.iter().flat_map(|it| it.known.epochs.windows(2));
+        let mut steps = Vec::from_iter(steps.map(|pair| (pair[0].epoch.id, pair[1])));
+        let (mut line, mut entries) = (Vec::from_iter(latest.epoch), Vec::new());
+        while let Some(epoch) = line.pop() {
+            for (from, to) in steps.extract_if(.., |(_, to)| to.epoch.id == epoch) {
+                line.push(from);
+                entries.extend((from == mark.epoch.id).then_some(to));
+            }
+        }
+        let follows =
+            |to: &Mark| mark.position < to.position && last_volume <= to.epoch.last_volume;
+        !entries.is_empty() && entries.iter().all(follows)
+    }
+}
+
+/// Without its mark, a disk has still seen its last epoch begin.
+fn last_seen(survey: &Survey) -> Option<Mark> {
+    survey.mark.or(survey.known.epochs.last().copied())
+}
+
+/// Whether the backup knows all that the disk has seen. Without a mark it is enough that the disk
+/// ran in one of the backup's epochs, and that no partner has gone on without it.
+fn is_covered(backup: &Ledger, survey: &Survey) -> bool {
+    if let Some(mark) = survey.mark {
+        return backup.has_passed(mark);
+    }
+    let map = backup.state.map();
+    let is_current = |(shard, copy): (&ShardId, &ShardCopy)| {
+        let entry = map.shards.get(shard.0 as usize);
+        entry.is_some_and(|it| it.has_in_sync(survey.server) && copy.term <= it.term)
+    };
+    survey.epoch.is_some_and(|epoch| backup.has_author(epoch))
+        && survey.last_volume <= backup.unserved_after.unwrap_or(map.volumes.last_id)
+        && survey.shards.iter().all(is_current)
+}

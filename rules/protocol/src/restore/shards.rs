@@ -1,0 +1,90 @@
+//! Which disk a restored shard starts from, and whether it first takes blocks from the others.
+
+use std::cmp::Reverse;
+
+use onecopy_wire::map::{Servers, ShardEntry};
+use onecopy_wire::{Member, ServerId, Term, Version};
+
+use super::{ShardCopy, Survey};
+use crate::map_rules::NOBODY;
+use crate::versions;
+
+type Holder<'a> = (ServerId, &'a ShardCopy);
+
+/// The surveyed copies of one shard.
+pub(super) struct Copies<'a> {
+    /// The one that is to lead, and then the furthest first.
+    holders: Vec<Holder<'a>>,
+    /// None of them is known to have every acknowledged write.
+    pub is_behind: bool,
+    /// The others may have blocks that the first lacks.
+    merges: bool,
+}
+
+impl<'a> Copies<'a> {
+    pub fn of(surveys: &'a [Survey], entry: &ShardEntry) -> Self {
+        let held = surveys.iter().filter_map(|it| Some((it.server, it.shards.get(&entry.shard)?)));
+        let mut holders = Vec::from_iter(held);
+        // A deposed primary may be further on than its heir, with writes that nobody was told of.
+        holders.sort_by_key(|(_, it)| Reverse((it.complete, it.term, it.position)));
+        let Some(&(_, best)) = holders.first() else {
+            return Self { holders, is_behind: entry.primary.is_some(), merges: false };
+        };
+        let is_behind = is_behind(entry, best, &holders);
+        // A merge takes no torn write, so the version before it is not lost under that.
+        let is_sound = |it: &ShardCopy| it.complete && it.term == best.term && !it.is_torn;
+        let leader = holders.iter().position(|(_, it)| is_sound(it)).unwrap_or(0);
+        holders.swap(0, leader);
+        holders[1..].sort_by_key(|(_, it)| Reverse((it.term, it.position)));
+        let merges = holders.len() > 1 && (is_behind || leader > 0);
+        Self { holders, is_behind, merges }
+    }
+
+    /// Those whose blocks the shard goes on with.
+    pub fn kept(&self) -> impl Iterator<Item = &ShardCopy> {
+        let count = if self.merges { self.holders.len() } else { 1 };
+        self.holders.iter().take(count).map(|&(_, it)| it)
+    }
+
+    /// The shard may have moved since its entry. Every other holder keeps its blocks until a check.
+    pub fn rehome(&self, entry: &mut ShardEntry, servers: &Servers) {
+        let Some(&(leader, _)) = self.holders.first() else { return };
+        let domain = |id| servers.by_id.get(&id).and_then(|it| it.domain.as_ref()).ok_or(id);
+        let holders = || self.holders.iter().map(|&(id, _)| id);
+        let mut candidates = holders().chain(entry.home).chain(servers.by_id.keys().copied());
+        let partner = candidates.find(|&id| domain(id) != domain(leader));
+        let partner = partner.unwrap_or(entry.partner_of(leader));
+        if entry.home != [partner, leader] {
+            entry.home = [leader, partner];
+        }
+        entry.newcomer = None;
+        // A disk that was not surveyed never joins, so nobody should wait for it.
+        entry.former.iter().for_each(|id| entry.former.remove(id));
+        holders().filter(|id| !entry.home.contains(id)).for_each(|id| entry.former.push_front(id));
+    }
+
+    /// The first leads alone, and its partner is then made equal to it.
+    pub fn begin_term(&self, entry: &mut ShardEntry) {
+        let terms = self.holders.iter().map(|(_, it)| it.term);
+        entry.term = Term(terms.fold(entry.term, Term::max).0 + 1);
+        let positions = self.holders.iter().map(|(_, it)| it.position);
+        let reached = positions.fold(entry.start.max(entry.floor), Version::max);
+        entry.start = versions::past_loss(reached);
+        entry.revision += 1;
+        let server = self.holders.first().map_or(entry.home[0], |&(id, _)| id);
+        (entry.primary, entry.mirror) = (Some(Member { server, incarnation: NOBODY }), None);
+        entry.awaits_merge = self.merges;
+        match self.holders.first() {
+            Some((_, leader)) if leader.complete => entry.floor = leader.position,
+            _ => (entry.floor, entry.loss_accepted_below) = (Version::ZERO, entry.start),
+        }
+    }
+}
+
+fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
+    let is_later = |(_, it): &Holder<'_>| it.term >= best.term && it.position > best.position;
+    let is_current = |(id, it): &Holder<'_>| it.complete && entry.has_in_sync(*id);
+    // Those that went on without it have lost their copies, and what they wrote.
+    let was_left = best.term <= entry.term && !holders.iter().any(is_current);
+    !best.complete || best.position < entry.floor || holders.iter().any(is_later) || was_left
+}

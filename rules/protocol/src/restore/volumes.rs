@@ -1,0 +1,67 @@
+//! Fits the last known list of volumes to the blocks that the disks hold.
+
+use std::collections::BTreeMap;
+
+use onecopy_wire::VolumeId;
+use onecopy_wire::map::{Volume, Volumes};
+
+use super::Findings;
+
+/// Servers erase a volume whose id the map has passed and does not list, so each gets a name.
+pub(super) fn name(
+    volumes: &mut Volumes,
+    ends: &BTreeMap<VolumeId, u64>,
+    last_proven: VolumeId,
+    findings: &mut Findings,
+) {
+    let is_current = findings.uninformed.is_empty();
+    for (&id, &blocks) in ends {
+        match volumes.by_id.get_mut(&id) {
+            None if id <= last_proven => {}
+            // An import that has finished unknown to the list would be replaced by the next one.
+            Some(volume) if id <= last_proven && (is_current || !volume.importing) => {
+                if blocks <= volume.blocks {
+                    continue;
+                }
+                // No primary takes a write past the size that it knows, so a shrink cut them off.
+                if is_current && (volume.shrinking || findings.missing.is_empty()) {
+                    volume.shrinking = true;
+                } else {
+                    (volume.blocks, volume.shrinking) = (blocks, false);
+                    findings.grown.push(volume.name.clone());
+                }
+            }
+            _ => {
+                let volume = recovered(volumes, id, blocks);
+                findings.recovered.push(volume.name.clone());
+                volumes.by_id.insert(id, volume);
+            }
+        }
+    }
+    for volume in volumes.by_id.values_mut() {
+        volume.attachment = None;
+        let may_be_deleted = !is_current && !ends.contains_key(&volume.id);
+        findings.empty.extend(may_be_deleted.then(|| volume.name.clone()));
+        findings.importing.extend(volume.importing.then(|| volume.name.clone()));
+        findings.shrinking.extend(volume.shrinking.then(|| volume.name.clone()));
+    }
+}
+
+fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
+    let mut name = format!("recovered-{}", id.0);
+    while volumes.named(&name).is_some() {
+        name.push('_');
+    }
+    Volume {
+        id,
+        name,
+        blocks,
+        victim_cache: true,
+        // Its owner may have opted out.
+        compression: false,
+        ram_limit: None,
+        shrinking: false,
+        importing: false,
+        attachment: None,
+    }
+}
