@@ -31,4 +31,5 @@ trusts no later name that has blocks.
 ## Still open
 
 A damaged `map.seen` used to be cured by deleting it, and now costs a refill or a restore. If only staging disks are surveyed, or the
-backup is staging's, the plan cannot know. The simulator does not drive restores.
+backup is staging's, the plan cannot know.
+The entries for bugs [140](140-restore-takes-an-outdated-disk.md) to [146](146-restore-forgets-the-map.md) say how the plan has changed since.
