@@ -124,6 +124,16 @@ impl Control {
         as_loss(self.order(Action::AcceptDiskLoss(server, alone.to_vec()))?)
     }
 
+    /// See [`Action::GiveUpHolders`].
+    pub fn give_up_holders(
+        &self,
+        server: ServerId,
+        shards: Vec<ShardId>,
+        holders: Vec<ServerId>,
+    ) -> Result<LossReport, ControlError> {
+        as_loss(self.order(Action::GiveUpHolders { server, shards, holders })?)
+    }
+
     /// Lets its partners lead those of `shards` that only `server` held.
     pub fn prefer_partners(
         &self,

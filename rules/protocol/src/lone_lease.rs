@@ -85,6 +85,7 @@ pub fn may_depose(action: &Action, primary: Member) -> bool {
         | Action::Volume { .. }
         | Action::Servers { .. }
         | Action::Revoke(_)
+        | Action::GiveUpHolders { .. }
         | Action::Relocate(_) => false,
     }
 }

@@ -100,6 +100,7 @@ impl MapState {
             Action::DeclareLost { server, .. }
             | Action::DeclareLostAndBar { server, .. }
             | Action::AcceptDiskLoss(server, _)
+            | Action::GiveUpHolders { server, .. }
             | Action::PreferPartners(server, _) => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
                 homed.map(|entry| entry.revision).sum()
@@ -148,6 +149,9 @@ impl MapState {
             }
             Action::AcceptDiskLoss(server, ref alone) => {
                 Outcome::Loss(self.accept_disk_loss(server, alone, unix_seconds, &mut update)?)
+            }
+            Action::GiveUpHolders { server, ref shards, ref holders } => {
+                Outcome::Loss(self.give_up_holders(server, shards, holders, &mut update)?)
             }
             Action::PreferPartners(server, ref shards) => {
                 Outcome::Loss(self.prefer_partners(server, shards, unix_seconds, &mut update)?)

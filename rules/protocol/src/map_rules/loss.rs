@@ -4,6 +4,7 @@ use onecopy_wire::map::{ClusterMap, GivenUp, MapUpdate, ShardEntry};
 use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::members::assert_stays_valid;
 use super::{MapState, Refusal, set_members};
 use crate::versions;
 
@@ -79,6 +80,37 @@ impl MapState {
         Ok(report)
     }
 
+    /// A holder that is left takes the place of a partner that is given up, as a merge always
+    /// waits for the partner. Moves later part the two, if they should not share a shard.
+    pub(super) fn give_up_holders(
+        &mut self,
+        server: ServerId,
+        shards: &[ShardId],
+        holders: &[ServerId],
+        update: &mut MapUpdate,
+    ) -> Result<LossReport, Refusal> {
+        let mut report = LossReport::of(&self.map, server)?;
+        report.at_risk.retain(|shard| shards.contains(shard));
+        for shard in &report.at_risk {
+            let entry = &mut self.map.shards[shard.0 as usize];
+            let old = *entry;
+            entry.newcomer.take_if(|id| holders.contains(id));
+            holders.iter().for_each(|&id| entry.former.remove(id));
+            if holders.contains(&entry.partner_of(server))
+                && let Some(other) = entry.newcomer.take().or(entry.former.iter().next())
+            {
+                entry.former.remove(other);
+                entry.home = [server, other];
+            }
+            entry.revision += 1;
+            assert_stays_valid(&old, entry);
+            update.shards.push(*entry);
+        }
+        // Or the next plan of moves would make one of them a newcomer again.
+        holders.iter().for_each(|&id| self.set_absent(id, true, update));
+        Ok(report)
+    }
+
     pub(super) fn accept_disk_loss(
         &mut self,
         server: ServerId,
@@ -97,7 +129,7 @@ impl MapState {
 }
 
 /// Opens a term in which `server` may lead with whatever its disk holds. If it `merges`, it first
-/// adds what only its partner's has.
+/// adds what only the shard's other disks have.
 fn start_over(entry: &mut ShardEntry, server: ServerId, merges: bool, unix_seconds: u64) {
     // The term must rise even if the same placeholder is already there.
     entry.primary = None;

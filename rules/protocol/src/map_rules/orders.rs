@@ -34,7 +34,7 @@ pub enum Action {
         accept_loss: bool,
     },
     /// Lets a server lead the shards that only it held, though its disk is old or empty. It first
-    /// takes what only its partners have, except in the shards listed.
+    /// takes what only the shards' other holders have, except in the shards listed.
     AcceptDiskLoss(ServerId, Vec<ShardId>),
     /// Changes the set of servers in one step, so that no shard moves twice.
     Servers {
@@ -56,6 +56,15 @@ pub enum Action {
         server: ServerId,
         /// Whether shards that only it held go on from the partner's outdated disk.
         accept_loss: bool,
+    },
+    /// Gives up more disks of shards that only one server held, so that no merge waits for them.
+    GiveUpHolders {
+        /// That server.
+        server: ServerId,
+        /// The shards.
+        shards: Vec<ShardId>,
+        /// The servers whose disks are lost too.
+        holders: Vec<ServerId>,
     },
 }
 
