@@ -242,6 +242,8 @@ pub enum Guard {
     SettleAwaitsWrites,
     /// 43: a read waits for the block's writes that arrived before its connection did.
     NewConnectionAwaitsWrites,
+    /// 43: a new primary lends nothing while its mirror may hold a write that it lacks.
+    MirrorAheadStopsLoans,
     /// 53: after an accepted loss, the heir takes the blocks that its partner has newer.
     HeirMergesPartner,
     /// 53: it takes no write that an earlier loss gave up.
@@ -260,10 +262,6 @@ pub enum Guard {
     LanesShareHearing,
     /// 56: a disk that hangs for one lane takes every lane out of service.
     LanesShareDiskHealth,
-    /// 57: a lone primary's witness may be the partner of another lane.
-    WitnessOfAnyLane,
-    /// 57: a reminder reaches the lane that has the shard, whichever link it comes on.
-    ReminderCrossesLanes,
     /// 58: a lane refuses a process of a partner while any lane hears another.
     LanesKeepOnePartner,
     /// 59: every lane rereads its blocks once the disk has shown damage to any of them.
