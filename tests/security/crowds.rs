@@ -2,22 +2,29 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::messages::{Answer, Call, FromLink, Reply, ToLink};
 use onecopy_cluster::{Control, Interest, MapLink, Role};
+use onecopy_launch::Process;
 use onecopy_net::admin::ServerClient;
 use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit, VolumeRef};
 use onecopy_protocol::runs::Run;
-use onecopy_wire::frame::{Caller, framed};
-use onecopy_wire::inspect::Query;
-use onecopy_wire::{Incarnation, Member, NodeId, ServerId, ShardId, VolumeId};
+use onecopy_wire::frame::{Caller, decode, framed};
+use onecopy_wire::inspect::{FramePage, Query};
+use onecopy_wire::session::{self, Request, ToNode, ToServer};
+use onecopy_wire::{
+    BlockAddr, Incarnation, Member, NodeId, ServerId, ShardId, Version, VolumeId, ZERO_BLOCK,
+    checksum,
+};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::budgets::{link, reader};
-use crate::cluster_with_volumes;
 use crate::common::{PATIENCE, eventually};
-use crate::wire::Wire;
+use crate::raw_node::RawNode;
+use crate::wire::{Wire, node};
+use crate::{cluster_with_volumes, file_for, issue};
 
 #[test]
 fn a_coordinator_keeps_nothing_that_a_node_may_not_send() {
@@ -66,6 +73,87 @@ fn long_labels_leave_a_servers_status_readable() {
     let tool = ServerClient::connect(first.address.as_str(), first.id, &admin, PATIENCE);
     let status = tool.unwrap().ask(&Query::Status).unwrap();
     assert!(framed(&status).len() < 128 << 10);
+}
+
+#[test]
+fn silent_connections_that_never_asked_for_a_block_leave_an_audit_clean() {
+    let cluster = cluster_with_volumes();
+    let file = reader(&cluster, "reports");
+    let _silent = Wire::open(&file, ServerId(0), node(1, 1));
+    cluster.onecopy("audit").ok();
+    let mut holder = RawNode::connect(&file, "db");
+    holder.ask(session::Action::Read).unwrap();
+    assert_eq!(onecopy_inspect::audit(cluster.file()).unreachable.len(), 1);
+}
+
+#[test]
+fn an_audit_ends_and_names_the_nodes_whose_pages_never_do() {
+    let cluster = cluster_with_volumes();
+    let file = reader(&cluster, "reports");
+    for step in [0, 1] {
+        let mut node = RawNode::connect(&file, "db");
+        node.ask(session::Action::Scan).unwrap();
+        thread::spawn(move || {
+            let mut cursor = 0;
+            while let Ok(body) = node.wire.next_body() {
+                if let Ok(ToNode::Inspect(number, _)) = decode(&body) {
+                    cursor += step;
+                    thread::sleep(Duration::from_millis(10));
+                    let page = FramePage { next: Some(cursor), ..FramePage::default() };
+                    let _ = node.wire.stream.send(&framed(&ToServer::Inspected(number, page)));
+                }
+            }
+        });
+    }
+    let mut audit = Process(cluster.onecopy("audit").spawn());
+    eventually("the audit ends", || audit.0.try_wait().unwrap().is_some());
+    let (stdout, stderr) = (audit.0.stdout.take().unwrap(), audit.0.stderr.take().unwrap());
+    let said = std::io::read_to_string(stdout.chain(stderr)).unwrap();
+    assert!(said.contains("2 unreachable") && said.contains("database node"), "{said}");
+}
+
+#[test]
+fn a_credentials_nodes_share_a_bounded_number_of_grants() {
+    const ALLOWANCE: usize = 1 << 17;
+    let cluster = cluster_with_volumes();
+    cluster.onecopy("volume create thin --size 1TiB").ok();
+    let connect = |name: &str| {
+        let path = issue(&cluster, &format!("node {name} --volumes thin --read-only")).0;
+        let mut node = RawNode::connect(&file_for(&cluster, &path), "thin");
+        node.ask(session::Action::Read).unwrap();
+        node
+    };
+    let mut nodes = ["greedy", "greedy", "other"].map(connect);
+    let (map, first) = (nodes[0].map.clone(), nodes[0].addr);
+    let all = (1..).map(|block| BlockAddr::new(first.volume(), block));
+    let mut blocks = all.filter(|&it| map.locate(it).shard == map.locate(first).shard);
+    let mut granted = |node: &mut RawNode| {
+        let (term, volumes_revision) = (map.locate(first).term, map.volumes.revision);
+        let action =
+            session::Action::Reclaim { version: Version::ZERO, checksum: checksum(&ZERO_BLOCK) };
+        let request =
+            |addr| Request { id: 1, addr, term, volumes_revision, generation: None, action };
+        let frames = blocks.by_ref().take(1024).map(|it| framed(&ToServer::Request(request(it))));
+        node.wire.send_bytes(&Vec::from_iter(frames).concat());
+        let replies = std::iter::repeat_with(|| match decode(&node.wire.next_body().unwrap()) {
+            Ok(ToNode::Reply { grant, .. }) => Some(grant.is_some()),
+            _ => None,
+        });
+        replies.flatten().take(1024).filter(|&is_granted| is_granted).count()
+    };
+    // A session that lapses on a slow host frees its grants, so this may take more than one go.
+    eventually("the two get no more", || {
+        let (mut total, mut last) = (0, 0);
+        for round in 0..ALLOWANCE / 1024 + 2 {
+            last = granted(&mut nodes[round % 2]);
+            total += last;
+        }
+        last == 0 && (ALLOWANCE - 2..=ALLOWANCE).contains(&total) || {
+            nodes = ["greedy", "greedy", "other"].map(connect);
+            false
+        }
+    });
+    eventually("another credential still gets some", || granted(&mut nodes[2]) > 0);
 }
 
 #[test]

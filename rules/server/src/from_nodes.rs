@@ -37,6 +37,12 @@ impl Server {
         })
     }
 
+    /// A connection that has just come up has a limited credential. Those with the same small
+    /// number share one allowance of grants.
+    pub fn limit_grants(&mut self, conn: ConnId, account: u32) {
+        self.host.nodes.limit(conn, account);
+    }
+
     /// A node's connection ended.
     pub fn on_node_down(&mut self, io: &mut ServerIo<'_>, conn: ConnId) {
         self.handle(io, |shards, cx| {
@@ -48,7 +54,8 @@ impl Server {
     /// A node sent a message.
     pub fn on_node_message(&mut self, io: &mut ServerIo<'_>, conn: ConnId, message: ToServer<'_>) {
         self.handle(io, |shards, cx| {
-            if let Some(sender) = cx.host.nodes.hear(cx.now, conn) {
+            let asks = matches!(message, ToServer::Request(_) | ToServer::Attend(_));
+            if let Some(sender) = cx.host.nodes.hear(cx.now, conn, asks) {
                 shards.on_node_message(cx, sender, message);
             }
         });

@@ -34,7 +34,12 @@ pub(crate) struct Sender {
     pub listed: u64,
     /// When its hello arrived.
     pub connected: LogicalTime,
+    /// Whose allowance of grants it draws on, if its credential is limited.
+    pub account: Option<Account>,
 }
+
+/// A number that the nodes share whose limited credentials have one name.
+pub(crate) type Account = u32;
 
 /// A request that is owed a reply.
 #[derive(Clone, Copy)]
@@ -51,6 +56,7 @@ struct Listing {
     /// Each of its lanes that has dialled: its last dial, and that connection while it lasts.
     lanes: BTreeMap<NodeLane, (u64, Option<ConnId>)>,
     listed: u64,
+    has_asked: bool,
 }
 
 impl Listing {
@@ -71,6 +77,7 @@ struct Connection {
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
     told_deletion: u64,
+    has_asked: bool,
 }
 
 /// The latest deletion that this server knows of, or a later creation, which may reuse the name.
@@ -153,9 +160,11 @@ impl Nodes {
         if whose != node {
             self.last_of_others = before;
         }
-        let sender = Sender { node, lane, conn, listed, connected: self.time };
-        self.connections
-            .insert(conn, Connection { sender, heard: now, told: self.time, told_deletion: 0 });
+        let sender = Sender { node, lane, conn, listed, connected: self.time, account: None };
+        self.connections.insert(
+            conn,
+            Connection { sender, heard: now, told: self.time, told_deletion: 0, has_asked: false },
+        );
     }
 
     /// When the last hello of another node arrived. Its own lanes share no shard, so they are no rivals.
@@ -180,10 +189,19 @@ impl Nodes {
     }
 
     /// Notes that a connection spoke, and says whose it is.
-    pub fn hear(&mut self, now: Time, conn: ConnId) -> Option<Sender> {
-        let Connection { sender, heard, .. } = self.connections.get_mut(&conn)?;
+    pub fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
+        let Connection { sender, heard, has_asked, .. } = self.connections.get_mut(&conn)?;
         *heard = now;
+        if asks && !std::mem::replace(has_asked, true) {
+            self.roster.get_mut(&sender.node).expect("a connected node is listed").has_asked = true;
+        }
         Some(*sender)
+    }
+
+    pub fn limit(&mut self, conn: ConnId, account: Account) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.sender.account = Some(account);
+        }
     }
 
     pub fn is_open(&self, conn: ConnId) -> bool {
@@ -218,6 +236,7 @@ impl Nodes {
             node,
             label: cut(&listing.label, LABELS_IN_STATUS / self.roster.len()),
             connected: listing.is_connected(),
+            has_asked: listing.has_asked,
         };
         self.roster.iter().map(status).collect()
     }

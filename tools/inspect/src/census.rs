@@ -41,6 +41,7 @@ impl From<Answer> for Silence {
 #[derive(Debug, Default)]
 pub struct KnownNode {
     pub label: String,
+    pub has_asked: bool,
     /// The servers that can pass a question on to it.
     pub routes: Vec<ServerId>,
 }
@@ -81,6 +82,7 @@ impl Census {
             for node in &status.nodes {
                 let known = census.nodes.entry(node.node).or_default();
                 known.label.clone_from(&node.label);
+                known.has_asked |= node.has_asked;
                 known.routes.extend(node.connected.then_some(status.member.server));
             }
         }

@@ -5,6 +5,7 @@
 //! them. Nothing here changes the map or pauses the cluster, no call waits without a limit, and a process
 //! that does not answer is named instead of being taken for empty.
 
+mod allowance;
 mod audit;
 mod census;
 mod damage;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
@@ -9,6 +10,7 @@ use onecopy_wire::inspect::{Answer, FramePage, PAGE, Query, Scope};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Version};
 use serde::Serialize;
 
+use crate::allowance::Allowances;
 use crate::census::{Census, Silence, dial};
 use crate::findings::{Cache, Count, DirectoryPage, Scan};
 use crate::parallel;
@@ -32,12 +34,18 @@ pub struct Scanner<'a> {
     pub census: Census,
     /// Who failed to answer. They are not asked again.
     missed: BTreeMap<Cache, String>,
+    allowances: Allowances,
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(file: &'a ClusterFile) -> Self {
         let census = Census::take(file, DEFAULT_TIMEOUT);
-        Self { file, missed: silent_in(&census).collect(), census }
+        Self {
+            file,
+            missed: silent_in(&census).collect(),
+            census,
+            allowances: Allowances::default(),
+        }
     }
 
     /// Takes another census. The servers that do not answer it count as unreachable.
@@ -99,14 +107,16 @@ impl<'a> Scanner<'a> {
         answers.into_values().flatten().collect()
     }
 
-    /// Who did not answer. A database node that has left since then is not missed.
+    /// Who did not answer. A database node that has left since then is not missed. Nor is one
+    /// that has never asked for a block, as it can hold none.
     pub fn unreachable(&self) -> Vec<Unreachable> {
         let any_node = self.missed.keys().any(|cache| matches!(cache, Cache::Node(_)));
         let now = any_node.then(|| Census::take(self.file, DEFAULT_TIMEOUT));
         let name = |cache: &Cache| match cache {
             Cache::Ram(server) => Some(format!("server {server}")),
             Cache::Node(node) => {
-                let label = now.as_ref()?.nodes.get(node)?.label.escape_debug();
+                let known = now.as_ref()?.nodes.get(node).filter(|it| it.has_asked)?;
+                let label = known.label.escape_debug();
                 Some(format!("database node {node} ({label})"))
             }
         };
@@ -155,26 +165,45 @@ impl<'a> Scanner<'a> {
         add: impl Fn(&mut Sum, FramePage) + Sync,
     ) -> BTreeMap<Cache, Sum> {
         let read = |scanner: &Self, cache, reach: &Reach| {
-            let through = |server, query: &dyn Fn(Scope) -> Query| {
+            let through = |server| {
                 let (mut client, mut sum) = (scanner.dial(server)?, Sum::default());
-                reach.walk(|scope| match client.ask(&query(scope))? {
-                    Answer::Frames(page) => {
-                        let progress = (page.rows.len(), page.next);
-                        add(&mut sum, page);
-                        Ok(progress)
-                    }
-                    other => Err(Silence::from(other)),
+                reach.walk(|scope| {
+                    let page = match cache {
+                        Cache::Ram(_) => frames(client.ask(&Query::Ram(scope))?)?,
+                        Cache::Node(node) => scanner.ask_node(&mut client, node, scope)?,
+                    };
+                    let progress = (page.rows.len(), page.next);
+                    add(&mut sum, page);
+                    Ok::<_, Silence>(progress)
                 })?;
                 Ok(sum)
             };
             match cache {
-                Cache::Ram(server) => through(server, &Query::Ram),
-                Cache::Node(node) => {
-                    scanner.relay_to(node, |server| through(server, &|it| Query::Frames(node, it)))
-                }
+                Cache::Ram(server) => through(server),
+                Cache::Node(node) => scanner.relay_to(node, through),
             }
         };
         self.gather(caches, |it| it, read)
+    }
+
+    /// A node is not trusted to bring its listing to an end.
+    fn ask_node(
+        &self,
+        client: &mut ServerClient,
+        node: NodeId,
+        scope: Scope,
+    ) -> Result<FramePage, Silence> {
+        if let Scope::Blocks(blocks) = &scope {
+            self.allowances.add(node, blocks.len());
+        }
+        let asked = Instant::now();
+        let page = frames(client.ask(&Query::Frames(node, scope.clone()))?)?;
+        let goes_back =
+            matches!((scope, page.next), (Scope::Page(from), Some(next)) if next <= from);
+        if goes_back || !self.allowances.spend(node, asked.elapsed()) {
+            return Err(Silence::Declined("its list of frames did not end".into()));
+        }
+        Ok(page)
     }
 
     /// Calls `ask` with a server that can reach the node, and with another if that fails.
@@ -198,6 +227,8 @@ impl<'a> Scanner<'a> {
         let (mut client, mut all) = (self.dial(server)?, DirectoryPage::default());
         reach.walk(|scope| match client.ask(&Query::Directory(scope))? {
             Answer::Directory { rows, next } => {
+                let holders = rows.iter().filter_map(|row| row.holder);
+                holders.for_each(|node| self.allowances.add(node, 1));
                 all.rows.extend(&rows);
                 all.next = next;
                 Ok((rows.len(), next))
@@ -236,6 +267,10 @@ impl<'a> Scanner<'a> {
         let entry = self.file.server(server).map_err(|it| Silence::Declined(it.to_string()))?;
         Ok(dial(self.file, entry, DEFAULT_TIMEOUT)?)
     }
+}
+
+fn frames(answer: Answer) -> Result<FramePage, Silence> {
+    if let Answer::Frames(page) = answer { Ok(page) } else { Err(answer.into()) }
 }
 
 fn silent_in(census: &Census) -> impl Iterator<Item = (Cache, String)> {

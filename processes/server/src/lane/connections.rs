@@ -12,6 +12,7 @@ use onecopy_wire::{Member, NodeId};
 use super::Lane;
 use crate::network::{Network, Remote};
 use crate::places::DISPLACED;
+use crate::rights;
 
 const STILL_LINKED: &str =
     "another process of that server is still linked; if this lasts, one is a copy";
@@ -73,7 +74,11 @@ impl Lane {
         self.machine.net.links.welcome(link, self.process.me, Remote::Node);
         let conn = ConnId(link.0);
         if !self.machine.apply(|server, io| server.on_node_up(io, conn, node, dial, label)) {
-            self.machine.net.links.refuse(link, "this node has dialled again since");
+            return self.machine.net.links.refuse(link, "this node has dialled again since");
+        }
+        let links = &self.machine.net.links;
+        if let Some(account) = rights::limits(links, link).and(links.credential_of(link)) {
+            self.machine.server.limit_grants(conn, account as u32);
         }
     }
 

@@ -7,6 +7,7 @@ use onecopy_wire::{BlockAddr, Checksum, NodeId, Token, Version};
 use super::Primary;
 use super::sharing::Contention;
 use crate::index::Index;
+use crate::nodes::Account;
 use crate::sweep::Sweep;
 
 /// A grant that is out.
@@ -35,6 +36,10 @@ impl Holding {
 /// the processor's cache.
 pub(crate) struct Holdings {
     slots: Vec<Option<Holding>>,
+    /// Whose allowance each slot's grant counts against, until the slot is free.
+    accounts: Vec<Option<Account>>,
+    /// By account, how many slots that is.
+    charged: Vec<usize>,
     vacant: Vec<u32>,
     index: Index,
     sweep: Sweep<NodeId>,
@@ -42,8 +47,15 @@ pub(crate) struct Holdings {
 
 impl Default for Holdings {
     fn default() -> Self {
-        let (slots, vacant) = Default::default();
-        Self { slots, vacant, index: Index::new(0), sweep: Sweep::new(Self::PARTS) }
+        let (slots, accounts, charged, vacant) = Default::default();
+        Self {
+            slots,
+            accounts,
+            charged,
+            vacant,
+            index: Index::new(0),
+            sweep: Sweep::new(Self::PARTS),
+        }
     }
 }
 
@@ -79,17 +91,28 @@ impl Holdings {
     }
 
     /// The block must have no grant that stands.
-    pub(super) fn insert(&mut self, holding: Holding) {
+    pub(super) fn insert(&mut self, holding: Holding, account: Option<Account>) {
         let slot = self.vacant.pop().unwrap_or_else(|| {
             self.index.grow(|slot| self.slots[slot as usize].expect("it is listed").addr);
             self.slots.push(None);
+            self.accounts.push(None);
             self.slots.len() as u32 - 1
         });
         self.slots[slot as usize] = Some(holding);
+        self.accounts[slot as usize] = account;
+        if let Some(account) = account.map(|it| it as usize) {
+            self.charged.resize(self.charged.len().max(account + 1), 0);
+            self.charged[account] += 1;
+        }
         self.index.insert(holding.addr, slot);
         if let Some(&next) = self.vacant.last() {
             self.index.prefetch_slot(next, &self.slots);
         }
+    }
+
+    /// Void grants count until they are swept, as they take memory until then.
+    pub(super) fn charged_to(&self, account: Account) -> usize {
+        self.charged.get(account as usize).copied().unwrap_or(0)
     }
 
     pub(super) fn remove(&mut self, addr: BlockAddr) -> Option<Holding> {
@@ -122,6 +145,9 @@ impl Holdings {
     fn free(&mut self, slot: usize) -> Holding {
         let holding = self.slots[slot].take().expect("it is in use");
         self.index.remove(holding.addr, slot as u32);
+        if let Some(account) = self.accounts[slot].take() {
+            self.charged[account as usize] -= 1;
+        }
         self.vacant.push(slot as u32);
         holding
     }

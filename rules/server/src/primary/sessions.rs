@@ -18,6 +18,8 @@ use crate::nodes::{Caller, Sender};
 
 /// How long an expired session that is in nobody's way is kept, in case its node renews it.
 const GRACE: Duration = Duration::from_secs(2);
+/// The grants in one shard that the nodes of a limited credential may have, however small the server.
+const LEAST_ALLOWANCE: usize = 1 << 17;
 
 pub(super) struct Session {
     id: SessionId,
@@ -144,6 +146,9 @@ impl Primary {
             return None;
         }
         assert!(self.phase == Phase::Open || !Guard::all_hold(), "only an open term grants");
+        if !self.is_within_allowance(cx, sender, addr, version) {
+            return None;
+        }
         self.sessions.entry(sender.node).or_insert_with(|| Session {
             id: cx.host.next_session(),
             conn: sender.conn,
@@ -155,17 +160,30 @@ impl Primary {
         let lease = self.renew(cx, sender)?;
         cx.make_way(addr);
         let (token, contention) = (cx.host.next_token(), Contention::default());
-        self.holdings.insert(Holding {
-            addr,
-            node: sender.node,
-            token,
-            version,
-            checksum,
-            contention,
-            fetched_from,
-        });
+        let node = sender.node;
+        let holding = Holding { addr, node, token, version, checksum, contention, fetched_from };
+        self.holdings.insert(holding, sender.account);
         let is_proven = fetched_from.is_none() && cx.host.ram.policy.note_grant(addr);
         Some(LeasedGrant { token, lease, is_proven })
+    }
+
+    /// Each grant takes memory, and a thin volume has blocks without end.
+    fn is_within_allowance(
+        &self,
+        cx: &Cx<'_>,
+        sender: Sender,
+        addr: BlockAddr,
+        version: Version,
+    ) -> bool {
+        let Some(account) = sender.account else { return true };
+        let allowance = LEAST_ALLOWANCE.max(cx.host.ram.server_capacity() / 2);
+        // An engine keeps a block even without a grant, so it must get any that has another copy.
+        // The disk's room bounds those.
+        let is_engines = || {
+            cx.host.volumes.attachment(addr.volume()).is_some()
+                && (version != Version::ZERO || cx.host.ram.find(addr).is_some())
+        };
+        self.holdings.charged_to(account) < allowance || is_engines()
     }
 
     /// Asks the block's holder, if it has one and has not been asked for as much already.

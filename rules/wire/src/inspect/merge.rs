@@ -34,7 +34,11 @@ impl ServerStatus {
         self.shards.sort_by_key(|it| it.entry.shard);
         self.nodes.extend(lane.nodes);
         self.nodes.sort_by_key(|it| (it.node, !it.connected));
-        self.nodes.dedup_by_key(|it| it.node);
+        self.nodes.dedup_by(|other, kept| {
+            let is_same = other.node == kept.node;
+            kept.has_asked |= is_same && other.has_asked;
+            is_same
+        });
     }
 }
 

@@ -84,6 +84,8 @@ pub struct NodeStatus {
     pub label: String,
     /// Whether [`Query::Frames`] can be passed on to it.
     pub connected: bool,
+    /// Whether it has made a request or attended a volume since it was listed.
+    pub has_asked: bool,
 }
 
 /// One shard on one server.

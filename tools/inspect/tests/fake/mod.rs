@@ -225,7 +225,12 @@ impl World {
                 },
             }
         };
-        let node = |id| NodeStatus { node: NodeId(id), label: "db\x1b[2J".into(), connected: true };
+        let node = |id| NodeStatus {
+            node: NodeId(id),
+            label: "db\x1b[2J".into(),
+            connected: true,
+            has_asked: true,
+        };
         ServerStatus {
             member: member(server),
             shard_count: self.map.shards.len() as u32,

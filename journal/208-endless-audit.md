@@ -1,0 +1,13 @@
+# 208: a node could keep an audit running
+
+**How it showed.** A read-only node answered each page with an empty one that named a next, and `audit` never ended.
+
+**Cause.** The scan followed the node's cursor for as long as there was one.
+
+**Fix.** A cursor must rise. Each node also gets 20 s in all, and 0.5 ms for each block that a directory lists for it or that it is asked about. After that it is named as unreachable.
+
+**Test.** `an_audit_ends_and_names_the_nodes_whose_pages_never_do`.
+
+**What lost.** A limit on pages from the node's own count, which it can make up. A limit on pages alone would also let it take 2 s for each.
+
+**Cost.** An honest node whose pages take over 64 ms each, for more than 20 s, is named too.
