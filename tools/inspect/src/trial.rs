@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::BlockAddr;
 
 use crate::findings::{Cache, CopyId, Scan, Suspicion};
@@ -10,6 +11,9 @@ use crate::findings::{Cache, CopyId, Scan, Suspicion};
 /// How long a grant, a notice or a mirrored write may be on its way. It is longer than a dead
 /// node's lease, and than a hung disk stays in service.
 pub const IN_FLIGHT: Duration = Duration::from_secs(4);
+
+/// How long a deposed primary may show its RAM: its lease, on a clock that runs slow.
+pub const DEPOSED: Duration = LEASE.saturating_add(Duration::from_millis(300));
 
 /// Its times count from the start of the audit.
 #[derive(Debug, Default)]
@@ -35,10 +39,9 @@ impl Trial {
         let recurring = scan.suspicions(scan);
         self.cleared += self.open.extract_if(.., |it, _| !recurring.contains(it)).count() as u64;
         let unlisted = self.unlisted().collect();
-        let decided = self.open.extract_if(.., |suspicion, since| {
-            !(may_be_in_flight(suspicion) || is_deposed(suspicion, scan))
-                || scan_began >= *since + IN_FLIGHT
-        });
+        let decided = self
+            .open
+            .extract_if(.., |suspicion, since| scan_began >= *since + grace(suspicion, scan));
         self.proved.extend(decided.map(|(finding, _)| finding));
         unlisted
     }
@@ -48,6 +51,17 @@ impl Trial {
             Suspicion::Unlisted(copy, _) => Some(copy.addr),
             _ => None,
         })
+    }
+}
+
+/// For how long a sound cluster could show it.
+fn grace(suspicion: &Suspicion, scan: &Scan) -> Duration {
+    if may_be_in_flight(suspicion) {
+        IN_FLIGHT
+    } else if is_deposed(suspicion, scan) {
+        DEPOSED
+    } else {
+        Duration::ZERO
     }
 }
 

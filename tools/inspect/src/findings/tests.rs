@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::VolumeId;
 
 use super::*;
@@ -93,8 +94,8 @@ fn a_deposed_primarys_old_version_is_damage_only_once_it_has_outlived_a_lease() 
     let outdated = [Suspicion::Outdated(copy(RAM, 1), Version(1))];
     assert_eq!(proved(&scan, &scan, Duration::ZERO), outdated);
     scan.committed.insert(ADDR, (ServerId(1), COMMITTED));
-    assert_eq!(proved(&scan, &scan, IN_FLIGHT / 2), []);
-    assert_eq!(proved(&scan, &scan, IN_FLIGHT), outdated);
+    assert_eq!(proved(&scan, &scan, LEASE * 11 / 9), []);
+    assert_eq!(proved(&scan, &scan, LEASE * 4 / 3), outdated);
 }
 
 #[test]
