@@ -81,9 +81,9 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     // The file may have been edited during the wait.
     let _turn = file_lock::lock(path)?;
     let text = with_coordinators(path, &next.members)?;
-    replace_file(&draft, text.as_bytes()).with_context(|| format!("cannot write {draft:?}"))?;
-    durable::rename(&draft, path)
-        .with_context(|| format!("cannot rename {draft:?} to {path:?}"))?;
+    durable::rewrite(path, text.as_bytes()).with_context(|| format!("cannot write {path:?}"))?;
+    (fs::remove_file(&draft).and_then(|()| durable::sync_parent(&draft)))
+        .with_context(|| format!("cannot remove {draft:?}"))?;
     let stop = name_some("coordinator", drain).map(|names| format!("stop {names}, and "));
     let text = format!(
         "the cluster now has {}\nnext: {}give every host {} before its next start",

@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use onecopy_cluster::{
-    ClusterFile, Control, ControlError, Refusal, Role, ServerEntry, replace_file,
-};
+use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerEntry};
 use onecopy_inspect::{count, name_some};
+use onecopy_os::durable;
 use onecopy_wire::ServerId;
 use onecopy_wire::map::ServerInfo;
 use serde_json::json;
@@ -113,7 +112,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     }
     if !is_listed {
         // Saving the file afresh would drop its comments.
-        let append = |old| replace_file(path, format!("{old}\n{}", entry.to_toml()).as_bytes());
+        let append = |old| durable::rewrite(path, format!("{old}\n{}", entry.to_toml()).as_bytes());
         fs::read_to_string(path).and_then(append).with_context(|| {
             format!("server {id} was added, but not to {path:?}; run the command again")
         })?;

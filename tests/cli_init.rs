@@ -110,3 +110,13 @@ fn a_missing_cluster_or_a_bad_flag_is_named() {
     Onecopy::new("up --dir d --servers 1").fails("1 is not in 2..");
     Onecopy::new("read v one").fails("invalid value 'one'");
 }
+
+#[test]
+fn a_credential_may_last_past_the_last_date_of_a_certificate() {
+    let dir = scratch();
+    let path = dir.path().join("cluster.toml");
+    Onecopy::new("init a b c").cluster(&path).ok();
+    for life in ["9999y", "9999999d", "500000000000y"] {
+        Onecopy::new(&format!("credential issue admin eve --valid-for {life}")).cluster(&path).ok();
+    }
+}

@@ -131,7 +131,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("changed", control.set_victim_cache(&control.volume(&name)?, on)?)
         }
         Command::RamLimit { name, limit } => {
-            let limit = limit.share_of(file.ram.saturating_mul(file.servers.len() as u64));
+            let servers = file.as_of(&control.map()?).servers.len() as u64;
+            let limit = limit.share_of(file.ram.saturating_mul(servers));
             let limit = (limit != Share::WHOLE).then_some(limit);
             ("changed", control.set_ram_limit(&control.volume(&name)?, limit)?)
         }

@@ -1,7 +1,8 @@
 //! Changes to the servers and coordinators that are interrupted, or run beside each other.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use onecopy_cluster::{ClusterFile, Control, ServerEntry};
 use onecopy_launch::{Port, Process};
@@ -64,4 +65,34 @@ fn servers_that_are_added_at_once_each_get_an_id_and_an_entry() {
         assert_eq!(file.server(id).unwrap().address, address.into());
         file.credential_of(onecopy_cluster::Role::Server(id)).unwrap();
     }
+}
+
+#[test]
+fn a_ram_limit_is_a_share_of_the_servers_in_service() {
+    let cluster = TestCluster::start(3);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    cluster.onecopy("drain 2 --wait").ok();
+    assert_eq!(cluster.onecopy("volume ram-limit db 16MiB").json()["ram_limit"], 0.5);
+}
+
+#[test]
+fn a_cluster_file_that_is_changed_keeps_its_link_and_its_mode() {
+    let cluster = TestCluster::start(2);
+    let (link, shared) = (cluster.file_path(), cluster.dir().join("shared.toml"));
+    fs::rename(link, &shared).unwrap();
+    symlink("shared.toml", link).unwrap();
+    fs::set_permissions(&shared, Permissions::from_mode(0o660)).unwrap();
+    let ports = Port::claim_any(2).unwrap();
+    cluster.onecopy(&format!("add-server {}", ports[1].address())).ok();
+
+    let line = format!("add-coordinator {} --replaces 0", ports[0].address());
+    let mut waiting = Process(cluster.onecopy(&line).spawn());
+    let (draft, its_file) = (link.with_added_extension("next"), link.with_extension("3"));
+    eventually("there is a draft", || fs::copy(&draft, &its_file).is_ok());
+    let _added = cluster.start_by_hand("coordinator", 3, &its_file);
+    assert!(waiting.0.wait().unwrap().success());
+    let file = ClusterFile::load(&shared).unwrap();
+    assert!(file.server(ServerId(2)).is_ok() && file.coordinator(3).is_ok());
+    assert!(link.is_symlink() && !draft.exists());
+    assert_eq!(shared.metadata().unwrap().permissions().mode() & 0o777, 0o660);
 }

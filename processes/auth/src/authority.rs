@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use onecopy_os::durable;
 use onecopy_wire::ClusterId;
@@ -112,7 +112,9 @@ impl Authority {
         params.extended_key_usages = vec![ClientAuth];
         params.extended_key_usages.extend(is_dialled.then_some(ServerAuth));
         params.serial_number = Some(pass.serial.0.into());
-        if let Some(expires) = pass.expires().filter(|&expires| expires < params.not_after) {
+        // A certificate's date cannot hold every `SystemTime`, so compare those.
+        let latest = SystemTime::from(params.not_after);
+        if let Some(expires) = pass.expires().filter(|&expires| expires < latest) {
             params.not_after = expires.into();
         }
         let claims = postcard::to_stdvec(pass).expect("it serializes into memory");

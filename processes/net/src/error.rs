@@ -50,8 +50,7 @@ pub enum NetError {
     Dismissed(String),
     /// The dialler speaks another version.
     #[error(
-        "the caller speaks wire version {0} and this process {WIRE_VERSION};
-use onecopy_wire::lanes::LaneTable; \
+        "the caller speaks wire version {0} and this process {WIRE_VERSION}; \
          run the same onecopy release on both"
     )]
     WrongVersion(u16),
@@ -122,5 +121,19 @@ impl From<io::Error> for NetError {
 impl From<rustix::io::Errno> for NetError {
     fn from(errno: rustix::io::Errno) -> Self {
         Self::Io(errno.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_release_is_told_what_to_do_in_one_line() {
+        let expected = format!(
+            "the caller speaks wire version 1 and this process {WIRE_VERSION}; run the same \
+             onecopy release on both"
+        );
+        assert_eq!(NetError::WrongVersion(1).to_string(), expected);
     }
 }

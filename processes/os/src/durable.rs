@@ -3,7 +3,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{self, Path};
 use std::thread;
 use std::time::Duration;
@@ -32,11 +32,33 @@ pub fn open(path: &Path, options: &OpenOptions) -> io::Result<File> {
 /// Replaces a file, without showing it to anyone whom `mode` keeps out. Callers that may run at
 /// once on one path must hold a lock.
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    replace_with(path, mode, |draft| draft.write_all(contents))
+}
+
+/// Replaces the contents of a file that people keep. It follows symbolic links, and keeps the
+/// file's mode, and its owner and group as far as the caller may.
+pub fn rewrite(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let old = path.metadata()?;
+    replace_with(&path, 0o600, |draft| {
+        // Only root may give a file away.
+        let _ = fchown(&*draft, Some(old.uid()), None);
+        let _ = fchown(&*draft, None, Some(old.gid()));
+        draft.set_permissions(old.permissions())?;
+        draft.write_all(contents)
+    })
+}
+
+fn replace_with(
+    path: &Path,
+    mode: u32,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     // A draft that a crash left may have another mode. If it stays, the next step fails.
     let _ = fs::remove_file(&draft);
     let mut file = open(&draft, File::options().write(true).create_new(true).mode(mode))?;
-    file.write_all(contents)?;
+    fill(&mut file)?;
     file.sync_all()?;
     rename(&draft, path)
 }
@@ -63,8 +85,6 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use super::*;
 
     #[test]

@@ -147,7 +147,7 @@ fn add_metrics_token(dir: &Path, file: &mut ClusterFile) -> Result<(), LaunchErr
         let text = fs::read_to_string(&path)?;
         let mut document: DocumentMut = text.parse().map_err(io::Error::other)?;
         document["metrics_tokens"] = value(Array::from_iter([digest.to_string()]));
-        replace_file(&path, document.to_string().as_bytes())
+        onecopy_os::durable::rewrite(&path, document.to_string().as_bytes())
     };
     list().map_err(LaunchError::at(dir))?;
     file.metrics_tokens.push(digest);

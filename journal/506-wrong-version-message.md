@@ -1,0 +1,5 @@
+# A line of source in an error
+
+The message for a caller of another release held a `use` line that an edit had put inside its string. It is gone.
+
+Test: `another_release_is_told_what_to_do_in_one_line`.
