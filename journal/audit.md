@@ -80,8 +80,8 @@ deleted volume, and the audit concludes nothing without one.
 
 ## Not caught
 
-An old version that a deposed primary shows for longer than its lease but for under 4 s, if the block has no second copy. With
-`PrimaryNeedsLease` off, an audit passed a cut of 3 s and failed one of 7 s. `tests/promises/deposed.rs` holds it to one lease.
+An old version that a deposed primary shows for longer than its lease but for under 1.55 s, if the block has no second copy. With
+`PrimaryNeedsLease` off and the earlier 4 s, an audit passed a cut of 3 s and failed one of 7 s. `tests/promises/deposed.rs` holds it to one lease.
 
 An overlap shorter than a scan, which the copy log is for. A wrong counter in a cache whose contents change during every
 scan. Equal versions with different bytes on disk, which show only when the block is read.
