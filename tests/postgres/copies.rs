@@ -182,3 +182,25 @@ fn an_image_is_restored_with_the_directories_of_its_moment_and_with_no_others() 
     postgres.crash(&site, "onecopy-postgres-agent");
     assert_eq!(sql("TABLE t"), "1");
 }
+
+/// Its WAL would end before the volume's pages, with no checkpoint and hardly any time between.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_directory_from_just_before_the_volume_changed_is_refused() {
+    let site = Site::new("1GiB");
+    let mut postgres = site.set_up("autovacuum = off\nshared_buffers = 1MB");
+    let stamp = format!("data-{FIRST}/onecopy_stamp");
+    site.sql("CREATE TABLE t AS SELECT generate_series(1, 30000) AS n; CREATE TABLE u AS SELECT 1");
+    // The table outgrows the buffers, so the query reads pages that the update has written.
+    for change in ["UPDATE t SET n = n + 1; SELECT sum(n) FROM t", "DROP TABLE u"] {
+        await_new_stamp(&site);
+        site.sh(&format!("cp {stamp} older"));
+        site.sql(change);
+        postgres.end(Signal::QUIT);
+        site.sh(&format!("cp {stamp} newer; cp older {stamp}"));
+        site.assert_refused(FIRST, &[OLDER]);
+        site.sh(&format!("cp newer {stamp}"));
+        postgres = Instance::start(&site, FIRST);
+    }
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), "450045000");
+}

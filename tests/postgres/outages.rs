@@ -1,12 +1,13 @@
 //! Storage that stalls or refuses writes.
 
 use std::fs;
+use std::path::PathBuf;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::common::{eventually, server};
 use crate::instance::{FIRST, Instance};
-use crate::site::{Site, run};
+use crate::site::{Site, ok, run};
 
 const TABLE: &str = "CREATE TABLE t AS SELECT generate_series(1, 100000) AS n";
 const SUM: &str = "5000050000";
@@ -70,5 +71,60 @@ fn full_disks_fail_a_checkpoint_and_nothing_is_lost() {
     switches.iter().for_each(|switch| fs::remove_file(switch).unwrap());
     let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
     eventually("PostgreSQL has recovered", || sum().is_ok());
+    assert_eq!(sum().unwrap(), SUM);
+}
+
+/// Crashes PostgreSQL while every disk is full, and waits until a restart has failed.
+fn crash_on_full_disks(site: &Site, postgres: &mut Instance) -> [PathBuf; 3] {
+    let switches = [0, 1, 2].map(|id| site.cluster.data_dir(server(id)).join("fault"));
+    switches.iter().for_each(|switch| fs::write(switch, "full").unwrap());
+    let volume = site.cluster.client(0).volume("used").unwrap();
+    eventually("the disks are full", || {
+        (0..64).all(|stripe| volume.write(stripe * 16, &[1; 8192]).is_err())
+    });
+    let tries = postgres.log().matches("trying again").count();
+    kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
+    eventually("a restart fails", || {
+        postgres.has_ended() || postgres.log().matches("trying again").count() > tries
+    });
+    assert!(!postgres.has_ended(), "PostgreSQL gave up");
+    switches
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
+    let site = Site::new("1GiB");
+    site.cluster.onecopy("volume create used --size 1GiB").ok();
+    let mut postgres = site.set_up("autovacuum = off");
+    site.sql(TABLE);
+    crash_on_full_disks(&site, &mut postgres).iter().for_each(|it| fs::remove_file(it).unwrap());
+    let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
+    eventually("PostgreSQL has recovered", || sum().is_ok());
+    assert_eq!(sum().unwrap(), SUM);
+
+    crash_on_full_disks(&site, &mut postgres);
+    postgres.end(Signal::INT);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_recovery_that_loses_its_agent_begins_again() {
+    let site = Site::new("1GiB");
+    let mut postgres = site.set_up("autovacuum = off");
+    site.sql(TABLE);
+    // Recovery then waits, with its agent running, until this file is gone.
+    site.sh(&format!("touch data-{FIRST}/recovery.signal held"));
+    site.set(
+        FIRST,
+        "restore_command = 'touch ../waits; while [ -e ../held ]; do sleep 0.1; done; false'",
+    );
+    ok(&mut site.psql(FIRST, "db", "SELECT pg_reload_conf()"));
+    kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
+    eventually("recovery has begun", || site.path("waits").exists());
+    kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
+    site.sh("rm held");
+    let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
+    eventually("PostgreSQL has recovered", || postgres.has_ended() || sum().is_ok());
     assert_eq!(sum().unwrap(), SUM);
 }

@@ -120,3 +120,34 @@ fn a_file_that_was_copied_to_the_other_kind_of_tablespace_gives_an_error_and_no_
     fails(&mut sql("TABLE into_tablespace"), &["no place on the volume", "SET TABLESPACE"]);
     assert_eq!(ok(&mut sql("TABLE in_files; TABLE in_tablespace")), "1\n1");
 }
+
+/// The instance that wrote the WAL has the tablespace in local files, and so allows these.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_copy_of_files_is_not_replayed_onto_the_volume() {
+    const REPLAYER: u16 = FIRST + 1;
+    for (place, copy) in [
+        ("fast", "CREATE DATABASE b TEMPLATE a STRATEGY file_copy"),
+        ("pg_default", "ALTER DATABASE a SET TABLESPACE fast"),
+    ] {
+        let site = Site::new("1GiB");
+        site.initdb(FIRST, "wal_keep_size = 1GB");
+        site.sh(&format!("mkdir files; cp -a data-{FIRST} data-{REPLAYER}"));
+        unload_extension(&site, FIRST);
+        let primary = Instance::start(&site, FIRST);
+        let sql = |database, statements: &str| ok(&mut site.psql(FIRST, database, statements));
+        let files = site.path("files").display().to_string();
+        sql("postgres", &format!("CREATE DATABASE a; CREATE TABLESPACE fast LOCATION '{files}'"));
+        sql("a", &format!("CREATE TABLE t TABLESPACE {place} AS SELECT 1"));
+        sql("postgres", copy);
+        primary.end(Signal::INT);
+
+        // As on another host, the same path leads to a directory that is marked for the volume.
+        site.sh("rm -r files; mv tablespace files");
+        site.sh(&format!(
+            "cd data-{REPLAYER}; cp -a ../data-{FIRST}/pg_wal .; touch recovery.signal"
+        ));
+        site.set(REPLAYER, "restore_command = false\nhot_standby = off");
+        site.assert_refused(REPLAYER, &["cannot replay a copy of files", "recovery_target_lsn"]);
+    }
+}

@@ -13,7 +13,10 @@ typedef struct { Fork fork; uint32 block; } PageId;
 typedef const char *Failure;
 
 extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
-							 const char *volume, uint32 buffers);
+							 const char *volume, uint32 buffers,
+							 bool (*gives_up) (void), bool *is_refused);
+extern bool onecopy_is_gone(Agent *);
+extern void onecopy_note_wal_end(Agent *, uint64 position);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,

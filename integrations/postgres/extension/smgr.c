@@ -5,6 +5,8 @@
  */
 #include "postgres.h"
 
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
 #include "storage/bufmgr.h"
 #include "storage/md.h"
@@ -27,9 +29,24 @@ page_of(SMgrRelation rel, ForkNumber fork, BlockNumber block)
 	return (PageId) {fork_at(rel->smgr_rlocator.locator, fork), block};
 }
 
+/* Call it before a change, which then waits until no directory without this WAL fits the volume. */
+static void
+note_wal_end(void)
+{
+	onecopy_note_wal_end(agent, RecoveryInProgress() ? GetCurrentReplayRecPtr(NULL) : GetFlushRecPtr(NULL));
+}
+
+static void
+write_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, int buffer)
+{
+	note_wal_end();
+	onecopy_write(agent, page_of(rel, fork, block), bytes, buffer);
+}
+
 static void
 resize(int elevel, RelFileLocator at, ForkNumber fork, BlockNumber keep, BlockNumber size)
 {
+	note_wal_end();
 	check(elevel, onecopy_resize(agent, fork_at(at, fork), keep, size));
 }
 
@@ -74,7 +91,7 @@ static void
 volume_extend(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, bool skip_fsync)
 {
 	volume_zeroextend(rel, fork, block, 1, skip_fsync);
-	onecopy_write(agent, page_of(rel, fork, block), bytes, -1);
+	write_buffer(rel, fork, block, bytes, -1);
 }
 
 static void
@@ -109,7 +126,7 @@ volume_writev(SMgrRelation rel, ForkNumber fork, BlockNumber first, const void *
 			  BlockNumber count, bool skip_fsync)
 {
 	for (BlockNumber i = 0; i < count; i++)
-		onecopy_write(agent, page_of(rel, fork, first + i), pages[i], -1);
+		write_buffer(rel, fork, first + i, pages[i], -1);
 }
 
 static void
@@ -130,12 +147,6 @@ volume_prefetch(SMgrRelation rel, ForkNumber fork, BlockNumber first, int count)
 static void
 volume_writeback(SMgrRelation rel, ForkNumber fork, BlockNumber first, BlockNumber count)
 {
-}
-
-static void
-write_buffer(SMgrRelation rel, ForkNumber fork, BlockNumber block, const void *bytes, int buffer)
-{
-	onecopy_write(agent, page_of(rel, fork, block), bytes, buffer);
 }
 
 static void
@@ -171,7 +182,14 @@ checkpoint(void)
 static void
 drop_database(Oid tablespace, Oid database)
 {
+	note_wal_end();
 	check(WARNING, onecopy_drop_database(agent, tablespace, database));
+}
+
+static bool
+has_failed(void)
+{
+	return onecopy_is_gone(agent);
 }
 
 /* Does to the pages what recovery has done to the files. */
@@ -219,4 +237,5 @@ const VolumeSmgr onecopy_smgr = {
 	.checkpoint = checkpoint,
 	.drop_database = drop_database,
 	.reset_unlogged = reset_unlogged,
+	.has_failed = has_failed,
 };

@@ -56,7 +56,8 @@ impl Keeper {
             match self.serve(slot.request).and_then(|it| self.extents.save().map(|()| it)) {
                 Ok(outcome) => slot.reply(outcome.map(|()| Reply::Done)),
                 Err(fatal) => {
-                    slot.reply(Err(&fatal));
+                    // Its process waits until the agent is gone. An error would end a recovery for good.
+                    std::mem::forget(slot);
                     return Err(fatal);
                 }
             }

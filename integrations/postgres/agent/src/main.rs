@@ -6,11 +6,13 @@
 //! - A start that is refused has neither attached the volume nor written to it.
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
 //! - Every block past the end of a fork reads as zeros before the fork grows over it.
+//! - No copy of the data directory fits the volume once that has a page which its WAL lacks.
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 
 mod attachment;
 mod extents;
+mod gate;
 mod keeper;
 mod notices;
 mod place;
@@ -27,8 +29,10 @@ use std::{env, io, process, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use crossbeam_channel::{Receiver, Sender};
-use onecopy_client::{ClusterFile, EngineVolume, Lease};
-use onecopy_postgres_channel::{Channel, Reply, SLOTS, Slot};
+use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
+use onecopy_cluster::ControlError;
+use onecopy_inspect::ListError;
+use onecopy_postgres_channel::{Channel, REFUSED, Reply, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::keeper::Keeper;
@@ -83,9 +87,20 @@ fn serve(path: &str, name: &str) -> Result<()> {
             let Err(error) = relay.run(inbox);
             stop(&volume, &error)
         }
-        Err(error) => start.reply(Err(error)),
+        Err(error) => {
+            start.reply(Err(&error));
+            process::exit(if may_pass(&error) { CRASH } else { REFUSED })
+        }
     }
-    Ok(())
+}
+
+/// Whether a start failed for a fault of storage, as opposed to being refused.
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| match cause.downcast_ref() {
+        Some(Error::UnknownVolume(_) | Error::Superseded) => false,
+        Some(_) => true,
+        None => cause.is::<ListError>() || cause.is::<ControlError>() || cause.is::<io::Error>(),
+    })
 }
 
 fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(EngineVolume, Relay)> {
@@ -97,20 +112,20 @@ fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(Engine
     let lock = record::lock()?;
     let (volume, record) =
         attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
-    let stamper = Stamper::start(&volume, record, lock).with_context(in_volume)?;
+    let stamper = Stamper::start(&volume, channel, record, lock).with_context(in_volume)?;
     let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
-    let placement = keeper.placement();
+    let (placement, stamped) = (keeper.placement(), stamper.stamped.clone());
     let to_stamper = spawn("stamper", &volume, |requests| stamper.run(requests))?;
     let to_keeper = spawn("keeper", &volume, |requests| keeper.run(requests))?;
-    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, to_stamper)?))
+    Ok((volume.clone(), Relay::new(volume, channel, placement, to_keeper, (to_stamper, stamped))?))
 }
 
 /// Starts a thread that serves requests, and whose failure ends the agent.
-fn spawn(
+fn spawn<T: Send + 'static>(
     name: &str,
     volume: &EngineVolume,
-    run: impl FnOnce(&Receiver<Slot<'static>>) -> Result<Infallible> + Send + 'static,
-) -> io::Result<Sender<Slot<'static>>> {
+    run: impl FnOnce(&Receiver<T>) -> Result<Infallible> + Send + 'static,
+) -> io::Result<Sender<T>> {
     let (volume, (sender, requests)) = (volume.clone(), crossbeam_channel::bounded(SLOTS));
     thread::Builder::new().name(name.into()).spawn(move || {
         let Err(error) = run(&requests);

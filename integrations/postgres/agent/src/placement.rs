@@ -1,7 +1,7 @@
 //! Where on the volume each page is. The keeper changes it, and the relay reads it.
 
 use anyhow::{Context, Result};
-use onecopy_postgres_channel::{Fork, PageId};
+use onecopy_postgres_channel::{Fork, PageId, Request};
 use rustc_hash::FxHashMap;
 
 use crate::extents::{EXTENT, first_block};
@@ -33,6 +33,16 @@ impl Placement {
         let placed = self.0.get(&page.fork).filter(|placed| block < placed.size);
         let placed = placed.with_context(|| format!("{page} {UNPLACED}"))?;
         Ok(first_block(placed.extents[(block / EXTENT) as usize]) + block % EXTENT)
+    }
+
+    /// Whether a request of the keeper's may take pages away.
+    pub fn is_cut_by(&self, request: Request) -> bool {
+        match request {
+            Request::Resize { fork, keep, .. } | Request::Recover { fork, size: keep } => {
+                self.0.get(&fork).is_some_and(|placed| placed.size > keep.into())
+            }
+            _ => true,
+        }
     }
 
     /// Resizes a fork if that needs no change to the volume, and tells whether it did.

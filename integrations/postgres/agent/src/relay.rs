@@ -16,8 +16,10 @@ use onecopy_postgres_channel::{Channel, Counter, Inbox, PageId, Reply, Request, 
 use onecopy_wire::Time;
 use parking_lot::Mutex;
 
+use crate::gate::{Gate, Held, StampedWal};
 use crate::notices::Notices;
 use crate::placement::Placement;
+use crate::stamp::Order;
 
 /// Letters that are received before the volume's answers are looked at again.
 const BATCH: usize = 64;
@@ -32,7 +34,7 @@ enum Stay {
     Granted(Grant),
 }
 
-/// A letter whose request is at the volume.
+/// A letter whose request is at the volume, or at the gate.
 struct Job {
     slot: Slot<'static>,
     buffer: Option<u32>,
@@ -48,7 +50,8 @@ pub struct Relay {
     channel: &'static Channel,
     placement: Arc<Mutex<Placement>>,
     keeper: Sender<Slot<'static>>,
-    stamper: Sender<Slot<'static>>,
+    stamper: Sender<Order>,
+    gate: Gate,
     notices: Notices,
     stays: Vec<Stay>,
     /// By slot.
@@ -65,7 +68,7 @@ impl Relay {
         channel: &'static Channel,
         placement: Arc<Mutex<Placement>>,
         keeper: Sender<Slot<'static>>,
-        stamper: Sender<Slot<'static>>,
+        (stamper, stamped): (Sender<Order>, StampedWal),
     ) -> Result<Self> {
         Ok(Self {
             queue: volume.queue(SLOTS)?,
@@ -74,6 +77,7 @@ impl Relay {
             placement,
             keeper,
             stamper,
+            gate: Gate::new(channel, stamped),
             notices: Notices::default(),
             stays: vec![Stay::Unknown; channel.buffers().len()],
             jobs: Vec::from_iter((0..SLOTS).map(|_| None)),
@@ -96,6 +100,13 @@ impl Relay {
             for slot in std::iter::from_fn(|| inbox.receive()).take(BATCH) {
                 self.receive(slot)?;
                 worked = true;
+            }
+            while let Some(held) = self.gate.release() {
+                self.pass_on(Some(held))?;
+                worked = true;
+            }
+            if self.gate.wants_stamp() {
+                self.order_stamp(Order::CoverWal)?;
             }
             while let Some(completion) = self.queue.poll() {
                 self.complete(completion)?;
@@ -128,16 +139,45 @@ impl Relay {
                 );
             }
             Request::Sync => self.syncs.push_back((self.received, slot)),
-            Request::Stamp => self.stamper.send(slot).ok().context("the stamper has ended")?,
+            Request::Stamp => self.order_stamp(Order::Checkpoint(slot))?,
             Request::Resize { fork, keep, size }
                 if self.placement.lock().resize_in_place(fork, keep, size) =>
             {
                 slot.reply(anyhow::Ok(Reply::Done));
             }
-            // Earlier writes have been submitted, so the keeper's discards come after them.
-            _ => self.keeper.send(slot).ok().context("the keeper has ended")?,
+            // It leaves the gate after the earlier writes, so the keeper's discards come after them.
+            request if self.placement.lock().is_cut_by(request) => {
+                let admitted = self.gate.admit_change(Held::ForKeeper(slot));
+                self.pass_on(admitted)?;
+            }
+            _ => self.pass_on(Some(Held::ForKeeper(slot)))?,
         }
         Ok(())
+    }
+
+    fn order_stamp(&self, order: Order) -> Result<()> {
+        self.stamper.send(order).ok().context("the stamper has ended")
+    }
+
+    fn pass_on(&mut self, admitted: Option<Held>) -> Result<()> {
+        let (index, block) = match admitted {
+            None => return Ok(()),
+            Some(Held::Job { index, block }) => (index, block),
+            Some(Held::ForKeeper(slot)) => {
+                return self.keeper.send(slot).ok().context("the keeper has ended");
+            }
+        };
+        let Job { slot, buffer, .. } = self.jobs[index].as_ref().expect("it has not been sent");
+        let request = match (slot.request, buffer) {
+            (Request::Read { .. }, Some(_)) => EngineRequest::Take(block),
+            (Request::Read { .. }, None) => EngineRequest::ReadUncached(block),
+            (Request::Write { .. }, _) => {
+                let placement = if buffer.is_some() { Keep } else { Uncached };
+                EngineRequest::Write(block, &slot.bytes, placement.into())
+            }
+            _ => EngineRequest::Claim(block),
+        };
+        Ok(self.queue.submit(index as u64, request)?)
     }
 
     fn submit(&mut self, slot: Slot<'static>, page: PageId, buffer: Option<u32>) -> Result<()> {
@@ -146,23 +186,19 @@ impl Relay {
             Ok(block) => block,
             Err(error) => return fail(slot, error),
         };
-        let request = match (slot.request, buffer) {
-            (Request::Read { .. }, Some(_)) => EngineRequest::Take(block),
-            (Request::Read { .. }, None) => EngineRequest::ReadUncached(block),
-            (Request::Write { .. }, _) => {
-                self.writes.insert(self.received);
-                let placement = if buffer.is_some() { Keep } else { Uncached };
-                EngineRequest::Write(block, &slot.bytes, placement.into())
-            }
-            _ => EngineRequest::Claim(block),
-        };
         let index = slot.index();
-        self.queue.submit(index as u64, request)?;
+        let admitted = if let Request::Write { .. } = slot.request {
+            self.writes.insert(self.received);
+            self.gate.admit_change(Held::Job { index, block })
+        } else {
+            self.gate.admit_read(index, block)
+        };
         self.jobs[index] = Some(Job { slot, buffer, number: self.received, eviction: None });
+        self.pass_on(admitted)?;
         if let Some(stay) = buffer.map(|buffer| &mut self.stays[buffer as usize])
             && let Stay::Granted(earlier) = mem::replace(stay, Stay::Awaited(index as u16))
         {
-            // It has ended already, unless its page left the buffer without a notice.
+            // It has ended already, unless the write is held or its page left without a notice.
             self.volume.release(earlier);
         }
         Ok(())

@@ -1,8 +1,8 @@
 //! Ties a volume to one data directory, as it is now.
 //!
 //! The WAL in any other directory, or in an old copy of this one, does not fit the volume's pages.
-//! So both carry a random stamp, which changes every second and at each checkpoint. The directory
-//! takes the new one first and keeps the old beside it, so a crash in between does no harm.
+//! So both carry a random stamp, which changes every second, at each checkpoint and for the
+//! [gate](crate::gate). The directory takes the new one first and keeps the old beside it, so a crash in between does no harm.
 //!
 //! Only the attached node can read the stamp, but anyone can list a block's version. So each change
 //! also writes one of two witness blocks, in turn, while the directory names the other's version.
@@ -11,13 +11,14 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use onecopy_client::{BLOCK_SIZE, EngineVolume, Placement, Version, WriteOptions};
 use onecopy_os::random;
-use onecopy_postgres_channel::{Reply, Slot};
+use onecopy_postgres_channel::{Channel, Reply, Slot};
 use onecopy_wire::ZERO_BLOCK;
 
+use crate::gate::StampedWal;
 use crate::place::Place;
 use crate::record::Record;
 use crate::tablespaces;
@@ -28,7 +29,7 @@ pub const WITNESS_BLOCKS: [u64; 2] = [2, 3];
 const MAGIC: &str = "onecopy for PostgreSQL, format 1, stamp ";
 /// Stands for the stamp of a volume that has none yet.
 pub const BLANK: &str = "blank";
-/// How long a copy of a running instance stays current.
+/// How long a copy of a running instance stays current, while no page is written.
 const PERIOD: Duration = Duration::from_secs(1);
 
 pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
@@ -57,28 +58,49 @@ pub fn check(volume: &EngineVolume, record: &Record) -> Result<(String, Version)
 #[error("{0}")]
 struct Mismatch(&'static str);
 
+/// Why the stamp must change now.
+pub enum Order {
+    Checkpoint(Slot<'static>),
+    /// Changes to the volume wait at the gate.
+    CoverWal,
+}
+
 /// Keeps the stamp changing, on a thread of its own.
 pub struct Stamper {
     volume: EngineVolume,
     record: Record,
+    channel: &'static Channel,
+    pub stamped: StampedWal,
     _directory_lock: File,
 }
 
 impl Stamper {
     /// Checks the attached volume, and outdates every earlier copy of either.
-    pub fn start(volume: &EngineVolume, record: Record, lock: File) -> Result<Self> {
-        let mut this = Self { volume: volume.clone(), record, _directory_lock: lock };
+    pub fn start(
+        volume: &EngineVolume,
+        channel: &'static Channel,
+        record: Record,
+        lock: File,
+    ) -> Result<Self> {
+        let (volume, stamped) = (volume.clone(), StampedWal::default());
+        let mut this = Self { volume, record, channel, stamped, _directory_lock: lock };
         this.checkpoint()?;
         Ok(this)
     }
 
     /// Serves the requests of checkpoints, and changes the stamp between them.
-    pub fn run(mut self, requests: &Receiver<Slot<'static>>) -> Result<Infallible> {
+    pub fn run(mut self, orders: &Receiver<Order>) -> Result<Infallible> {
         loop {
-            let outcome = match requests.recv_timeout(PERIOD) {
+            let outcome = match orders.recv_timeout(PERIOD) {
                 Err(RecvTimeoutError::Timeout) => self.renew(&new_stamp()),
-                request => {
-                    let (slot, outcome) = (request?, self.checkpoint());
+                Err(ended) => return Err(ended.into()),
+                Ok(Order::CoverWal) if self.stamped.get() >= self.channel.wal_end() => Ok(()),
+                // Pages cannot be written without it, so its failure is theirs.
+                Ok(Order::CoverWal) => {
+                    Ok(self.renew(&new_stamp()).context("cannot write the stamp")?)
+                }
+                Ok(Order::Checkpoint(slot)) => {
+                    let outcome = self.checkpoint();
                     slot.reply(outcome.as_ref().map(|()| Reply::Done));
                     outcome
                 }
@@ -104,6 +126,7 @@ impl Stamper {
     /// It may stop at any step, and be called again.
     fn renew(&mut self, next: &str) -> Result<()> {
         let (current, version) = check(&self.volume, &self.record)?;
+        let wal_end = self.channel.wal_end();
         self.record.stamps = vec![current, next.into()];
         (self.record.place, self.record.blocks) = (Some(Place::here()?), self.volume.blocks());
         self.record.save()?;
@@ -114,6 +137,8 @@ impl Stamper {
         let options = WriteOptions { placement: Placement::Uncached, if_version: Some(version) };
         self.volume.write(BLOCK, label.as_bytes(), options)?;
         self.record.witness = (other, witnessed);
+        self.stamped.set(wal_end);
+        self.channel.wake_agent();
         Ok(())
     }
 }

@@ -14,3 +14,6 @@ mod memory;
 pub use counters::{Counter, Counters};
 pub use letter::{Fork, Letter, PageId, Reply, Request};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
+
+/// The agent exits with this if its start failed for a cause that does not pass by itself.
+pub const REFUSED: i32 = 3;

@@ -40,6 +40,7 @@ struct Shared {
     lease_clock: OwnLine<LeaseClock>,
     spin_ns: OwnLine<AtomicU64>,
     agent_sleeps: OwnLine<AtomicBool>,
+    wal_end: OwnLine<AtomicU64>,
     counters: Counters,
     cursors: [OwnLine<AtomicUsize>; 2],
     posts: OwnLine<AtomicUsize>,
@@ -123,6 +124,23 @@ impl Channel {
     /// Whether no other instance can have the volume yet.
     pub fn lease_is_live(&self) -> bool {
         self.shared().lease_clock.0.now().0 < self.shared().lease_until.0.load(Relaxed)
+    }
+
+    /// Call it before a change to the volume, with how far the WAL is known to be on disk.
+    pub fn note_wal_end(&self, position: u64) {
+        if position > self.wal_end() {
+            self.shared().wal_end.0.fetch_max(position, SeqCst);
+        }
+    }
+
+    /// No change that has been posted rests on WAL beyond this.
+    pub fn wal_end(&self) -> u64 {
+        self.shared().wal_end.0.load(SeqCst)
+    }
+
+    /// Ends [`Inbox::sleep`], or the next one.
+    pub fn wake_agent(&self) {
+        self.doorbell.ring();
     }
 
     /// Sets how long either side spins before it sleeps.

@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 use std::{io, thread};
 
-use onecopy_postgres_channel::{Channel, Posted, Request, Slot};
+use onecopy_postgres_channel::{Channel, Posted, REFUSED, Request, Slot};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
@@ -23,8 +23,8 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Returns once the volume is attached.
-    pub fn start(
+    /// Starts the process. Call [`Self::await_volume`] next.
+    pub fn spawn(
         program: &Path,
         cluster: &OsStr,
         volume: &OsStr,
@@ -41,10 +41,18 @@ impl Agent {
             .spawn()
             .map_err(|cause| io::Error::other(format!("{}: {cause}", program.display())))?;
         let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let agent = Self { channel, child, process };
-        let reply = agent.slot(Request::Start).post().wait(|| agent.is_gone());
-        let outcome = reply.map_or(Err("the agent ended".into()), |letter| letter.outcome());
-        outcome.map(|_| agent).map_err(io::Error::other)
+        Ok(Self { channel, child, process })
+    }
+
+    /// Returns once the volume is attached, or `gives_up`.
+    pub fn await_volume(&self, gives_up: impl Fn() -> bool) -> Result<(), String> {
+        let reply = self.slot(Request::Start).post().wait(|| self.is_gone() || gives_up());
+        reply.map_or(Err("the agent did not start".into()), |letter| letter.outcome().map(drop))
+    }
+
+    /// After a failed start: whether another would fail alike. It waits for the process to end.
+    pub fn was_refused(&mut self) -> bool {
+        self.child.wait().is_ok_and(|status| status.code() == Some(REFUSED))
     }
 
     /// Makes a request and waits for its end.
@@ -81,7 +89,7 @@ impl Agent {
         }
     }
 
-    fn is_gone(&self) -> bool {
+    pub fn is_gone(&self) -> bool {
         let mut process = [PollFd::new(&self.process, PollFlags::IN)];
         poll(&mut process, Some(&Timespec::default())) == Ok(1)
     }

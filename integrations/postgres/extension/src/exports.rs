@@ -23,6 +23,8 @@ fn report(outcome: Result<(), impl ToString>) -> Failure {
     })
 }
 
+/// Sets `is_refused` if trying again is of no use.
+///
 /// # Safety
 /// The three strings end in a zero.
 #[unsafe(no_mangle)]
@@ -32,12 +34,29 @@ unsafe extern "C" fn onecopy_start(
     cluster: *const c_char,
     volume: *const c_char,
     buffers: u32,
+    gives_up: extern "C" fn() -> bool,
+    is_refused: &mut bool,
 ) -> Failure {
     let [program, cluster, volume] = [program, cluster, volume]
         // SAFETY: the caller's promise.
         .map(|text| OsStr::from_bytes(unsafe { CStr::from_ptr(text) }.to_bytes()));
-    let started = Agent::start(program.as_ref(), cluster, volume, buffers);
-    report(started.map(|started| *agent = Some(Box::new(started))))
+    let mut started = match Agent::spawn(program.as_ref(), cluster, volume, buffers) {
+        Ok(started) => started,
+        Err(error) => return report(Err(error)),
+    };
+    let outcome = started.await_volume(|| gives_up());
+    *is_refused = outcome.is_err() && !gives_up() && started.was_refused();
+    report(outcome.map(|()| *agent = Some(Box::new(started))))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_is_gone(agent: &Agent) -> bool {
+    agent.is_gone()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_note_wal_end(agent: &Agent, position: u64) {
+    agent.channel.note_wal_end(position);
 }
 
 #[unsafe(no_mangle)]
