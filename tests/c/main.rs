@@ -27,7 +27,7 @@ fn program(source: &str, library: &str) -> (TestCluster, Command) {
     symlink(built, prefix.join("lib").join(library)).unwrap();
 
     let script = r#"cc -std=c11 -Wall -Wextra -Werror "$0" -o program \
-        $(pkg-config --static --cflags --libs onecopy) && exec ./program "$1" data $2"#;
+        $(pkg-config --static --cflags --libs onecopy) && exec $RUNNER ./program "$1" data $2"#;
     let mut command = Command::new("sh");
     command.args(["-c", script]).arg(root.join(source)).arg(cluster.file_path());
     command.env("PKG_CONFIG_PATH", "lib/pkgconfig").env("LD_LIBRARY_PATH", "lib");
@@ -98,4 +98,34 @@ fn the_library_takes_no_signal_and_survives_a_limit_on_threads() {
     let (cluster, mut command) = program("tests/c/host.c", "libonecopy.so");
     let pids = [0, 1, 2].map(|id| cluster.pid(Role::Coordinator(id)).unwrap().to_string());
     assert_eq!(run(command.arg(pids.join(" "))), "");
+}
+
+#[test]
+fn a_thread_can_call_from_its_destructors() {
+    assert_eq!(run(program("tests/c/threads.c", "libonecopy.so").1.arg("ending")), "");
+}
+
+#[test]
+fn a_thread_is_cancelled_only_between_calls() {
+    assert_eq!(run(program("tests/c/threads.c", "libonecopy.so").1.arg("cancelled")), "");
+}
+
+#[test]
+fn a_child_that_was_forked_during_the_first_connect_can_connect() {
+    assert_eq!(build_and_run("tests/c/first_connect.c", "libonecopy.so"), "");
+}
+
+#[test]
+fn the_library_stays_loaded_for_the_threads_that_it_leaves() {
+    assert_eq!(build_and_run("tests/c/unload.c", "libonecopy.so"), "");
+}
+
+#[test]
+#[ignore = "needs valgrind"]
+fn a_host_runs_under_valgrind() {
+    let (_cluster, mut command) = program("tests/c/threads.c", "libonecopy.so");
+    assert_eq!(
+        run(command.arg("ending").env("RUNNER", "valgrind -q --tool=none --fair-sched=yes")),
+        ""
+    );
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use onecopy_client::{
     Access, Answer, EngineOptions, EngineVolume, Eviction, Grant, Lease, OnRecall,
 };
+use onecopy_os::thread::without_cancellation;
 
 use crate::answer::{OnecopyAnswer, report};
 use crate::options::{OnecopyOptions, OnecopyWriteOptions, settings, write_options};
@@ -102,7 +103,7 @@ pub extern "C" fn onecopy_engine_detach(engine: Option<&OnecopyEngine>) -> Oneco
 /// Frees an engine. Unless it was detached, its volume stays attached, as after a crash.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_engine_free(engine: Option<Box<OnecopyEngine>>) {
-    drop(engine);
+    without_cancellation(|| drop(engine));
 }
 
 /// The volume's size in blocks.
@@ -205,7 +206,7 @@ pub extern "C" fn onecopy_engine_lease(
     engine: Option<&OnecopyEngine>,
     until_ns: Option<&mut MaybeUninit<u64>>,
 ) -> OnecopyLease {
-    match engine.map_or(Lease::Ended, |engine| engine.0.lease()) {
+    match engine.map_or(Lease::Ended, |engine| without_cancellation(|| engine.0.lease())) {
         Lease::Live(until) => {
             until_ns.map(|out| out.write(until.as_nanos() as u64));
             OnecopyLease::Live
@@ -228,5 +229,7 @@ fn with_grant(
     grant: u64,
     call: impl FnOnce(&EngineVolume, Grant) -> bool,
 ) -> bool {
-    engine.zip(NonZeroU64::new(grant)).is_some_and(|(engine, grant)| call(&engine.0, Grant(grant)))
+    engine
+        .zip(NonZeroU64::new(grant))
+        .is_some_and(|(engine, grant)| without_cancellation(|| call(&engine.0, Grant(grant))))
 }

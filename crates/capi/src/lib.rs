@@ -4,6 +4,7 @@
 //! - A null pointer, an unknown constant or text that is not UTF-8 gives an error.
 //! - Nothing unwinds into the caller. Every function is `extern "C"`, so a panic, which is a bug
 //!   that may have left a grant half given up, ends the process.
+//! - No call that makes a system call can be cancelled in its midst.
 //!
 //! All `unsafe` blocks are in the `pointers` module.
 

@@ -4,6 +4,7 @@ use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use onecopy_client::{Client, Error, Page, Response, Result, Volume};
+use onecopy_os::thread::without_cancellation;
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned, report};
 use crate::options::{OnecopyOptions, OnecopyWriteOptions, settings, write_options};
@@ -34,7 +35,7 @@ pub extern "C" fn onecopy_connect(
 /// Frees a client. The node ends once its volumes and queues are freed too.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_client_free(client: Option<Box<OnecopyClient>>) {
-    drop(client);
+    without_cancellation(|| drop(client));
 }
 
 /// Opens a volume.
@@ -69,7 +70,7 @@ pub extern "C" fn onecopy_volume_with_timeout(
 /// Frees a volume.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_volume_free(volume: Option<Box<OnecopyVolume>>) {
-    drop(volume);
+    without_cancellation(|| drop(volume));
 }
 
 /// A volume's size in blocks.

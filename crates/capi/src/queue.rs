@@ -8,6 +8,7 @@ use std::time::Duration;
 use onecopy_client::{EngineCompletion, EngineQueue, EngineRequest, Queue, Request, Volume};
 use onecopy_os::fork::Origin;
 use onecopy_os::sync::{Mutex, MutexGuard};
+use onecopy_os::thread::without_cancellation;
 
 use crate::answer::{OnecopyAnswer, OnecopyPage, answer_of, pinned};
 use crate::engine::OnecopyEngine;
@@ -100,7 +101,7 @@ pub extern "C" fn onecopy_queue_free(queue: Option<Box<OnecopyQueue>>) {
     // A thread that the fork left behind may have been changing it.
     match queue {
         Some(queue) if queue.1.is_inherited() => std::mem::forget(queue),
-        queue => drop(queue),
+        queue => without_cancellation(|| drop(queue)),
     }
 }
 

@@ -5,6 +5,7 @@ use std::ffi::{CString, c_char};
 
 use onecopy_client::{Error, Failure};
 use onecopy_os::fork::Origin;
+use onecopy_os::thread::without_cancellation;
 
 thread_local!(static LAST_ERROR: RefCell<CString> = RefCell::default());
 
@@ -89,7 +90,7 @@ pub fn check_origin(origin: Origin) -> Outcome {
 
 /// Runs a call, and keeps its message if it fails.
 pub fn status_of(call: impl FnOnce() -> Outcome) -> OnecopyStatus {
-    let Err(Fault(status, message)) = call() else { return OnecopyStatus::Ok };
+    let Err(Fault(status, message)) = without_cancellation(call) else { return OnecopyStatus::Ok };
     let message = CString::new(message.replace('\0', " ")).unwrap_or_default();
     // Fails only while the thread is ending.
     let _ = LAST_ERROR.try_with(|last| last.replace(message));

@@ -5,6 +5,8 @@
 use std::ffi::{CString, c_int, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, ptr};
 
 /// A thread raises these itself, so no other could take them.
@@ -24,6 +26,7 @@ unsafe impl Send for Thread {}
 /// Starts a thread on which no signal that is sent to the process is ever delivered. The system
 /// shows a `name` of up to 15 bytes.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
+    stay_loaded();
     let work: *mut Work = Box::into_raw(Box::new((CString::new(name)?, Box::new(work))));
     let (mut id, mut attributes, mut stack) = (MaybeUninit::uninit(), MaybeUninit::uninit(), 0);
     let attributes = attributes.as_mut_ptr();
@@ -66,6 +69,37 @@ impl Drop for Thread {
     fn drop(&mut self) {
         // SAFETY: it has been neither joined nor detached.
         unsafe { libc::pthread_detach(self.0) };
+    }
+}
+
+/// Puts off a `pthread_cancel` of this thread until after `work`. It would unwind from any system
+/// call, and leave locks held.
+pub fn without_cancellation<T>(work: impl FnOnce() -> T) -> T {
+    const DISABLE: c_int = 1;
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
+    }
+
+    let mut before = 0;
+    pthread_setcancelstate(DISABLE, &mut before);
+    let result = work();
+    pthread_setcancelstate(before, &mut 0);
+    result
+}
+
+/// Threads outlive their handles, so `dlclose` must not unmap whatever this is linked into.
+fn stay_loaded() {
+    static IS_PINNED: AtomicBool = AtomicBool::new(false);
+    let mut object = MaybeUninit::<libc::Dl_info>::uninit();
+    // SAFETY: success fills `object`. With `RTLD_NOLOAD` nothing is loaded or run. The main program
+    // is not found that way, and needs no pin.
+    unsafe {
+        if !IS_PINNED.swap(true, Relaxed)
+            && libc::dladdr(run as *const c_void, object.as_mut_ptr()) != 0
+        {
+            let flags = libc::RTLD_LAZY | libc::RTLD_NOLOAD | libc::RTLD_NODELETE;
+            libc::dlopen(object.assume_init().dli_fname, flags);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Passes the sockets between callers and the background thread, so that a reply wakes nobody else.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -30,6 +31,13 @@ const ACTIVITY_STEP: Duration = Duration::from_micros(100);
 /// So many of a crowd poll, and read the others' replies.
 const POLLERS_IN_A_CROWD: u32 = 1;
 const SOCKETS_KEY: EventData = EventData::new_u64(0);
+
+thread_local!(static ATTENDANTS_HERE: Cell<u32> = const { Cell::new(0) });
+
+/// Whether others count on this thread to read some node's sockets.
+pub(crate) fn is_attending() -> bool {
+    ATTENDANTS_HERE.get() > 0
+}
 
 /// Makes the epoll set `watcher` ready for as long as `sockets` is.
 pub(crate) fn watch_sockets(watcher: impl AsFd, sockets: &Waker) -> io::Result<()> {
@@ -93,6 +101,7 @@ impl Attendance {
     /// for a nap after it leaves, unless others depend on them.
     pub fn attend(&self, back_soon: bool) -> Attendant<'_> {
         self.roll.attend();
+        ATTENDANTS_HERE.set(ATTENDANTS_HERE.get() + 1);
         Attendant { attendance: self, back_soon }
     }
 
@@ -163,6 +172,7 @@ impl Attendant<'_> {
 
 impl Drop for Attendant<'_> {
     fn drop(&mut self) {
+        ATTENDANTS_HERE.set(ATTENDANTS_HERE.get() - 1);
         if !self.attendance.origin.is_inherited() {
             self.attendance.note_activity(clock::now());
             self.attendance.roll.leave(self.back_soon);

@@ -37,11 +37,11 @@ impl Hub {
         LaneSet::default()
     }
 
-    /// Starts a read, unless it would have to wait.
+    /// Starts a read, unless it would have to wait or is past the end.
     pub fn prefetch(&self, block: (&Watch, BlockAddr), recipient: Recipient) -> Option<LaneSet> {
         let (watch, addr) = block;
         if addr.block() >= watch.blocks() {
-            return Some(LaneSet::default());
+            return None;
         }
         self.take_place(block, &Operation::Read, &recipient)
             .then(|| self.start(self.shares.index_of(addr), addr, Operation::Read, recipient))
@@ -165,8 +165,7 @@ impl Hub {
             self.serve(&mut progress);
             self.attendance.note_activity(clock::now());
         } else if !progress.asked.is_empty() {
-            self.offered.add(progress.asked);
-            self.attendance.summon();
+            self.hand_off(progress.asked);
         }
     }
 }

@@ -115,14 +115,31 @@ impl Hub {
     }
 
     fn serve_lane(&self, lane: usize, progress: &mut Progress) {
-        let is_left = self.lanes[lane].runtime.serve(|mut held, duties| {
+        if self.serve_rounds(lane, progress) {
+            self.hand_off(LaneSet::of(lane));
+        }
+    }
+
+    /// Leaves lanes that have work to the background thread. Once the node is closed that may have
+    /// ended, so the caller has them fail what they were left.
+    pub(super) fn hand_off(&self, lanes: LaneSet) {
+        self.offered.add(lanes);
+        self.attendance.summon();
+        if self.common.is_closed() {
+            let mut progress = Progress::default();
+            while let Some(lane) = self.offered.take_any() {
+                while self.serve_rounds(lane, &mut progress) {}
+            }
+            self.serve(&mut progress);
+        }
+    }
+
+    /// Tells whether work is left.
+    fn serve_rounds(&self, lane: usize, progress: &mut Progress) -> bool {
+        self.lanes[lane].runtime.serve(|mut held, duties| {
             take_in(&mut held);
             self.end_round(lane, held, duties, progress);
-        });
-        if is_left {
-            self.offered.add(LaneSet::of(lane));
-            self.attendance.summon();
-        }
+        })
     }
 
     fn poll_sockets(&self, progress: &mut Progress) {

@@ -12,6 +12,7 @@ mod handover;
 mod lane_set;
 mod lanes;
 mod roll;
+mod signal;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -22,8 +23,8 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 pub(crate) use ahead::Runs;
-pub(crate) use attendance::watch_sockets;
 use attendance::{Attendance, Sentry};
+pub(crate) use attendance::{is_attending, watch_sockets};
 pub(crate) use lane_set::LaneSet;
 use lane_set::{Earliest, Offered};
 use lanes::Lane;

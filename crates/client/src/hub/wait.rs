@@ -4,10 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, SeqCst};
-use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use onecopy_os::{clock, spin};
@@ -15,35 +12,8 @@ use onecopy_wire::Time;
 
 use super::Hub;
 use super::attendance::Attendant;
+use super::signal::Signal;
 use crate::Driver;
-
-/// Wakes one thread, whether it polls or is parked.
-struct Signal {
-    raised: AtomicBool,
-    thread: Thread,
-}
-
-impl Signal {
-    fn of_this_thread() -> Arc<Self> {
-        fn new() -> Arc<Signal> {
-            Arc::new(Signal { raised: false.into(), thread: thread::current() })
-        }
-        thread_local!(static SIGNAL: Arc<Signal> = new());
-        // The thread's own is gone if this is called from a destructor as the thread ends.
-        SIGNAL.try_with(Arc::clone).unwrap_or_else(|_| new())
-    }
-
-    fn take(&self) -> bool {
-        self.raised.load(Acquire) && self.raised.swap(false, AcqRel)
-    }
-}
-
-impl Wake for Signal {
-    fn wake(self: Arc<Self>) {
-        self.raised.store(true, SeqCst);
-        self.thread.unpark();
-    }
-}
 
 /// A thread that waits, and does the node's I/O meanwhile.
 pub(crate) struct Waiter<'a> {
@@ -72,6 +42,10 @@ impl<'a> Waiter<'a> {
             }
             if !self.await_signal(deadline) {
                 return None;
+            }
+            // `source` may run the application's code, and nobody would read the sockets meanwhile.
+            if !self.back_soon {
+                self.attendant = None;
             }
         }
     }
@@ -141,7 +115,7 @@ impl<'a> Waiter<'a> {
     fn sleep_on_sockets(&self, deadline: Time) -> bool {
         let wake_by = deadline.min(self.hub.next_due.get());
         self.attendant.as_ref().is_some_and(Attendant::is_alone)
-            && self.hub.sentry.sleep(wake_by, || self.signal.raised.load(SeqCst))
+            && self.hub.sentry.sleep(wake_by, || self.signal.is_raised())
     }
 
     fn park(&mut self, deadline: Time) -> bool {
@@ -153,7 +127,7 @@ impl<'a> Waiter<'a> {
                 return false;
             }
             // A timeout costs the kernel a timer.
-            if deadline == Time::NEVER { thread::park() } else { thread::park_timeout(left) }
+            self.signal.sleep((deadline != Time::NEVER).then_some(left));
         }
         true
     }

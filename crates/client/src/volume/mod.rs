@@ -115,8 +115,8 @@ impl Volume {
         self.watch.is_deleted()
     }
 
-    /// Starts reading blocks into the cache, and tells how many it took. It stops early rather than
-    /// wait for room among the operations in flight. Errors are left for the real read to meet.
+    /// Starts reading blocks into the cache, and tells how many it took. It stops at the volume's end,
+    /// and rather than wait for room among the operations in flight. Errors are left for the real read to meet.
     pub fn prefetch(&self, blocks: impl IntoIterator<Item = u64>) -> usize {
         let hub = self.hub();
         let (mut taken, recipient) = (0, Recipient::of_prefetch().by(self.deadline()));

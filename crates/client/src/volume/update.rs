@@ -8,7 +8,7 @@ use onecopy_wire::{Block, BlockAddr, Time, Version};
 
 use super::Volume;
 use super::calls::Outstanding;
-use crate::hub::{Hub, LaneSet};
+use crate::hub::{Hub, LaneSet, is_attending};
 use crate::recipient::Recipient;
 use crate::{Error, Page, Request, Result, WriteOptions};
 
@@ -148,6 +148,7 @@ fn run<T>(
     running: Running<'_>,
     recipient: Recipient,
 ) -> Result<Change<T>> {
+    debug_assert!(!is_attending(), "other calls' replies would wait for the function");
     let mut bytes = *page;
     let decision = change(&mut bytes);
     running.finish(matches!(decision, Change::Write(_)).then_some(&bytes), recipient)?;

@@ -5,6 +5,7 @@ use std::{ptr, slice};
 
 use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
+use onecopy_os::thread::without_cancellation;
 
 use super::{attached, closing_code, code, forks, vfs};
 use crate::control::{File, Level};
@@ -77,7 +78,7 @@ unsafe fn with<T>(
     work: impl FnOnce(&mut Database, File) -> Result<T>,
 ) -> Result<T> {
     let Handle { database, file, .. } = handle(file);
-    work(&mut *database.lock()?, *file)
+    without_cancellation(|| work(&mut *database.lock()?, *file))
 }
 
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
@@ -86,6 +87,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
         vfs::forget(&handle.database);
         forks::forget(handle.connection);
     }
+    without_cancellation(|| drop(handle));
     SQLITE_OK
 }
 
@@ -234,7 +236,7 @@ unsafe extern "C" fn fetch(
 ) -> c_int {
     let Handle { database, pinned, .. } = handle(file);
     *at = ptr::null_mut();
-    let page = database.lock().and_then(|it| it.pin(offset as u64, size as usize));
+    let page = without_cancellation(|| database.lock()?.pin(offset as u64, size as usize));
     let lend = |page: Page| {
         *at = page[offset as usize % BLOCK_SIZE..].as_ptr().cast_mut().cast();
         pinned.push(page);

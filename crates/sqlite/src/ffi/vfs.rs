@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use libsqlite3_sys::*;
 use onecopy_os::fork::without_forks;
 use onecopy_os::sync::Mutex;
+use onecopy_os::thread::without_cancellation;
 
 use super::file::{Handle, OpenFile};
 use super::{closing_code, code};
@@ -63,11 +64,11 @@ unsafe extern "C" fn open(
             .map_or(SQLITE_CANTOPEN, |open| open(local, name, file, flags, granted));
     }
     (*file).pMethods = ptr::null();
-    let handle = match database_of(name) {
+    let handle = without_cancellation(|| match database_of(name) {
         Some(database) => open_journal(database, flags),
         None if flags & SQLITE_OPEN_MAIN_DB != 0 => open_database(name),
         None => Err(Error::SeveralDatabases),
-    };
+    });
     if let Some(granted) = granted.as_mut() {
         *granted = flags;
     }
@@ -105,7 +106,8 @@ fn open_journal(database: SharedDatabase, flags: c_int) -> Result<Handle> {
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, name: *const c_char, _: c_int) -> c_int {
-    let emptied = database_of(name).map_or(Ok(()), |it| it.lock()?.truncate(File::Journal, 0));
+    let emptied = database_of(name)
+        .map_or(Ok(()), |it| without_cancellation(|| it.lock()?.truncate(File::Journal, 0)));
     closing_code(emptied, SQLITE_IOERR_DELETE)
 }
 

@@ -1,0 +1,11 @@
+# A child that was forked during the first connect hung
+
+**How it showed.** One thread connected for the first time while another forked. Now and then the child hung in its own connect.
+
+**Cause.** The parser of certificates makes its tables on first use, under a lock that the child inherited.
+
+**Fix.** Forks wait while the credential is loaded. The calendar had a lock of the same kind, and now has none.
+
+**Test.** `a_child_that_was_forked_during_the_first_connect_can_connect`, in `tests/c`, forks at every third allocation of that connect.
+
+**Cost.** A fork may wait for one small file to be read.

@@ -1,0 +1,9 @@
+# The host crashed under Valgrind
+
+**How it showed.** Any program that connected died of a segmentation fault under `valgrind --tool=none`.
+
+**Cause.** `rustix` asked the kernel for the vDSO's address, and Valgrind has unmapped it.
+
+**Fix.** With its feature `use-libc-auxv` it asks the C library, which Valgrind has told that there is none.
+
+**Test.** `a_host_runs_under_valgrind`, in `tests/c`.
