@@ -100,6 +100,8 @@ pub enum Guard {
     LoneCommitWitnessed,
     /// 18: so does a whole pair, while the witness is in reach.
     PairedCommitWitnessed,
+    /// 18: a primary that cannot reach the witness tells it by way of its partner.
+    PartnerRelaysFloor,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
     TakeoverOutrunsFloor,
     /// 19: a restarted coordinator catches up before it votes or acknowledges.
