@@ -46,6 +46,8 @@ pub enum Guard {
     MomentHasNonce,
     /// 8: a receipt from before a write's first attempt is not its own.
     ReceiptFollowsAttempt,
+    /// 8: a node sends no write whose receipt would displace one that it may still need.
+    WritesFitReceipts,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
     /// 75: a block that was compressed in RAM is checked against its writer's checksum.
