@@ -1,7 +1,7 @@
 # Two tools said "all is well" of what they had not seen
 
-**`audit`** said `clean` after asking 2 of 4 servers. Without coordinators it knew only the servers of an older cluster file. Now a server that a shard's entry names
-and the file lacks is `unreachable`, and so are the unknown servers of a shard that nobody has reported.
+**`audit`** said `clean` after asking 2 of 4 servers. Without coordinators it knew only the servers of an older cluster file. Now the tools ask the servers
+for the address of any that a shard's entry names and the file lacks, which is a new question on the wire. One that is still not found is `unreachable`, and so are the unknown servers of a shard that nobody has reported.
 Test: `an_audit_with_an_older_file_and_no_coordinator_misses_no_server`.
 
 **`lost-blocks`** dropped a lost block once its primary died, and the alert resolved. Each search decided anew, and a holder that had just fallen silent might still

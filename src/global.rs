@@ -41,12 +41,12 @@ impl Global {
         Ok(file)
     }
 
-    /// The cluster file with the servers that the map lists now, if the coordinators answer.
+    /// The cluster file with the servers that the map lists now, or else that its own know of.
     pub fn current_cluster_file(&self) -> Result<ClusterFile> {
         let file = self.cluster_file_to_inspect()?;
         match Control::new(&file).with_timeout(Duration::from_secs(1)).map() {
             Ok(map) => Ok(file.as_of(&map)),
-            Err(ControlError::Unavailable(_)) => Ok(file),
+            Err(ControlError::Unavailable(_)) => Ok(onecopy_inspect::discover_servers(&file)),
             Err(error) => Err(error.into()),
         }
     }

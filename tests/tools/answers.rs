@@ -143,6 +143,9 @@ fn an_audit_with_an_older_file_and_no_coordinator_misses_no_server() {
     let (added, _port) = add_server(&cluster, "");
     cluster.settle();
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    assert_eq!(cluster.onecopy("audit").cluster(&older).json()["servers"], 3);
+    let status = cluster.onecopy("status").cluster(&older).json();
+    assert_eq!(status["servers"].as_array().unwrap().len(), 3);
     drop(added);
     let audit = cluster.onecopy("audit --json").cluster(&older).fails("could not reach");
     assert_eq!(

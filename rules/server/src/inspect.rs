@@ -30,6 +30,7 @@ impl Server {
             Query::Frames(node, _) | Query::LastHeard { by: Some(node), .. } => {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))
             }
+            Query::Addresses => Answer::Unavailable("only a process has addresses".into()),
             Query::Revoke(_) => Answer::Unavailable("only a process has connections to end".into()),
             Query::LastHeard { server, by: None } => {
                 let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();

@@ -71,6 +71,8 @@ pub enum Query {
     /// Refuse this credential from now on, and end its connections. Only an administrator may ask.
     /// Answered by [`Answer::Revoked`], once that is on the server's disk.
     Revoke(Serial),
+    /// Where the server would look for each of the others. Answered by [`Answer::Addresses`].
+    Addresses,
 }
 
 /// The most rows in a page.
@@ -126,6 +128,8 @@ pub enum Answer {
     LastHeard(Option<Duration>),
     /// See [`Query::Revoke`].
     Revoked,
+    /// See [`Query::Addresses`]. It may list servers that have been drained.
+    Addresses(Vec<(ServerId, String)>),
 }
 
 /// A block of which a server has no copy that it can read.

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::damage::Damage;
+use crate::discovery::widen;
 use crate::placement::Placement;
 use crate::server_report::{ServerReport, ServerState};
 use crate::warnings::{Warning, warnings};
@@ -104,7 +105,10 @@ pub fn status(file: &ClusterFile) -> Status {
         let coordinators = control.coordinators();
         let map = coordinators.iter().any(|it| it.leader).then(|| control.map().ok()).flatten();
         let mut census = census.join().expect("the census panicked");
-        let current = map.as_ref().map_or_else(|| file.clone(), |map| file.as_of(map));
+        let Some(current) = map.as_ref().map(|map| file.as_of(map)) else {
+            let (widened, census) = widen(file, census);
+            return Status::of(&widened, census, coordinators, None);
+        };
         if current != *file {
             census = Census::take(&current, PATIENCE);
         }

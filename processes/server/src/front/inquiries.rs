@@ -62,6 +62,7 @@ impl Front {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
             }
+            Query::Addresses => 0..1,
             _ if is_for_node(&query) => 0..1,
             _ => 0..self.process.mailboxes.len(),
         };

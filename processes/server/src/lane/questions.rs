@@ -28,6 +28,11 @@ impl Lane {
                 machine.net.links.dismiss_revoked();
                 return self.to_front.answer(number, Answer::Revoked);
             }
+            Query::Addresses => {
+                let servers = machine.net.partners.file.servers.iter();
+                let addresses = servers.map(|it| (it.id, it.address.to_string())).collect();
+                return self.to_front.answer(number, Answer::Addresses(addresses));
+            }
             Query::Status => {
                 let status = self.status();
                 return self.to_front.answer(number, Answer::Status(status.into()));

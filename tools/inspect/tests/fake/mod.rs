@@ -186,6 +186,7 @@ impl World {
                 Answer::Owed(rest.take(PAGE).collect())
             }
             Query::LastHeard { .. } => Answer::LastHeard(None),
+            Query::Addresses => Answer::Addresses(Vec::new()),
             Query::Revoke(_) => Answer::Revoked,
             Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
             Query::Kept(..) => unreachable!("a scan reads no block"),
