@@ -91,6 +91,7 @@ impl Shards {
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
+            PeerMessage::Relay(proposal) => self.relay_floor(cx, sender, proposal),
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);

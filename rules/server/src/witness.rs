@@ -1,12 +1,16 @@
 //! Carries a lane's floors to the coordinators, and notices when they are out of reach.
 //!
 //! One report is on its way at a time, with every shard that is due. So however many writes there
-//! are, a lane puts one proposal for each shard ahead of a failover's.
+//! are, a lane puts one proposal for each shard ahead of a failover's. A late one also goes
+//! by way of each shard's partner, which may still reach the coordinators.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onecopy_wire::Time;
-use onecopy_wire::map::{Change, Proposal};
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::map::{Change, Proposal, ShardEntry};
+use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::{Member, ShardId, Time, Version};
 
 use crate::host::Cx;
 use crate::shard::Shard;
@@ -22,6 +26,10 @@ pub(crate) struct FloorReports {
     /// A shard may have something to report.
     pub is_due: bool,
     sent: Time,
+    /// Until when the partners pass them on too.
+    relayed_until: Time,
+    /// The floors that it has passed on for partners, and not yet seen in the map.
+    relaying: BTreeMap<ShardId, Version>,
     /// Since when they have had no answer.
     owed_since: Option<Time>,
     /// That has been for all of this lane's patience.
@@ -32,7 +40,12 @@ pub(crate) struct FloorReports {
 
 impl FloorReports {
     pub fn note_answer(&mut self) {
-        *self = Self { is_due: true, sent: self.sent, ..Self::default() };
+        self.is_due = true;
+        self.stop_waiting();
+    }
+
+    fn stop_waiting(&mut self) {
+        (self.owed_since, self.is_overdue, self.is_given_up) = (None, false, false);
     }
 }
 
@@ -48,14 +61,31 @@ impl Shards {
         }
         let proposals = Vec::from_iter(self.all().filter_map(Shard::report_floor));
         if proposals.is_empty() {
-            cx.host.floor_reports = FloorReports::default();
-            return;
+            return cx.host.floor_reports.stop_waiting();
         }
         cx.net.propose(&proposals);
         cx.host.floor_reports.sent = cx.now;
         let owed_since = *cx.host.floor_reports.owed_since.get_or_insert(cx.now);
         if cx.host.stalls.waited(owed_since) >= REPEAT {
+            cx.host.floor_reports.relayed_until = cx.now + PATIENCE;
             cx.review_patience(owed_since);
+        }
+        if cx.now < cx.host.floor_reports.relayed_until && Guard::PartnerRelaysFloor.holds() {
+            for proposal in proposals {
+                let partner = self.by_id[&proposal.shard].partner();
+                cx.tell_partner(proposal.shard, partner, &PeerMessage::Relay(proposal));
+            }
+        }
+    }
+
+    /// Proposes a floor for the shard's primary.
+    pub(crate) fn relay_floor(&self, cx: &mut Cx<'_>, sender: Member, proposal: Proposal) {
+        if let Change::Floor(floor) = proposal.change
+            && let Some(Shard { entry, .. }) = self.by_id.get(&proposal.shard)
+            && entry.primary == Some(sender)
+        {
+            cx.host.floor_reports.relaying.insert(entry.shard, floor);
+            cx.net.propose(&[proposal]);
         }
     }
 }
@@ -68,6 +98,15 @@ impl Shard {
 }
 
 impl Cx<'_> {
+    /// A heartbeat carries the entry, and so tells the primary that the map has its floor.
+    pub fn answer_relay(&mut self, entry: &ShardEntry) {
+        let relaying = &mut self.host.floor_reports.relaying;
+        if relaying.get(&entry.shard).is_some_and(|&floor| floor <= entry.floor) {
+            relaying.remove(&entry.shard);
+            self.host.beat_now(entry.shard, entry.partner_of(self.host.me.server));
+        }
+    }
+
     /// What the rest of the process has waited counts too, or a caller would wait once for each lane.
     fn review_patience(&mut self, owed_since: Time) {
         let has_lasted = |since| self.host.stalls.waited(since) >= PATIENCE;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Mark;
 use crate::inspect::Damage;
-use crate::map::{ShardEntry, Volumes};
+use crate::map::{Proposal, ShardEntry, Volumes};
 use crate::receipts::{Receipts, WriteId};
 use crate::{BlockAddr, Checksum, Content, NodeId, ShardId, Term, Time, Version};
 
@@ -34,6 +34,8 @@ pub enum PeerMessage<'a> {
     Seen(Mark),
     /// A step of the merge that this revision of a shard's entry awaits.
     Merge(ShardId, u64, MergeStep),
+    /// A primary's floor, for its partner to propose. A heartbeat says when the map has it.
+    Relay(Proposal),
 }
 
 /// Between a shard's heir and its partner, after an accepted loss.

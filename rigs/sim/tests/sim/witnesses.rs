@@ -104,6 +104,27 @@ fn a_disk_that_goes_back_as_its_partner_is_lost_is_exposed() {
 }
 
 #[test]
+fn a_pair_has_its_witness_while_only_the_mirror_reaches_it() {
+    needs(Guard::PartnerRelaysFloor, Fresh, || {
+        let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
+        loses_its_last_write(config(), &cut, &[OldDisk(1), Rejoin(S0), Start(S1)])
+    });
+}
+
+#[test]
+fn a_primary_that_is_cut_from_the_witness_does_not_wait_for_each_write() -> Verdict {
+    let cut = [Cut(S0, Host::Coordinators), Cut(Host::Coordinators, S0)];
+    let (mut sim, addr) = written(config(), &cut)?;
+    let began = sim.now();
+    for _ in 0..500 {
+        let version = sim.write(0, addr, Uncached)?;
+        assert_eq!(sim.map().locate(addr).floor, version);
+    }
+    assert!(sim.now() - began < ms(5000), "{:?}", sim.now() - began);
+    sim.finish()
+}
+
+#[test]
 fn a_pair_waits_out_an_election_for_its_witness() {
     needs(Guard::PairedCommitWitnessed, Fresh, || {
         let (mut sim, addr) = written(config(), &[])?;

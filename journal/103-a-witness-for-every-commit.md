@@ -1,0 +1,53 @@
+# A pair's disks went back, and nobody knew
+
+## How it showed
+
+A pair took writes, and both its disks were put back to copies that were a second old. Or one was, and the other was declared lost.
+The shard served on, and all 432 reads were stale. The coordinators and a third server had run throughout.
+
+## Cause
+
+A pair reported its floor every 5 s, after acknowledging. Each disk was the other's only witness in between.
+
+## Fix
+
+A write commits only once the map's floor covers it. The primary reports it when every disk that takes it holds it, and not
+sooner, since an ordinary crash would then look like a disk that went back. The floor was already durable, replicated and in the map
+that a restarted server reads, so no format changed. A whole pair waits 2 s, which outlasts an election, and then goes on until the next answer.
+
+| option | why it lost |
+|---|---|
+| a third server's memory, as lone primaries had | it forgets at a restart, and a pair has no third server in a cluster of two |
+| a third server's disk | a second kind of stored state, a new field in the map to name it, and a failover of its own |
+
+Four things came with a floor that moves at every write.
+
+- It shared one place with a change of members, both in the shard's review and in the link, so either could push the other out. It now goes apart.
+- A primary that most nodes could not reach went on writing, and raised the floor past each of its mirror's proposals. A mirror that is far from
+  the coordinators never took over. One that is overtaken, and has kept up, now claims a head start. A new primary checks its disk against the floor itself.
+- A primary that was cut from the coordinators would have gone on unwitnessed, though its mirror reached them. A late report now goes through the partner too.
+- A caller would have waited 2 s at each lane of each server. Lanes now go by each other's waits, and by how long the leader has been silent.
+
+The slower set-up of one scenario also showed that a mirror which had heard no node lately waited 500 ms after its primary was killed. It now probes its nodes.
+
+## Tests
+
+`a_pair_whose_disks_both_lost_their_very_last_write_refuses_to_serve`, with real processes, and the simulator's `witnesses` tests, which switch
+each guard off. The simulator's plan of lost disks no longer waits 2.5 s before it sets a disk back.
+
+Four scenarios that time writes allowed for no witness. They keep their limits, and get coordinators that answer about as fast as a disk.
+Three that show the need for another guard were now saved by the floor, and were changed so that it cannot help.
+
+## Cost
+
+Each group of writes waits for a Raft commit ([figures](../docs/performance.md#the-witness)), and writes wait for an election.
+The peer messages `Position` and `Witnessed` are gone, and `Relay` is new.
+
+With 12 servers, 96 shards and 8,000 writes a second, the leader took a third of a core and `map.log` grew by 52 KB a second, until the snapshot
+that replaces it every 1,024 entries. The longest write around a server's kill was 177 ms, against 178 before. Watchers hear of no floor. The server that
+reported one writes its mark to `map.seen`, with no sync.
+
+## Left open
+
+A pair that has gone on without the coordinators has no witness for those writes, until they answer again. If both disks go back before that, and no node that
+saw the writes is left, older blocks are served. Only a pair that stops with the coordinators could rule that out in every cluster, and healthy shards are promised not to.
