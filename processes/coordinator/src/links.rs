@@ -15,7 +15,7 @@ use onecopy_protocol::lone_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::history::Epoch;
 use onecopy_wire::map::{MapUpdate, Proposal};
-use onecopy_wire::{ServerId, ShardId};
+use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -30,6 +30,10 @@ const IN_FLIGHT: usize = 32;
 const MAX_CALLS: usize = 4;
 /// Between a leader's tries to be confirmed for a watch.
 const PAUSE: Duration = Duration::from_millis(100);
+/// A node hears of a floor this often, if it has risen by [`FLOOR_STEP`]. Its retries then reach
+/// back no further than a shard's receipts, however long it has been idle.
+const FLOOR_PERIOD: Duration = Duration::from_millis(500);
+const FLOOR_STEP: u64 = 256;
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
@@ -78,6 +82,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         introduced: None,
         epoch: None,
         last_sent: Instant::now(),
+        floors: BTreeMap::new(),
+        floors_told: Instant::now(),
     };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
@@ -136,6 +142,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                     }
                 }
             }
+            () = sleep_until(link.floors_told + FLOOR_PERIOD),
+                if matches!(link.watch, Some((Interest::Everything, _))) => link.push_floors().await?,
             () = sleep_until(link.last_sent + KEEPALIVE) => link.keep_alive().await?,
         }
     }
@@ -159,6 +167,9 @@ struct Link<'a> {
     /// The last that it was told.
     epoch: Option<Epoch>,
     last_sent: Instant,
+    /// Those that a node has been told for their own sake.
+    floors: BTreeMap<ShardId, Version>,
+    floors_told: Instant,
 }
 
 impl Link<'_> {
@@ -229,6 +240,19 @@ impl Link<'_> {
         }
         self.watch = Some((interest, seen.filter(|_| has_map)));
         self.push(BTreeSet::new()).await
+    }
+
+    async fn push_floors(&mut self) -> Result<(), Ended> {
+        let mut risen = BTreeSet::new();
+        for entry in &self.node.machine.ledger.borrow().state.map().shards {
+            let told = self.floors.get(&entry.shard).copied().unwrap_or_default();
+            if entry.floor.0.abs_diff(told.0) >= FLOOR_STEP {
+                self.floors.insert(entry.shard, entry.floor);
+                risen.insert(entry.shard);
+            }
+        }
+        self.floors_told = Instant::now();
+        self.push(risen).await
     }
 
     /// Sends what has changed, and the entries of `asked` whether they have or not.

@@ -81,7 +81,8 @@ pub struct Receipts {
 
 impl Receipts {
     const MAX_WRITERS: usize = 1024;
-    const MAX_UNCONFIRMED: usize = 1024;
+    /// Of one writer, from its oldest unconfirmed write on. A node sends no more than that.
+    pub const MAX_UNCONFIRMED: usize = 1024;
     /// Of all writers together, so that they fit a frame.
     const MAX_TOTAL: usize = 24_576;
     /// The total is counted only when a writer has this many more, so each may add as many to it.

@@ -42,6 +42,21 @@ fn a_proposal_that_changes_nothing_is_still_answered() {
     assert_eq!((entry.shard, entry.revision, entry.floor), (ShardId(3), 0, Version(9)));
 }
 
+/// Its retries would otherwise reach back past the receipts that the shard has kept.
+#[test]
+fn an_idle_node_hears_of_a_floor_that_has_risen_far() {
+    let cluster = Cluster::running(1, 2);
+    let node = Watcher::new(&cluster.file, Interest::Everything);
+    let server = Watcher::new(&cluster.file, Interest::Server(ServerId(0)));
+    for floor in [Version(500), Version(1000)] {
+        let report = Proposal { shard: ShardId(3), revision: 0, change: Change::Floor(floor) };
+        eventually("the node hears of it", || {
+            server.link.propose(&[report]);
+            node.updates().pop().filter(|it| it.shards.iter().map(|it| it.floor).eq([floor]))
+        });
+    }
+}
+
 #[test]
 fn a_link_outlives_a_frozen_leader_and_a_restart_of_all() {
     let mut cluster = Cluster::running(3, 4);

@@ -1,5 +1,6 @@
 //! Servers, nodes and coordinators that stop, pause or are cut off.
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
@@ -202,4 +203,30 @@ fn a_retry_whose_receipt_was_forgotten_is_not_applied_again() -> Verdict {
     sim.inject(&[Thaw(N0)])?;
     assert_eq!(sim.wait(write)?, Done::Failed(Failure::OutcomeUnknown));
     sim.finish()
+}
+
+/// Tells whether every write succeeded.
+fn fail_over_behind_a_slow_write() -> Verdict<bool> {
+    let mut sim = Sim::healthy(config())?;
+    // The first write waits for the lease of a node that is cut off.
+    sim.write(1, BLOCK, Placement::Keep)?;
+    sim.inject(&[Isolate(Host::Node(1))])?;
+    let mut calls = vec![sim.call(0, BLOCK, Op::Write(Placement::Uncached))?];
+    for number in 0..1500 {
+        calls.push(sim.call(0, block(1 + number % 15), Op::Write(Placement::Uncached))?);
+    }
+    sim.run_for(ms(900))?;
+    sim.inject(&[Crash(S0)])?;
+    let mut are_written = true;
+    for call in calls {
+        are_written &= matches!(sim.wait(call)?, Done::Written(_));
+    }
+    sim.finish().map(|()| are_written)
+}
+
+#[test]
+fn a_slow_write_keeps_its_receipt_however_many_follow_it() {
+    assert_eq!(fail_over_behind_a_slow_write().map_err(|it| it.to_string()), Ok(true));
+    let unguarded = Guard::WritesFitReceipts.without(fail_over_behind_a_slow_write);
+    assert!(!unguarded.unwrap_or(false), "no write failed without the guard");
 }

@@ -28,6 +28,11 @@ impl<P> Waiter<P> {
         Some(Predecessor { number: sent.number, fingerprint })
     }
 
+    /// Whether it is a write that has never been sent.
+    fn needs_receipt(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. }) && self.write.is_none()
+    }
+
     /// Whether it may be sent while `before`, the last write ahead of it, is unanswered.
     fn may_follow(&self, before: Option<&Self>) -> bool {
         let before = before.and_then(|it| it.update).map(|it| Base::Update(it.number));
@@ -58,6 +63,7 @@ impl<F: Frames + ?Sized> Node<F> {
             && let (ahead, [next, ..]) = queue.waiters.split_at_mut(sent)
             && let before = ahead.iter().rfind(|waiter| waiter.write.is_some())
             && next.may_follow(before)
+            && (!next.needs_receipt() || self.shard(self.shard_of(addr)).has_receipt_left())
             && self.has_room_to_follow(io, server, addr)
             && !is_abandoned(io, next)
         {
@@ -66,6 +72,23 @@ impl<F: Frames + ?Sized> Node<F> {
             let request = self.send_in_order(io, (server, addr), next, follows);
             queue.pipelined.push(request);
         }
+    }
+
+    /// Whether a block's first waiter must wait until older writes of its shard have ended.
+    pub(super) fn awaits_receipt(
+        &mut self,
+        io: &mut Io<'_, F>,
+        addr: BlockAddr,
+        first: &Waiter<F::Page>,
+    ) -> bool {
+        let shard = self.shard(self.shard_of(addr));
+        let must_wait = first.needs_receipt() && !shard.has_receipt_left();
+        if must_wait {
+            shard.awaits_receipts = true;
+            // Otherwise a hit could pass the write.
+            self.drop_frame(io, addr);
+        }
+        must_wait
     }
 
     /// Sends a write, or the confirmation of an update that wrote nothing.
@@ -135,6 +158,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let shard = self.shard(self.shard_of(addr));
         assert!(shard.unconfirmed.back() < Some(&number), "write numbers rise");
         shard.unconfirmed.push_back(number);
+        shard.receipted.push_back(number);
         // A restored clock may show the very same time again.
         let nonce = if Guard::MomentHasNonce.holds() { io.net.nonce() } else { 0 };
         SentWrite {

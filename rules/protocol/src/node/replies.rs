@@ -101,6 +101,9 @@ impl<F: Frames + ?Sized> Node<F> {
         if is_limited {
             self.send_deferred(io, server);
         }
+        if self.shard(place.1).has_regained_receipts() {
+            self.send_waiting(io, |it| it.shard == place.1);
+        }
     }
 
     /// Says whether the request is done with, as opposed to turned away for now.

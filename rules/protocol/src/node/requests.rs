@@ -79,6 +79,7 @@ impl<F: Frames + ?Sized> Node<F> {
         self.drop_abandoned(io, addr, &mut queue);
         if queue.waiters.first().is_some_and(|first| !first.awaits_updates)
             && let Some(server) = self.reach_primary(io, self.shard_of(addr))
+            && !self.awaits_receipt(io, addr, &queue.waiters[0])
             && !self.defer(io, server, addr, &mut queue)
         {
             queue.in_flight = Some(match queue.readers() {
@@ -194,6 +195,7 @@ impl<F: Frames + ?Sized> Node<F> {
         io: &mut Io<'_, F>,
         chosen: impl Fn(&ShardEntry) -> bool,
     ) {
+        self.shards.iter_mut().for_each(|it| it.awaits_receipts &= !chosen(&it.entry));
         let shards = &self.shards;
         self.busy_shards.retain(|shard| !chosen(&shards[shard.0 as usize].entry));
         let waiting = self.queues.extract_if(|addr, queue| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::receipts::Receipts;
 use onecopy_wire::session::{Lease, ToServer};
 use onecopy_wire::{SessionId, ShardId, Time, Version};
 
@@ -39,6 +40,10 @@ pub(super) struct Shard {
     pub seen: Version,
     /// The numbers of the writes that may yet be sent again, ascending.
     pub unconfirmed: VecDeque<u64>,
+    /// The numbers of all writes from the oldest of those on. The primary keeps a receipt of each.
+    pub receipted: VecDeque<u64>,
+    /// Writes wait for room among those, and later ones must not pass them.
+    pub awaits_receipts: bool,
 }
 
 impl Shard {
@@ -54,6 +59,8 @@ impl Shard {
             hidden: Hidden::default(),
             seen: Version::ZERO,
             unconfirmed: VecDeque::new(),
+            receipted: VecDeque::new(),
+            awaits_receipts: false,
         }
     }
 
@@ -73,6 +80,19 @@ impl Shard {
         if let Ok(index) = self.unconfirmed.binary_search(&write) {
             self.unconfirmed.remove(index);
         }
+        let oldest = self.unconfirmed.front().copied().unwrap_or(u64::MAX);
+        while self.receipted.pop_front_if(|it| *it < oldest).is_some() {}
+    }
+
+    /// Whether another write leaves the primary every receipt that a retry may need.
+    pub fn has_receipt_left(&self) -> bool {
+        !self.awaits_receipts && self.receipted.len() < Receipts::MAX_UNCONFIRMED
+            || !Guard::WritesFitReceipts.holds()
+    }
+
+    /// Whether it is worth looking for the writes that wait for receipts.
+    pub fn has_regained_receipts(&self) -> bool {
+        self.awaits_receipts && self.receipted.len() <= Receipts::MAX_UNCONFIRMED / 2
     }
 }
 

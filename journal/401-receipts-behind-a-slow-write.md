@@ -1,0 +1,15 @@
+# A failover failed a write that had been slow
+
+**How it showed.** One write waited for a lease or a turn while 1,024 later ones of its node and shard were answered. The primary then died,
+and the write ended as "outcome unknown".
+
+**Cause.** A node confirms its writes only up to the oldest open one, and a shard keeps 1,024 receipts for each writer. The oldest went first.
+
+**Fix.** A node sends no write that is 1,024 past its shard's oldest open one. Those that wait go first, once half the room is free or at the
+next tick. Confirming writes one by one would need no wait, but changes the store's format.
+
+**Test.** `a_slow_write_keeps_its_receipt_however_many_follow_it`, in the simulator's `outages`.
+
+**Cost.** A slow write holds up its node's other writes to that shard, once 1,023 have passed it.
+
+**Left.** A shard keeps 24,576 receipts in all, so more than 24 nodes that each have 1,024 open on one shard can still see this.

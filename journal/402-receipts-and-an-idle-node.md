@@ -1,0 +1,14 @@
+# A failover failed an idle node's write
+
+**How it showed.** After 1,030 short-lived programs had written to a shard, a failover ended a resident node's write as "outcome unknown".
+
+**Cause.** A retry names a version from before its first attempt, and is refused if receipts above that have been forgotten. An idle node
+knew only of its own last write.
+
+**Fix.** Twice a second, the coordinators tell a node of each floor that has risen by 256. A node already took the floor for that version.
+
+**Test.** `an_idle_node_hears_of_a_floor_that_has_risen_far`, in the coordinators' `links`.
+
+**Cost.** Under writes, each node gets up to two small updates of the map a second.
+
+**Left.** It still happens if some 800 other nodes write to the shard within half a second, as the shard keeps 1,024 writers.
