@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 
-use crate::device::{Device, load};
+use crate::device::{Device, Slot, load};
 use crate::format::{PageRef, RING, verified_checksum};
 use crate::journal::Journal;
 
@@ -64,8 +64,11 @@ impl Check {
 
 /// How many of a head's or a page's slots hold something else, or cannot be read.
 pub fn bad_copies(device: &dyn Device, expected: PageRef) -> u64 {
-    let checksum = |slot| verified_checksum(&*load(device, slot).ok()?);
-    expected.slots.iter().filter(|&&slot| checksum(slot) != Some(expected.checksum)).count() as u64
+    expected.slots.iter().filter(|&&slot| !is_good_copy(device, slot, expected)).count() as u64
+}
+
+pub fn is_good_copy(device: &dyn Device, slot: Slot, expected: PageRef) -> bool {
+    load(device, slot).is_ok_and(|bytes| verified_checksum(&bytes) == Some(expected.checksum))
 }
 
 pub struct Scrub {

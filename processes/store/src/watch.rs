@@ -9,6 +9,9 @@ use crate::device::{Buffer, Slot, load};
 use crate::format::{Copies, Head, Label, head_slots};
 use crate::shared::Shared;
 
+/// For this many looks, half a canary may be the work of a copy that has yet to reach the rest.
+const LONGEST_DOUBT: u32 = 40;
+
 /// Compares a store's file with what the store has put there. Damage to one slot passes: that is
 /// the scrub's business.
 pub struct Watch {
@@ -16,11 +19,14 @@ pub struct Watch {
     path: PathBuf,
     /// The file never shrinks.
     slots: Slot,
-    /// `None` if the disk had no room for one.
-    canary: Option<Canary>,
+    /// A look writes only the first, so one stays to show a copy that came between its read and its
+    /// write. There are none if the disk had no room.
+    canaries: Vec<Canary>,
+    /// How many looks in a row have found half a canary.
+    doubts: u32,
 }
 
-/// Two slots that only the watch writes, once for each look that finds a new commit. A busy store
+/// Two slots that only the watch writes, at a look that finds a new commit. A busy store
 /// replaces a backup's heads long before a look, and these stay as the backup had them.
 struct Canary {
     slots: Copies,
@@ -33,12 +39,16 @@ struct Canary {
 impl Watch {
     /// Call it before the first poll, while no commit is under way. Blocks.
     pub(crate) fn new(store: &Arc<Shared>) -> Self {
-        let slots = store.with(|state| state.has_room().then(|| state.space.take_apart()));
-        let canary = slots.map(|slots| Canary { slots, token: random::number(), written: None });
-        let mut watch =
-            Self { store: Arc::downgrade(store), path: store.path.clone(), slots: 0, canary };
-        watch.has_gone_back();
-        watch
+        let commit = store.with(|state| state.journal.trusted_commit());
+        let make = |_| {
+            let slots = store.with(|state| state.has_room().then(|| state.space.take_apart()))?;
+            let mut canary = Canary { slots, token: random::number(), written: None };
+            canary.renew(store, commit);
+            Some(canary)
+        };
+        let (canaries, path) = (Vec::from_iter((0..2).filter_map(make)), store.path.clone());
+        let slots = store.device.slots().unwrap_or(0);
+        Self { store: Arc::downgrade(store), path, slots, canaries, doubts: 0 }
     }
 
     /// The store's file.
@@ -50,17 +60,20 @@ impl Watch {
     pub fn has_gone_back(&mut self) -> bool {
         let Some(store) = self.store.upgrade() else { return false };
         let (commit, label, has_failed) = store.with(|state| {
-            (state.journal.durable_commit(), state.journal.label(), state.failure.is_some())
+            (state.journal.trusted_commit(), state.journal.label(), state.failure.is_some())
         });
         let slots = store.device.slots().unwrap_or(self.slots);
-        if slots < self.slots
-            || has_older_head(&store, commit, label)
-            || self.canary.as_ref().is_some_and(|canary| canary.is_replaced(&store))
-        {
+        let replaced = self.canaries.iter().map(|it| it.replaced_slots(&store)).max().unwrap_or(0);
+        if slots < self.slots || has_older_head(&store, commit, label) || replaced == 2 {
             return true;
         }
         self.slots = slots;
-        self.canary.iter_mut().filter(|_| !has_failed).for_each(|it| it.renew(&store, commit));
+        self.doubts = if replaced == 0 { 0 } else { self.doubts.saturating_add(1) };
+        let is_due = !self.canaries.iter().any(|it| it.is_written_after(commit));
+        if is_due && !has_failed && !(1..=LONGEST_DOUBT).contains(&self.doubts) {
+            self.canaries.iter_mut().take(1).for_each(|it| it.renew(&store, commit));
+            self.canaries.reverse();
+        }
         false
     }
 }
@@ -73,16 +86,17 @@ fn has_older_head(store: &Shared, commit: u64, label: Label) -> bool {
 }
 
 impl Canary {
-    fn is_replaced(&self, store: &Shared) -> bool {
-        let Some((_, bytes)) = &self.written else { return false };
-        let differs = |&slot: &Slot| load(&*store.device, slot).is_ok_and(|it| it.0 != bytes.0);
-        self.slots.iter().all(differs)
+    fn replaced_slots(&self, store: &Shared) -> usize {
+        let Some((_, bytes)) = &self.written else { return 0 };
+        let differs = |&&slot: &&Slot| load(&*store.device, slot).is_ok_and(|it| it.0 != bytes.0);
+        self.slots.iter().filter(differs).count()
+    }
+
+    fn is_written_after(&self, commit: u64) -> bool {
+        self.written.as_ref().is_some_and(|(last, _)| *last == commit)
     }
 
     fn renew(&mut self, store: &Shared, commit: u64) {
-        if self.written.as_ref().is_some_and(|(last, _)| *last == commit) {
-            return;
-        }
         let mut bytes = Arc::new(Buffer::ZERO);
         let words = [self.token, commit].map(u64::to_le_bytes);
         Arc::make_mut(&mut bytes).0[..16].copy_from_slice(words.as_flattened());

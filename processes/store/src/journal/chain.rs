@@ -66,7 +66,7 @@ impl Chain {
         let next = self.planned.pop_front().expect("one is planned");
         let page = Page { number, next, ahead, lead: self.head.lead };
         let slots = mem::replace(&mut self.head.end.slots, next);
-        self.pages.push_back(group.add_twice(slots, |into| page.encode(bytes, into)));
+        self.pages.push_back(group.add_page(number, slots, |into| page.encode(bytes, into)));
     }
 
     fn lead(&self, number: u64, first_entry: usize) -> Lead {

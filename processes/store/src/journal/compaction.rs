@@ -35,8 +35,8 @@ enum Stage {
     Resting,
     /// Where it began, and the lane whose turn it is.
     Repeating(Position, usize),
-    /// The start moves only once this commit, which has the last step, is durable. So a restart can
-    /// always replay the state before the commits that are in doubt.
+    /// The start moves only once this commit, which has the last step, is durable and its pages
+    /// are read back. So a restart can always replay the state before the commits in doubt.
     Through(Position, u64),
 }
 
@@ -64,9 +64,9 @@ impl Compaction {
     /// free some can still be written.
     pub fn is_due(&self, journal: &Journal, space: &Space) -> bool {
         match self.stage {
-            Stage::Resting => self.is_wanted(journal, space) && space.has_room_for_upkeep(),
-            Stage::Repeating(..) => self.step_bytes == 0 && space.has_room_for_upkeep(),
-            Stage::Through(..) => true,
+            Stage::Resting => self.is_wanted(journal, space) && can_add(journal, space),
+            Stage::Repeating(..) => self.step_bytes == 0 && can_add(journal, space),
+            Stage::Through(..) => !journal.read_back.is_missing_pages(),
         }
     }
 
@@ -100,14 +100,17 @@ impl Compaction {
     /// Call it before a group is closed.
     pub fn advance(&mut self, journal: &mut Journal, space: &mut Space) {
         if let Stage::Through(start, commit) = self.stage
-            && commit < journal.open_commit()
+            && commit <= journal.durable_commit()
+            && !journal.read_back.is_missing_pages()
         {
             self.stage = Stage::Resting;
-            self.damaged.take_if(|page| *page < start.page());
-            journal.trim(start, space);
+            if journal.read_back.given_up() < Some(start.page()) {
+                self.damaged.take_if(|page| *page < start.page());
+                journal.trim(start, space);
+            }
             self.compacted_bytes = journal.closed_bytes();
         }
-        if matches!(self.stage, Stage::Repeating(..)) && space.has_room_for_upkeep() {
+        if matches!(self.stage, Stage::Repeating(..)) && can_add(journal, space) {
             let least = if self.damaged.is_some() { MENDING_STEP_BYTES } else { STEP_BYTES };
             let step_bytes = self.step_bytes + PACE * journal.change_bytes() + least;
             self.step_bytes = step_bytes.min(LONGEST_STEP_BYTES);
@@ -145,4 +148,8 @@ impl Compaction {
             (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
         }
     }
+}
+
+fn can_add(journal: &Journal, space: &Space) -> bool {
+    space.has_room_for_upkeep() && !journal.read_back.is_missing_pages()
 }

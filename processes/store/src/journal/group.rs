@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
+use super::read_back::{Attempt, WrittenPage};
 use crate::device::{Buffer, Device, Slot, Write};
 use crate::format::{Copies, Head, PageRef};
 use crate::lanes::LaneSet;
@@ -14,6 +15,8 @@ static ZEROS: LazyLock<Arc<Buffer>> = LazyLock::new(|| Arc::new(Buffer::ZERO));
 #[derive(Default)]
 pub struct Group {
     pub writes: Vec<Write>,
+    /// The journal's pages among them.
+    pages: Vec<WrittenPage>,
     /// Past its highest slot.
     end: Slot,
 }
@@ -36,12 +39,26 @@ impl Group {
         PageRef { slots, checksum }
     }
 
+    /// As [`Self::add_twice`], for a page that is to be read back.
+    pub fn add_page(
+        &mut self,
+        number: u64,
+        slots: Copies,
+        encode: impl FnOnce(&mut Buffer) -> u64,
+    ) -> PageRef {
+        let place = self.add_twice(slots, encode);
+        let (_, bytes) = self.writes.last().expect("it was just added");
+        self.pages.push(WrittenPage { number, place, bytes: Arc::clone(bytes) });
+        place
+    }
+
     pub fn fits(&self, capacity: Slot) -> bool {
         self.end <= capacity
     }
 
     pub fn clear(&mut self) {
         self.writes.clear();
+        self.pages.clear();
         self.end = 0;
     }
 
@@ -59,14 +76,15 @@ pub struct Commit {
     pub head: Head,
     /// Those that wait for it.
     pub lanes: LaneSet,
+    pub read_back: Attempt,
     /// Kept for its memory.
     head_bytes: Arc<Buffer>,
 }
 
 impl Commit {
     pub fn new(head: Head) -> Self {
-        let (group, lanes) = Default::default();
-        Self { group, head, lanes, head_bytes: Arc::clone(&ZEROS) }
+        let (group, lanes, read_back) = Default::default();
+        Self { group, head, lanes, read_back, head_bytes: Arc::clone(&ZEROS) }
     }
 
     /// The numbers of the full pages that its head refers to.
@@ -78,10 +96,14 @@ impl Commit {
     pub fn run(&mut self, device: &dyn Device) -> io::Result<PageRef> {
         let (slots, bytes) = (self.head.slots(), Arc::make_mut(&mut self.head_bytes));
         bytes.0.fill(0);
-        let checksum = self.head.encode(bytes);
-        slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
-        let outcome = self.group.commit_to(device);
+        let head = PageRef { slots, checksum: self.head.encode(bytes) };
+        self.read_back.write_again(device)?;
+        if !self.read_back.withholds_head() {
+            slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
+        }
+        self.group.commit_to(device)?;
+        self.read_back.read(device, self.group.pages.drain(..), head);
         self.group.clear();
-        outcome.map(|()| PageRef { slots, checksum })
+        Ok(head)
     }
 }

@@ -4,6 +4,7 @@ mod chain;
 mod compaction;
 mod group;
 mod read_ahead;
+mod read_back;
 mod reader;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ pub use chain::Chain;
 pub use compaction::{Compaction, bytes_to_repeat};
 pub use group::{Commit, Group};
 pub use read_ahead::ReadAhead;
+use read_back::ReadBack;
 pub use reader::{Reader, Visit};
 
 use crate::device::{Buffer, Slot};
@@ -53,6 +55,7 @@ pub struct Journal {
     durable_pages: Range<u64>,
     /// Whether to fill space with zeros ahead of small commits.
     prepares: bool,
+    pub read_back: ReadBack,
 }
 
 impl Journal {
@@ -74,6 +77,7 @@ impl Journal {
             spare: None,
             heads,
             prepares,
+            read_back: ReadBack::default(),
         }
     }
 
@@ -88,6 +92,11 @@ impl Journal {
     /// The last commit that a durable head shows as durable. No start takes it for torn.
     pub fn sealed_commit(&self) -> u64 {
         self.durable_commit.saturating_sub(1)
+    }
+
+    /// The last durable commit whose head is not in doubt.
+    pub fn trusted_commit(&self) -> u64 {
+        self.durable_commit - self.read_back.doubtful_commits()
     }
 
     pub fn label(&self) -> Label {
@@ -201,15 +210,18 @@ impl Journal {
     }
 
     pub fn start_commit(&mut self, capacity: Slot) -> Option<Box<Commit>> {
-        self.can_commit(capacity).then(|| self.closed.pop_front())?
+        let mut commit = self.can_commit(capacity).then(|| self.closed.pop_front())??;
+        commit.read_back = self.read_back.begin(commit.pages().start);
+        Some(commit)
     }
 
     /// The commit at the device is durable, with `head`. Returns the lanes whose changes it seals.
-    pub fn committed(&mut self, commit: Box<Commit>, head: PageRef) -> LaneSet {
+    pub fn committed(&mut self, mut commit: Box<Commit>, head: PageRef) -> LaneSet {
         self.durable_commit += 1;
         assert_eq!(commit.head.commit, self.durable_commit, "groups become durable in order");
         self.heads[self.durable_commit as usize % RING] = head;
         self.durable_pages = commit.pages();
+        self.read_back.finish(mem::take(&mut commit.read_back), self.durable_pages.start);
         mem::replace(&mut self.unsealed_lanes, self.spare.insert(commit).lanes)
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 pub use jobs::Job;
 use onecopy_os::spin;
-pub use state::{News, SEAL_DELAY, State, Task};
+pub use state::{News, RETRY_PAUSE, SEAL_DELAY, State, Task};
 
 use crate::device::Device;
 use crate::fault;

@@ -20,6 +20,21 @@ impl Store {
         self.next_ticket(commit)
     }
 
+    /// Has every head read back from now on. Call it before the first poll.
+    pub(crate) fn read_heads_back(&mut self) {
+        self.shared.with(|state| state.journal.read_back.read_heads());
+    }
+
+    /// Whether a start would find all that is durable, as far as reading it back can show.
+    pub(crate) fn is_read_back(&self) -> bool {
+        self.shared.with(|state| state.journal.read_back.is_whole())
+    }
+
+    /// The last commit that has ended, and whether another is at the device.
+    pub(crate) fn commits(&self) -> (u64, bool) {
+        self.shared.with(|state| (state.journal.durable_commit(), state.journal.is_committing()))
+    }
+
     pub(crate) fn torn(&self) -> &[(ShardId, Torn)] {
         &self.catalog.torn
     }

@@ -146,7 +146,7 @@ fn lanes_that_overfill_flash_take_turns_at_rounds_until_all_is_acknowledged() {
     check(|| {
         let [flash, disk] = [(); 2].map(|()| Arc::new(Medium::default()).open().unwrap().flash);
         let options = TierOptions { flash_blocks: Some(4), ..TierOptions::default() };
-        run(Tiers::pair(flash, disk, options), |lane, sleeper| {
+        run(Tiers::pair(flash, disk, options).unwrap(), |lane, sleeper| {
             for round in 0..2 {
                 (0..3).for_each(|number| lane.set(round * 3 + number, true));
                 sleeper.finish(lane);

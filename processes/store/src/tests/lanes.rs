@@ -271,6 +271,23 @@ fn crash_during_rounds(empty: [Model; SHARDS]) {
 }
 
 #[test]
+fn a_round_lets_the_writes_of_every_waiting_lane_through() {
+    let [_, dir] = directories();
+    let tiers = Tiers::open(dir.path(), tier_rig::options()).unwrap();
+    let (mut lanes, mut now) = (Lane::all(tiers, Default::default(), 0), Time::ZERO);
+    lanes.iter_mut().for_each(|lane| (0..100).for_each(|number| lane.set(number * 256, true)));
+    // Each learns how much the others have on flash.
+    lanes.iter_mut().for_each(|lane| lane.poll(now));
+    lanes.iter_mut().for_each(|lane| (0..100).for_each(|number| lane.set(number * 256, true)));
+    let before = Vec::from_iter(lanes.iter().map(|lane| lane.tiers.durable()));
+    while lanes[0].tiers.durable() == before[0] {
+        now = now + tier_rig::STEP;
+        lanes.iter_mut().for_each(|lane| lane.poll(now));
+    }
+    assert!(lanes.iter().zip(before).all(|(lane, before)| lane.tiers.durable().0 > before.0 + 1));
+}
+
+#[test]
 #[should_panic(expected = "a shard has one lane")]
 fn two_lanes_cannot_write_one_shard() {
     let store = Medium::of(Image::default()).open().unwrap();

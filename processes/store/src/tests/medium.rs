@@ -97,6 +97,8 @@ impl Image {
     }
 }
 
+pub type Chooser = Box<dyn FnMut(Slot, &Buffer) -> bool + Send>;
+
 #[derive(Default)]
 pub struct State {
     pub image: Image,
@@ -108,6 +110,8 @@ pub struct State {
     pub flaky: Option<(f64, SmallRng)>,
     /// After this many more slots were written, the next lands in another or nowhere.
     pub lie: Option<(usize, Option<Slot>)>,
+    /// Writes that it chooses land nowhere.
+    pub loses: Option<Chooser>,
     pub fail_sync: bool,
     /// Writes and syncs.
     pub calls: usize,
@@ -215,6 +219,9 @@ impl Device for Medium {
             |slot: &Slot| *slot < state.image.slots && !state.image.holes.contains(slot);
         assert!(writes.iter().map(|(slot, _)| slot).all(has_space), "space was not set aside");
         for &(meant, ref buffer) in writes {
+            if state.loses.as_mut().is_some_and(|loses| loses(meant, buffer)) {
+                continue;
+            }
             let slot = state.lie.take_if(|lie| lie.0 == 0).map_or(Some(meant), |lie| lie.1);
             state.lie.iter_mut().for_each(|lie| lie.0 -= 1);
             state.image.unreadable.retain(|&other| Some(other) != slot);

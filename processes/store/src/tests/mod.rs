@@ -18,6 +18,7 @@ mod golden;
 #[cfg(feature = "shuttle")]
 mod interleavings;
 mod lanes;
+mod lost_writes;
 mod migration;
 mod power;
 mod random;

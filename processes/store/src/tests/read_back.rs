@@ -72,17 +72,17 @@ fn a_repair_takes_the_slot_that_was_read_back_and_a_power_cut_at_any_step_loses_
 }
 
 /// Flash has moved some blocks down already. Returns its device, and the disk's.
-fn tiers() -> (Rig, [Arc<Medium>; 2]) {
+pub fn tiers() -> (Rig, [Arc<Medium>; 2]) {
     let media = [(); 2].map(|()| Medium::of(Image::default()));
     let mut rig = Rig::of(open(&media), Model::default(), 0);
     rig.fill(100);
     (rig, media)
 }
 
-fn open([flash, disk]: &[Arc<Medium>; 2]) -> Tiers {
+pub fn open([flash, disk]: &[Arc<Medium>; 2]) -> Tiers {
     let [flash, disk] = [(flash, options().flash), (disk, options().disk)]
         .map(|(medium, options)| medium.open_with(options).unwrap().flash);
-    Tiers::pair(flash, disk, options())
+    Tiers::pair(flash, disk, options()).expect("the disk belongs with flash")
 }
 
 /// How many of ten lost writes to the disk cost a block.

@@ -174,3 +174,44 @@ fn assert_stays_complete_once_resynced(dir: &Path) {
     let tiers = Tiers::open(dir, options()).unwrap();
     assert!(shards().all(|shard| tiers.state(shard).complete));
 }
+
+#[test]
+fn a_block_that_came_up_leaves_flash_only_once_the_disk_gives_it_again() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 200);
+    rig.timed_read(0);
+    assert!(damage_block(&dir.path().join(DISK_DIR), block(0)).unwrap());
+    (0..3).for_each(|_| rig.write(1..200));
+    assert!(offsets_of(dir.path(), Target::Block(block(0))).unwrap().is_empty(), "it has moved on");
+    rig.assert_contents();
+}
+
+#[test]
+fn a_salvaged_flash_keeps_its_copy_of_a_block_that_is_rotten_on_the_disk() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 600);
+    rig.timed_read(0);
+    rig.settle();
+    rig.tiers.close().unwrap();
+    assert!(damage_block(&dir.path().join(DISK_DIR), block(0)).unwrap());
+    assert_eq!(damage(dir.path(), Target::Page(2), 2).unwrap(), 2);
+    let mut rig = Rig::open(dir.path(), rig.model, rig.counter);
+    assert!(shards().all(|shard| !rig.tiers.state(shard).complete));
+    rig.timed_read(0);
+    (0..3).for_each(|_| rig.write(1..200));
+    rig.timed_read(0);
+}
+
+#[test]
+fn a_bad_copy_on_flash_gives_way_to_the_same_bytes_on_the_disk() {
+    let [_, dir] = directories();
+    let mut rig = Rig::filled(dir.path(), 200);
+    rig.timed_read(0);
+    rig.settle();
+    rig.tiers.close().unwrap();
+    assert!(damage_block(dir.path(), block(0)).unwrap());
+    let mut rig = Rig::open(dir.path(), rig.model, rig.counter);
+    (0..3).for_each(|_| rig.write(1..200));
+    assert_eq!(rig.tiers.condition(block(0).shard(SHARDS), block(0)).flaw, None);
+    rig.assert_contents();
+}

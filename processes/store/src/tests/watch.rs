@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_wire::BLOCK_SIZE;
@@ -12,9 +13,9 @@ use super::damage::SPOILS;
 use super::directories;
 use super::driver::Driver;
 use super::medium::{Image, Medium};
-use crate::StoreOptions;
 use crate::device::FILE_NAME;
 use crate::format::RING;
+use crate::{StoreOptions, Watch};
 
 #[test]
 fn later_commits_and_damage_pass_and_earlier_commits_do_not() {
@@ -75,4 +76,44 @@ fn no_damage_to_a_quarter_megabyte_passes_for_a_backup() {
         medium.state.lock().image = image;
         assert!(!watch.has_gone_back(), "from slot {first}");
     }
+}
+
+/// A busy store that is watched, and a backup of it from some looks ago.
+fn watched() -> (Arc<Medium>, Driver, Watch, Image) {
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    let mut watch = driver.store.watches().remove(0);
+    driver.write([0]);
+    let backup = medium.image();
+    for _ in 0..4 {
+        assert!(!watch.has_gone_back());
+        driver.write([0]);
+    }
+    (medium, driver, watch, backup)
+}
+
+#[test]
+fn a_backup_that_is_copied_slowly_over_a_busy_store_is_noticed() {
+    let (medium, mut driver, mut watch, mut backup) = watched();
+    let is_noticed = (0..128).step_by(8).any(|first| {
+        (first..first + 8).for_each(|slot| {
+            *medium.state.lock().image.bytes(slot) = backup.bytes(slot).clone();
+        });
+        (0..RING).for_each(|_| driver.write([0]));
+        let is_noticed = watch.has_gone_back();
+        driver.write([0]);
+        is_noticed
+    });
+    assert!(is_noticed);
+}
+
+#[test]
+fn a_backup_that_lands_in_the_middle_of_a_look_is_noticed_by_the_next() {
+    let (medium, mut driver, mut watch, backup) = watched();
+    assert!(!watch.has_gone_back());
+    let unsynced = medium.image().unsynced;
+    medium.state.lock().image = backup;
+    medium.state.lock().image.unsynced = unsynced;
+    (0..RING).for_each(|_| driver.write([0]));
+    assert!(watch.has_gone_back());
 }

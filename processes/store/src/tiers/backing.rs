@@ -1,8 +1,6 @@
 //! The disk behind a flash cache, and the list of what that cache holds.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::num::NonZeroU8;
-use std::time::Duration;
 
 use onecopy_server_rules::disk::{Ticket, Torn};
 use onecopy_wire::peer::Record;
@@ -10,6 +8,7 @@ use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::demotion::Round;
+use super::pace::Look;
 use super::promotion::Promotions;
 use super::purge::Purge;
 use super::share::Share;
@@ -18,17 +17,13 @@ use crate::reads::{Owner, Request};
 use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store, StoreError};
 
-/// Counts scrub periods, and wraps.
-pub type Period = NonZeroU8;
-
 /// A block on flash. One that is owed and has bytes there is not listed, as it must stay.
 pub struct Resident {
     pub shard: ShardId,
     /// Records that are staged for it. It stays until they are published.
     pub unpublished: u16,
-    /// If the disk holds the same, when that was last read or written. The scrub reads only the copy
-    /// on flash, so after that period the disk's is written again rather than relied on.
-    pub clean_in: Option<Period>,
+    /// The disk was given the same, or gave it. It is still read from there before it leaves.
+    pub is_clean: bool,
     /// It was used since it last came up for demotion.
     pub is_referenced: bool,
 }
@@ -38,8 +33,6 @@ pub struct Backing {
     /// For all lanes together.
     pub capacity: usize,
     pub share: Share,
-    scrub_period: Duration,
-    pub period: Period,
     /// A tree, as a hash table of this size would stall the server for seconds when it grows.
     pub residents: BTreeMap<BlockAddr, Resident>,
     /// The residents, the next to be demoted first.
@@ -60,6 +53,7 @@ pub struct Backing {
     pub acknowledged: Ticket,
     /// While flash is over its limit, a record is acknowledged for each block that leaves.
     pub credit: usize,
+    pub look: Option<Look>,
 }
 
 impl Resident {
@@ -70,19 +64,11 @@ impl Resident {
 }
 
 impl Backing {
-    pub fn new(
-        flash: &Store,
-        disk: Store,
-        share: Share,
-        capacity: usize,
-        scrub_period: Duration,
-    ) -> Self {
+    pub fn new(flash: &Store, disk: Store, share: Share, capacity: usize) -> Self {
         let mut backing = Self {
             disk,
             capacity,
             share,
-            scrub_period,
-            period: Period::MIN,
             residents: BTreeMap::new(),
             clock: VecDeque::new(),
             discards: Vec::new(),
@@ -96,6 +82,7 @@ impl Backing {
             unacknowledged: VecDeque::new(),
             acknowledged: Ticket::default(),
             credit: 0,
+            look: None,
         };
         for (shard, addr, place) in flash.index().blocks() {
             backing.admit(shard, addr, place.slot().is_some());
@@ -110,11 +97,6 @@ impl Backing {
         }
         backing.share.count(backing.residents.len());
         backing
-    }
-
-    /// What [`Self::new`] was given.
-    pub fn into_parts(self) -> (Store, usize, Duration) {
-        (self.disk, self.capacity, self.scrub_period)
     }
 
     pub fn view<'a>(&'a self, flash: &'a Store) -> View<'a> {
@@ -159,7 +141,7 @@ impl Backing {
                 true => self.clock.push_back(addr),
                 false => self.discards.push(addr),
             }
-            Resident { shard, unpublished: 0, clean_in: None, is_referenced: false }
+            Resident { shard, unpublished: 0, is_clean: false, is_referenced: false }
         })
     }
 
@@ -185,7 +167,7 @@ impl Backing {
         if let Some((shard, addr, has_bytes)) = block {
             let was_resident = self.residents.contains_key(&addr);
             let resident = self.admit(shard, addr, has_bytes);
-            (resident.clean_in, resident.is_referenced) = (None, was_resident);
+            (resident.is_clean, resident.is_referenced) = (false, was_resident);
             resident.unpublished += 1;
             self.unpublished.insert(ticket, addr);
         }
@@ -208,13 +190,11 @@ impl Backing {
         }
         self.change(flash, (shard, addr), |flash, _| flash.amend(shard, addr, change));
         if flash.place(shard, addr) != place {
-            self.admit(shard, addr, place.slot().is_some()).clean_in = None;
+            self.admit(shard, addr, place.slot().is_some()).is_clean = false;
         }
     }
 
     pub fn poll(&mut self, flash: &mut Store, now: Time) -> Result<(), StoreError> {
-        let periods = now.0.checked_div(self.scrub_period.as_nanos() as u64).unwrap_or(0);
-        self.period = Period::MIN.saturating_add((periods % 255) as u8);
         self.share.count(self.residents.len());
         self.read_favoured();
         self.disk.poll(now)?;
@@ -222,6 +202,7 @@ impl Backing {
         self.purge_some(flash);
         self.next_round.take_if(|time| *time <= now);
         self.demote(flash, now);
+        self.keep_pace(flash, now);
         self.share.count(self.residents.len());
         while self.may_acknowledge(flash) {
             self.acknowledged = self.unacknowledged.pop_front().expect("one is durable");
@@ -236,7 +217,8 @@ impl Backing {
             || self.must_seek_discards(flash)
             || self.may_acknowledge(flash)
             || self.can_read_favoured();
-        let times = [has_work.then_some(Time::ZERO), self.next_round, self.disk.deadline()];
+        let look = self.look.map(|it| it.next_at);
+        let times = [has_work.then_some(Time::ZERO), self.next_round, look, self.disk.deadline()];
         times.into_iter().flatten().min()
     }
 
@@ -256,11 +238,12 @@ impl Backing {
             flash.recycle(read);
         }
         while let Some(mut read) = self.disk.next_read(now) {
+            self.share.note_disk_read();
             if matches!(read.request.owner, Owner::Operator | Owner::Probe) {
                 return Some(read);
             }
             if read.request.owner == Owner::Demotion {
-                self.note_read_back(&read);
+                self.note_read_back(flash, &read);
             } else if let Some(tag) = self.promote(flash, &read) {
                 read.tag = tag;
                 return Some(read);

@@ -1,23 +1,21 @@
 //! Makes room on flash: copies the coldest blocks to the disk in a round, reads them back from
 //! there, and then drops them.
 
-use std::time::Duration;
-
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::disk::{Cause, Flaw, Ticket};
 use onecopy_wire::{BlockAddr, Time, Version};
 
-use super::backing::Backing;
+use super::backing::{Backing, Resident};
+use super::view::is_copy;
 use crate::format::Stamp;
 use crate::reads::{Owner, Request};
+use crate::shared::RETRY_PAUSE;
 use crate::store::{Amendment, Filling};
 use crate::{FinishedRead, Store};
 
 /// The most blocks in a round, and the most that are passed over for each.
 const ROUND_BLOCKS: usize = 256;
 const SECOND_CHANCES: usize = 16;
-/// The pause after a round of which the disk gave nothing back.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -26,7 +24,7 @@ enum Step {
     Announcing(Ticket),
     /// This many victims are being read.
     Copying(usize),
-    /// Until this is durable on the disk.
+    /// Until this is durable on the disk, which has given back the journal and head that say so.
     Syncing(Ticket),
     /// This many copies are being read from the disk.
     ReadingBack(usize),
@@ -36,10 +34,11 @@ pub struct Round {
     stamp: Stamp,
     step: Step,
     victims: Vec<Option<BlockAddr>>,
-    /// The indices of those whose bytes it has written to the disk.
-    copied: Vec<u64>,
-    /// How many of those the disk did not give back.
-    failures: usize,
+    /// The indices of those that flash could not give, and that the disk should have already.
+    unreadable: Vec<u64>,
+    /// Whether the disk has given some copy back, and whether it has failed to.
+    has_given: bool,
+    has_failed: bool,
 }
 
 impl Round {
@@ -78,7 +77,10 @@ impl Backing {
             None => self.share.is_first(flash).unwrap_or_else(|| self.wants_round(flash)),
             Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads) | Step::ReadingBack(reads)) => reads == 0,
-            Some(Step::Syncing(ticket)) => ticket <= self.disk.durable(),
+            Some(Step::Syncing(ticket)) => {
+                ticket <= self.disk.durable()
+                    && (self.disk.is_read_back() || !Guard::DemotionIsReadBack.holds())
+            }
         }
     }
 
@@ -99,10 +101,13 @@ impl Backing {
                 Step::ReadingBack(self.read_back(&round))
             }
             Step::ReadingBack(_) => {
-                let has_failed = round.failures > 0 && round.failures == round.copied.len();
-                self.next_round = has_failed.then(|| now + RETRY_PAUSE);
-                self.share.leave_line(flash);
-                return self.drop_victims(flash, round.victims);
+                self.next_round = (round.has_failed && !round.has_given).then(|| now + RETRY_PAUSE);
+                self.purge.may_find_discards |= !self.disk.has_room();
+                let dropped = self.drop_victims(flash, round.victims);
+                // Half, so that flash gets back under its limit while writes go on. Even a round that
+                // frees nothing shows that the disk works, and lets one write through.
+                self.share.deal(flash, dropped / 2 + 1);
+                return self.share.leave_line(flash);
             }
         };
         self.round = Some(round);
@@ -119,13 +124,13 @@ impl Backing {
             if self.disk.is_full() { self.choose_discards(flash) } else { self.choose_victims() };
         let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
         let step = Step::Announcing(ticket);
-        self.round = Some(Round { stamp, step, victims, copied: Vec::new(), failures: 0 });
+        let (unreadable, has_given, has_failed) = Default::default();
+        self.round = Some(Round { stamp, step, victims, unreadable, has_given, has_failed });
     }
 
-    /// Passes a victim that has been read from flash on to the disk. One that could not be read is
-    /// owed from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
+    /// Passes a victim that has been read from flash on to the disk.
     pub fn copy_down(&mut self, flash: &mut Store, read: &FinishedRead) {
-        let Some(Round { step: Step::Copying(reads), victims, copied, .. }) = &mut self.round
+        let Some(Round { step: Step::Copying(reads), victims, unreadable, .. }) = &mut self.round
         else {
             unreachable!("a round waits for its reads")
         };
@@ -135,36 +140,60 @@ impl Backing {
         }
         let Request { shard, addr, place, .. } = read.request;
         if let Some(filling) = read.filling() {
-            copied.extend(matches!(filling, Filling::Bytes(..)).then_some(read.tag));
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |_, disk| disk.put(shard, block, filling));
-        } else if self.residents[&addr].clean_in.is_some() {
-            let flaw = Flaw { cause: Cause::Unreadable, is_lost: false };
+        } else if is_copy(self.disk.place(shard, addr), place) {
+            unreadable.push(read.tag);
+        } else {
+            self.note_unreadable(flash, addr);
+        }
+    }
+
+    /// It is owed from now on, and stays: its bytes may come back, and the disk's may be the last good ones.
+    fn note_unreadable(&mut self, flash: &mut Store, addr: BlockAddr) {
+        let resident = self.residents.get_mut(&addr).expect("a victim is resident");
+        // Otherwise it has changed since the read began.
+        if std::mem::take(&mut resident.is_clean) {
+            let (shard, flaw) = (resident.shard, Flaw { cause: Cause::Unreadable, is_lost: false });
             self.amend(flash, shard, addr, Amendment::Flaw(Some(flaw)));
         }
     }
 
-    /// Starts to read the round's copies from the disk, and says how many there are.
+    /// Starts to read the victims' copies from the disk, old or new, and says how many there are.
     fn read_back(&mut self, round: &Round) -> usize {
         let mut reads = 0;
-        for &tag in round.copied.iter().filter(|_| Guard::DemotionIsReadBack.holds()) {
-            let Some(addr) = round.victims[tag as usize] else { continue };
-            self.disk.read_for(Owner::Demotion, self.residents[&addr].shard, addr, tag);
-            reads += 1;
+        for (tag, victim) in (0..).zip(&round.victims) {
+            let Some(addr) = victim.filter(|_| Guard::DemotionIsReadBack.holds()) else { continue };
+            let Resident { shard, is_clean, .. } = self.residents[&addr];
+            if is_clean && self.disk.place(shard, addr).slot().is_some() {
+                self.disk.read_for(Owner::Demotion, shard, addr, tag);
+                reads += 1;
+            }
         }
         reads
     }
 
     /// A victim that the disk does not give back stays on flash, and is copied again in its turn.
-    pub fn note_read_back(&mut self, read: &FinishedRead) {
-        let Some(Round { step: Step::ReadingBack(reads), victims, failures, .. }) = &mut self.round
+    pub fn note_read_back(&mut self, flash: &mut Store, read: &FinishedRead) {
+        let Some(Round {
+            step: Step::ReadingBack(reads),
+            victims,
+            unreadable,
+            has_given,
+            has_failed,
+            ..
+        }) = &mut self.round
         else {
             unreachable!("a round waits for its reads")
         };
         *reads = reads.checked_sub(1).expect("each read finishes once");
-        if let Some(addr) = victims[read.tag as usize].filter(|_| read.has_failed()) {
-            *failures += 1;
-            self.residents.get_mut(&addr).expect("a victim is resident").clean_in = None;
+        let Some(addr) = victims[read.tag as usize] else { return };
+        *has_given |= !read.has_failed();
+        *has_failed |= read.has_failed();
+        if read.has_failed() && unreadable.contains(&read.tag) {
+            self.note_unreadable(flash, addr);
+        } else if read.has_failed() {
+            self.residents.get_mut(&addr).expect("a victim is resident").is_clean = false;
         }
     }
 
@@ -173,9 +202,12 @@ impl Backing {
         next.is_some_and(|&addr| self.is_discard(flash, addr))
     }
 
+    /// Without room, the disk takes none that would make its index grow.
     pub fn is_discard(&self, flash: &Store, addr: BlockAddr) -> bool {
         let resident = &self.residents[&addr];
-        !resident.is_undecided(flash, addr) && flash.place(resident.shard, addr).slot().is_none()
+        !resident.is_undecided(flash, addr)
+            && flash.place(resident.shard, addr).slot().is_none()
+            && (self.disk.has_room() || !self.disk.place(resident.shard, addr).is_unwritten())
     }
 
     fn take_next(&mut self) -> Option<BlockAddr> {
@@ -221,7 +253,7 @@ impl Backing {
             } else if place.flaw.is_some() && place.slot().is_some() {
                 *victim = None;
                 self.residents.remove(&addr);
-            } else if resident.clean_in.replace(self.period) != Some(self.period) {
+            } else if !std::mem::replace(&mut resident.is_clean, true) {
                 flash.read_for(Owner::Demotion, resident.shard, addr, tag);
                 reads += 1;
             }
@@ -229,23 +261,22 @@ impl Backing {
         reads
     }
 
-    fn drop_victims(&mut self, flash: &mut Store, victims: Vec<Option<BlockAddr>>) {
-        // Even a round that frees nothing shows that the disk works, and lets one write through.
-        self.credit = 1;
+    /// Says how many have left.
+    fn drop_victims(&mut self, flash: &mut Store, victims: Vec<Option<BlockAddr>>) -> usize {
+        let mut dropped = 0;
         for addr in victims.into_iter().flatten() {
             let resident = &self.residents[&addr];
-            if resident.clean_in.is_some() {
+            if resident.is_clean {
                 let (shard, block) = (resident.shard, (addr, Version::ZERO));
                 self.change(flash, (shard, addr), |flash, _| {
                     flash.put(shard, block, Filling::Nothing)
                 });
                 self.residents.remove(&addr);
-                self.credit += 1;
+                dropped += 1;
             } else {
                 self.clock.push_back(addr);
             }
         }
-        // Half, so that flash gets back under its limit while writes go on.
-        self.credit = self.credit.div_ceil(2);
+        dropped
     }
 }

@@ -6,6 +6,7 @@
 mod backing;
 mod demotion;
 mod disk;
+mod pace;
 mod pairing;
 mod promotion;
 mod purge;
@@ -59,19 +60,21 @@ impl Tiers {
         }
         durable::create_dirs(&path, 0o700)
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
-        let mut disk = Store::open(&path, options.disk)?;
-        if !pairing::reconcile(&mut flash, &mut disk) {
-            return Err(StoreError::DiskBehindFlash { path });
-        }
-        Ok(Self::pair(flash, disk, options))
+        let disk = Store::open(&path, options.disk)?;
+        Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })
     }
 
-    pub(crate) fn pair(mut flash: Store, disk: Store, options: TierOptions) -> Self {
+    /// `None` if the disk is not the one that flash has dropped blocks for.
+    pub(crate) fn pair(mut flash: Store, mut disk: Store, options: TierOptions) -> Option<Self> {
+        if !pairing::reconcile(&mut flash, &mut disk) {
+            return None;
+        }
         flash.keep_space();
+        disk.read_heads_back();
         let (share, capacity) =
             (Share::of(Cache::new(1)), options.flash_blocks.unwrap_or(usize::MAX));
-        let backing = Backing::new(&flash, disk, share, capacity, options.disk.scrub_period);
-        Self { flash, backing: Some(Box::new(backing)) }
+        let backing = Backing::new(&flash, disk, share, capacity);
+        Some(Self { flash, backing: Some(Box::new(backing)) })
     }
 
     /// With no disk behind it.
@@ -96,11 +99,10 @@ impl Tiers {
         let Some(backing) = self.backing else {
             return Ok(flashes.map(Self::of).collect());
         };
-        let (disk, capacity, scrub_period) = backing.into_parts();
+        let Backing { disk, capacity, .. } = *backing;
         let (disks, cache) = (disk.into_lanes(count, &lane_of)?, Cache::new(count));
         let pair = |flash: Store, disk| {
-            let backing =
-                Backing::new(&flash, disk, Share::of(cache.clone()), capacity, scrub_period);
+            let backing = Backing::new(&flash, disk, Share::of(cache.clone()), capacity);
             Self { flash, backing: Some(Box::new(backing)) }
         };
         Ok(thread::scope(|scope| {

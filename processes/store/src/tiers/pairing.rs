@@ -2,11 +2,13 @@
 //!
 //! The disk's blocks change only in rounds, and it takes a new stamp as each begins and ends. Flash
 //! learns a round's stamps before the disk does, and forgets the earlier one before it drops any block.
+//! It does so, and the next round begins, only once the disk has given the new stamp back.
 
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::block::mix;
 use onecopy_wire::{Time, Version};
 
+use super::view::is_copy;
 use crate::Store;
 use crate::format::Stamp;
 use crate::format::StampKind::{Reached, Round};
@@ -72,11 +74,16 @@ pub fn reconcile(flash: &mut Store, disk: &mut Store) -> bool {
 }
 
 /// An old version on flash would be copied over the disk's newer one, and a block that had left flash
-/// may have lost its slot there.
+/// may have lost its slot there. If its checksum can tell, it stays until the disk's copy is read.
 fn drop_outdated(flash: &mut Store, disk: &Store) {
     let outdated = flash.index().blocks().filter(|&(shard, addr, place)| {
         let below = disk.place(shard, addr);
-        place.version < below.version || place.version == below.version && below.flaw.is_none()
+        let may_be_last_copy = place.flaw.is_none()
+            && place.slot().is_some()
+            && !place.condition().is_unconfirmed
+            && is_copy(below, place);
+        place.version < below.version
+            || place.version == below.version && below.flaw.is_none() && !may_be_last_copy
     });
     for (shard, addr, _) in Vec::from_iter(outdated) {
         flash.put(shard, (addr, Version::ZERO), Filling::Nothing);

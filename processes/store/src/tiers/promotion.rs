@@ -6,6 +6,7 @@ use onecopy_wire::{BlockAddr, ShardId, Version};
 use slab::Slab;
 
 use super::backing::Backing;
+use super::view::is_copy;
 use crate::format::Place;
 use crate::reads::Request;
 use crate::store::Filling;
@@ -64,10 +65,8 @@ impl Backing {
     /// Passes a caller's read that flash has failed on to the disk, if that has the same bytes.
     pub fn falls_through(&mut self, read: &FinishedRead) -> bool {
         let Request { shard, addr, place: above, .. } = read.request;
-        let bytes = |place: Place| (place.version, place.location().map(|it| it.sum));
-        let is_same = |below: Place| !below.is_barred() && bytes(below) == bytes(above);
         read.has_failed()
-            && is_same(self.disk.place(shard, addr))
+            && is_copy(self.disk.place(shard, addr), above)
             && self.read_disk(shard, addr, DiskRead { above, tag: Some(read.tag) })
     }
 
@@ -114,7 +113,7 @@ impl Backing {
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |flash, _| flash.put(shard, block, filling));
             // The disk's copy of a block that flash still had may not be durable yet.
-            self.admit(shard, addr, true).clean_in = above.is_unwritten().then_some(self.period);
+            self.admit(shard, addr, true).is_clean = above.is_unwritten();
         }
         tag
     }

@@ -14,6 +14,10 @@ pub struct Cache {
     lanes: usize,
     /// Of all lanes, as of each one's last poll.
     residents: AtomicUsize,
+    /// How many reads the disk has finished. It wraps.
+    disk_reads: AtomicUsize,
+    /// For each lane, how many records the last round lets it acknowledge.
+    credits: Vec<AtomicUsize>,
     /// The lanes that want a round. The disk has one stamp, so only the first may run one.
     line: Mutex<VecDeque<usize>>,
     /// A copy of that first lane.
@@ -22,8 +26,9 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(lanes: usize) -> Arc<Self> {
-        let (residents, first) = (AtomicUsize::new(0), AtomicUsize::new(NOBODY));
-        Arc::new(Self { lanes, residents, line: Mutex::default(), first })
+        let [residents, disk_reads, first] = [0, 0, NOBODY].map(AtomicUsize::new);
+        let credits = Vec::from_iter((0..lanes).map(|_| AtomicUsize::new(0)));
+        Arc::new(Self { lanes, residents, disk_reads, credits, line: Mutex::default(), first })
     }
 }
 
@@ -34,7 +39,7 @@ pub struct Share {
     counted: usize,
     /// The other lanes' blocks on flash.
     pub others: usize,
-    is_in_line: bool,
+    pub is_in_line: bool,
 }
 
 impl Share {
@@ -49,6 +54,14 @@ impl Share {
             change => self.cache.residents.fetch_add(change, Relaxed).wrapping_add(change),
         };
         (self.counted, self.others) = (own, total - own);
+    }
+
+    pub fn note_disk_read(&self) {
+        self.cache.disk_reads.fetch_add(1, Relaxed);
+    }
+
+    pub fn disk_reads(&self) -> usize {
+        self.cache.disk_reads.load(Relaxed)
     }
 
     /// Whether a lane with that many blocks on flash has at least its part.
@@ -67,6 +80,20 @@ impl Share {
         line.extend((!std::mem::replace(&mut self.is_in_line, true)).then_some(flash.lane()));
         self.cache.first.store(line[0], Relaxed);
         line[0] == flash.lane()
+    }
+
+    /// Deals a round's credit to all the lanes in line, so that none waits for the others' rounds.
+    pub fn deal(&self, flash: &Store, credit: usize) {
+        let line = self.cache.line.lock().expect("no lane panics in line").clone();
+        for &lane in &line {
+            self.cache.credits[lane].store(credit.div_ceil(line.len()), Relaxed);
+        }
+        line.into_iter().skip(1).for_each(|lane| flash.wake_lane(lane));
+    }
+
+    pub fn take_credit(&self, flash: &Store) -> usize {
+        let credit = &self.cache.credits[flash.lane()];
+        if credit.load(Relaxed) == 0 { 0 } else { credit.swap(0, Relaxed) }
     }
 
     pub fn leave_line(&mut self, flash: &Store) {

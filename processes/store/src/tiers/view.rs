@@ -51,6 +51,12 @@ impl View<'_> {
     }
 }
 
+/// Whether the disk's place can be read, and should have the very bytes of the one on flash.
+pub fn is_copy(below: Place, above: Place) -> bool {
+    let bytes = |place: Place| (place.version, place.location().map(|it| it.sum));
+    !below.is_barred() && bytes(below) == bytes(above)
+}
+
 /// Merges two series that rise by `key`. Of two items with one key, the one from above stays.
 fn merge<T, K: Ord>(
     above: impl Iterator<Item = T>,

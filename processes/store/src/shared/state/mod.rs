@@ -22,6 +22,8 @@ use crate::space::Space;
 
 /// After this long without a commit, an empty one follows if it would do any good.
 pub const SEAL_DELAY: Duration = Duration::from_millis(10);
+/// The pause before another try at a device that gave nothing back.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a lane learns from the state.
 pub struct News {
@@ -183,7 +185,7 @@ impl State {
         if self.check.is_none() {
             self.check = self.scrub.begin(now, &self.journal);
         }
-        self.space.release(self.journal.durable_commit());
+        self.space.release(self.journal.trusted_commit());
         self.compaction.begin_if_due(&self.facts, &mut self.journal, &mut self.space);
         if self.journal.change_bytes() > 0 {
             self.requested = self.journal.open_commit();
@@ -248,7 +250,7 @@ impl State {
 
     fn deadline(&self) -> Option<Time> {
         let can_work = self.journal.can_commit(self.space.capacity())
-            || self.space.can_release(self.journal.durable_commit());
+            || self.space.can_release(self.journal.trusted_commit());
         let (work, resize) = (can_work.then_some(Time::ZERO), self.growth.deadline(&self.space));
         [work, self.close_deadline(), resize, self.scrub.deadline()].into_iter().flatten().min()
     }
@@ -261,9 +263,13 @@ impl State {
         if self.journal.change_bytes() > 0 || self.journal.is_unsealed() {
             return Some(Time::ZERO);
         }
+        let last_commit = self.last_commit.unwrap_or(self.now);
+        if self.journal.read_back.wants_commit() {
+            return Some(last_commit + RETRY_PAUSE);
+        }
         let is_useful = self.space.retired_count() > 0
             || self.scrub.has_damaged_head()
             || self.compaction.is_due(&self.journal, &self.space);
-        is_useful.then(|| self.last_commit.unwrap_or(self.now) + SEAL_DELAY)
+        is_useful.then(|| last_commit + SEAL_DELAY)
     }
 }

@@ -7,6 +7,8 @@ use crate::lanes::LaneSet;
 use crate::scrub::Part;
 use crate::shared::jobs::{Done, Job};
 
+const NOT_READ_BACK: &str = "the disk does not give back the store's bookkeeping; writing it again";
+
 impl State {
     pub fn finish(&mut self, done: Done) {
         self.jobs_ended += 1;
@@ -14,7 +16,16 @@ impl State {
         let mut lanes = LaneSet::default();
         match done {
             Done::Commit(Ok(head), commit) => {
+                let (was_whole, given_up) =
+                    (self.journal.read_back.is_whole(), self.journal.read_back.given_up());
                 (lanes, self.last_commit) = (self.journal.committed(commit, head), None);
+                let read_back = &self.journal.read_back;
+                if let Some(page) = read_back.given_up().filter(|&page| Some(page) > given_up) {
+                    self.compaction.replace_page(page);
+                }
+                if was_whole && !read_back.is_whole() {
+                    self.warning = Some(NOT_READ_BACK.to_owned());
+                }
                 self.scrub.note_commit(&self.journal);
             }
             Done::Commit(Err(cause), _) => self.fail(cause.to_string()),

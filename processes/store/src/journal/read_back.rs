@@ -1,0 +1,143 @@
+//! Reads new pages back, and writes those that the device has lost again.
+//!
+//! Until the journal on the device is known to be whole, nothing that it replaces is let go: neither
+//! the pages before a compaction, nor the blocks on flash that a disk tier has taken.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use crate::device::{Buffer, Device};
+use crate::format::PageRef;
+use crate::scrub::is_good_copy;
+
+/// After this many commits, a page's own slots may be to blame.
+const ATTEMPTS: u32 = 32;
+/// The most pages that are kept in memory.
+const MOST_MISSING: usize = 64;
+
+#[derive(Clone)]
+pub struct WrittenPage {
+    pub number: u64,
+    pub place: PageRef,
+    pub bytes: Arc<Buffer>,
+}
+
+/// One commit's part, which runs outside the lock.
+#[derive(Default)]
+pub struct Attempt {
+    missing: VecDeque<WrittenPage>,
+    reads_head: bool,
+    /// A head would make a start rely on the missing pages.
+    may_withhold_head: bool,
+    has_seen_head: bool,
+}
+
+impl Attempt {
+    /// Blocks. The first page goes alone, so that little is wasted on a device that is still at fault.
+    pub fn write_again(&mut self, device: &dyn Device) -> io::Result<()> {
+        for count in [1, MOST_MISSING] {
+            let pages = self.missing.iter().take(count);
+            let writes = pages.flat_map(|it| it.place.slots.map(|slot| (slot, it.bytes.clone())));
+            let (writes, before) = (Vec::from_iter(writes), self.missing.len());
+            if before == 0 {
+                break;
+            }
+            device.write(&writes)?;
+            device.sync()?;
+            let mut tried = 0..count;
+            self.missing.retain(|it| tried.next().is_none() || !is_there(device, it.place));
+            if self.missing.len() == before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn withholds_head(&self) -> bool {
+        self.may_withhold_head && !self.missing.is_empty()
+    }
+
+    /// Blocks. Call it once the commit is flushed.
+    pub fn read(
+        &mut self,
+        device: &dyn Device,
+        pages: impl Iterator<Item = WrittenPage>,
+        head: PageRef,
+    ) {
+        self.missing.extend(pages.filter(|it| !is_there(device, it.place)));
+        self.has_seen_head =
+            (self.reads_head || !self.missing.is_empty()) && is_there(device, head);
+    }
+}
+
+fn is_there(device: &dyn Device, place: PageRef) -> bool {
+    place.slots.into_iter().any(|slot| is_good_copy(device, slot, place))
+}
+
+/// What the commits so far have found.
+#[derive(Default)]
+pub struct ReadBack {
+    missing: VecDeque<WrittenPage>,
+    /// How many commits in a row have left a page missing.
+    attempts: u32,
+    /// The last page that only a compaction can replace.
+    given_up: Option<u64>,
+    /// A store behind flash reads every head, as no mirror makes up for one that it loses.
+    reads_heads: bool,
+    /// How many of the last commits have a head that was not read back.
+    unseen_heads: u64,
+}
+
+impl ReadBack {
+    /// Call it while no commit is under way.
+    pub fn read_heads(&mut self) {
+        (self.reads_heads, self.unseen_heads) = (true, 0);
+    }
+
+    /// For a commit whose journal begins with the page `first`.
+    pub fn begin(&mut self, first: u64) -> Attempt {
+        self.missing.retain(|page| page.number >= first);
+        Attempt {
+            missing: self.missing.clone(),
+            reads_head: self.reads_heads,
+            may_withhold_head: self.reads_heads && self.attempts < ATTEMPTS,
+            has_seen_head: false,
+        }
+    }
+
+    pub fn finish(&mut self, attempt: Attempt, first: u64) {
+        let works = attempt.has_seen_head && self.unseen_heads == 0;
+        self.unseen_heads = if attempt.has_seen_head { 0 } else { self.unseen_heads + 1 };
+        self.missing = attempt.missing;
+        self.attempts = if self.missing.is_empty() { 0 } else { self.attempts.saturating_add(1) };
+        let excess = self.missing.len().saturating_sub(MOST_MISSING);
+        let hopeless = excess.max(usize::from(works && self.attempts > ATTEMPTS));
+        let given_up = self.missing.drain(..hopeless).map(|page| page.number).max();
+        self.given_up = self.given_up.max(given_up).filter(|&page| page >= first);
+    }
+
+    /// Whether the next commit will write a page again.
+    pub fn is_missing_pages(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
+    pub fn given_up(&self) -> Option<u64> {
+        self.given_up
+    }
+
+    /// How many of the last commits a start may not find.
+    pub fn doubtful_commits(&self) -> u64 {
+        if self.reads_heads { self.unseen_heads } else { 0 }
+    }
+
+    /// Whether another commit may find more than the last did.
+    pub fn wants_commit(&self) -> bool {
+        self.is_missing_pages() || self.doubtful_commits() > 0
+    }
+
+    /// Whether a start would find all that is sealed.
+    pub fn is_whole(&self) -> bool {
+        !self.wants_commit() && self.given_up.is_none()
+    }
+}
