@@ -6,7 +6,7 @@ half of them in shards that the plan never named. When both disks had lost a pag
 **Cause.** The plan let the best complete disk lead and never merged. It took another disk for proof of later writes only if that
 had a later term, but a mirror drops out and is refilled within a term.
 
-**Fix.** A later position in the same term counts too. So does the shard's last known entry, from the servers' `map.known`: its floor, and an
+**Fix.** Any later position of an incomplete disk counts. Its term does not: a first fix compared that too, and a test showed that a lost page can take the term with it. So does the shard's last known entry, from the servers' `map.known`: its floor, and an
 in-sync set of which no complete copy is left. A shard that is behind awaits a merge, as after `accept-loss`, and every other
 holder is listed as a source. A disk with a torn write lets its partner lead and merge, as a merge takes no torn write.
 The shards of a missing server are named as well.

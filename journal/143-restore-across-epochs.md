@@ -6,7 +6,7 @@ the advice to leave it out lost 816 of 2,048 blocks.
 **Cause.** Nothing showed that one epoch had come of another.
 
 **Fix.** `map.known` lists a server's first mark in each epoch. A disk is taken if servers went on from its epoch to the last one, and entered the
-next past its mark and its volumes. Two epochs that branch off are still refused.
+next past its mark and its volumes. So is one whose shards and volumes the last epoch still has as it left them. Other epochs that branch off are still refused.
 
 The original's disk beside a copy's passes that check too, if the original has not restarted. What tells them apart is that the copy's disk
 has a later term of a shard in which the original took itself to be in sync. A server that died before a cold start looks the same, so that is named as a

@@ -9,10 +9,14 @@ exported with exit 0. A revoked administrator deleted a volume.
 of each part and all revocations, and leaves a shrink or an import unfinished. It guesses only if a disk has seen a later map than the backup's and has no such file,
 and then names the risk and needs `--accept-data-loss`.
 
-**Tests.** `a_restore_keeps_names_revocations_and_unfinished_work_from_after_the_backup`, `a_backup_that_has_run_lends_no_new_name_to_a_lost_volume`
+That would close an import whose end only the coordinators knew of. So a primary turns away a node with a later list of volumes while it takes the volume
+for unfinished, and `volume import` reads a block before it reports success.
+
+**Tests.** `an_import_is_neither_used_nor_reported_done_until_a_server_knows_that_it_is`,
+`a_restore_keeps_names_revocations_and_unfinished_work_from_after_the_backup`, `a_backup_that_has_run_lends_no_new_name_to_a_lost_volume`
 and `tests/history/random_restores.rs`.
 
 **What lost.** A file that is replaced at each change needs room, which a full disk lacks just when a volume is deleted.
 
 **Cost.** A new file, and one more sync on each server for a change to the volumes, the servers or the revocations. A volume that was made after the backup keeps
-its name, where it used to become `recovered-ID`.
+its name, where it used to become `recovered-ID`. An import waits for a primary that has not heard the latest list of volumes.

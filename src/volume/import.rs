@@ -56,6 +56,9 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
         .with_context(|| format!("{name} was not imported"))?;
     let volume = control.finish_import(&volume, source.position.div_ceil(BLOCK));
     let volume = volume.with_context(|| format!("the import of {name} has not finished"))?;
+    // A restore goes by the servers, and this is answered only by one that knows.
+    let read = crate::block::open_again(file, &volume).and_then(|it| Ok(it.scan(0)?));
+    read.with_context(|| format!("{name} is imported, but no server has confirmed that"))?;
     Ok(Copied::of(volume, data_blocks, Vec::new()))
 }
 

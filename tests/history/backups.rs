@@ -358,12 +358,20 @@ fn the_only_current_disk_is_used_though_it_missed_a_cold_start() {
     back_up(&cluster);
     cluster.kill(server(1));
     write(&cluster, "v", 2);
-    kill_all(&mut cluster);
-    COORDINATORS.into_iter().chain([server(1)]).for_each(|role| cluster.restart(role).unwrap());
-    await_start(&cluster, 1, 2);
-    lose_coordinators(&mut cluster);
     let backup = backup(&cluster);
-    plan(&cluster, &backup, &[0, 1]).ok();
+    // In the end each has run in an epoch that the other missed.
+    for (id, starts) in [(1, 2), (0, 2), (1, 3)] {
+        kill_all(&mut cluster);
+        COORDINATORS.into_iter().chain([server(id)]).for_each(|it| cluster.restart(it).unwrap());
+        await_start(&cluster, id, starts);
+        if id == 0 {
+            write(&cluster, "v", 3);
+            continue;
+        }
+        kill_all(&mut cluster);
+        plan(&cluster, &backup, &[0, 1]).ok();
+    }
+    lose_coordinators(&mut cluster);
 
     // Nothing else shows that the one epoch came of the other.
     forget_the_map(&cluster);
@@ -372,7 +380,7 @@ fn the_only_current_disk_is_used_though_it_missed_a_cold_start() {
     planned().arg("--no-disk-is-a-copy").ok();
     apply_all(&cluster);
     supervise(&mut cluster);
-    expect(&cluster, "v", 2);
+    expect(&cluster, "v", 3);
 }
 
 #[test]
@@ -412,15 +420,12 @@ fn a_plan_that_was_applied_in_part_can_be_made_again() {
 #[test]
 fn a_plan_names_a_disk_that_was_set_back_beside_a_later_incomplete_one() {
     let mut cluster = filled(TestCluster::start(2));
-    cluster.kill(server(1));
-    write(&cluster, "v", 2);
     back_up(&cluster);
     let disk = cluster.data_dir(server(0)).to_owned();
     cluster.freeze(server(0)).unwrap();
     copy(&disk, &disk.with_extension("spare"));
     cluster.thaw(server(0)).unwrap();
-    write(&cluster, "v", 3);
-    supervise(&mut cluster);
+    (2..4).for_each(|round| write(&cluster, "v", round));
     lose_coordinators(&mut cluster);
     swap_disk(&mut cluster, server(0));
     spoil_journal_page(&cluster, 1, 0);

@@ -1,17 +1,19 @@
 //! Coordinators that are all restored from a backup, and each server's record of what it has seen.
 
+use std::io::Write;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{fs, io, thread};
 
-use onecopy_client::Placement;
+use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::{Address, ClusterFile, Control, ServerEntry};
 use onecopy_inspect::{ServerState, status};
-use onecopy_launch::{LocalCluster, Role};
+use onecopy_launch::{LocalCluster, Process, Role, spawn_tied};
 use onecopy_protocol::guard::Guard;
 use onecopy_server::ServerError;
-use onecopy_wire::{BlockAddr, ServerId};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{TestCluster, eventually, fill, pattern, server};
@@ -137,6 +139,36 @@ fn a_mirror_that_never_heard_of_a_lost_volume_refuses_the_restored_map() {
 #[cfg(debug_assertions)]
 fn without_its_primarys_mark_the_mirror_shows_the_lost_volume() {
     assert!(shows_lost_volume(Some(Guard::MirrorTakesMark)));
+}
+
+/// A restore goes by what the servers know, and keeps an import closed that none saw finish.
+#[test]
+fn an_import_is_neither_used_nor_reported_done_until_a_server_knows_that_it_is() {
+    let mut cluster = TestCluster::start(2);
+    let (route, mut file) = (Route(Arc::new(Some(Vec::new()).into())), cluster.file().clone());
+    file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    let routed = cluster.dir().join("routed.toml");
+    file.save(&routed).unwrap();
+    for role in [0, 1].map(server) {
+        cluster.kill(role);
+        cluster.set_cluster_file(role, &routed);
+    }
+    supervise(&mut cluster);
+    let import = cluster.onecopy("volume import new - --size 32MiB");
+    let mut import = Process(spawn_tied(import.command).unwrap());
+    let mut image = import.0.stdin.take().unwrap();
+    // It takes the zeros only once it has written the block before them.
+    image.write_all(&[pattern(0, 1), vec![0; (32 << 20) - 2 * BLOCK_SIZE]].concat()).unwrap();
+    route.cut();
+    image.write_all(&[0; BLOCK_SIZE]).unwrap();
+    drop(image);
+    let control = Control::new(cluster.file());
+    eventually("it finishes", || control.volumes().unwrap().by_id.values().all(|it| !it.importing));
+
+    let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+    let volume = Client::connect(cluster.file(), options).unwrap().volume("new").unwrap();
+    assert!(volume.read(0).is_err());
+    assert!(import.0.try_wait().unwrap().is_none_or(|status| !status.success()));
 }
 
 #[test]

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use onecopy_protocol::restore::{ShardCopy, Survey};
 use onecopy_wire::history::Mark;
-use onecopy_wire::{ServerId, ShardId, VolumeId};
+use onecopy_wire::map::{ShardEntry, Volumes};
+use onecopy_wire::{ServerId, ShardId, Version, VolumeId};
 
 use super::RestoreError;
 use crate::ledger::Ledger;
@@ -65,7 +66,7 @@ impl<'a> Kinship<'a> {
         ahead.filter(|it| !is_recorded(it)).map(|it| it.server).collect()
     }
 
-    /// The servers that took themselves to be in sync, and that a later epoch went on without.
+    /// The servers with blocks that they took to be current, and that a later epoch went on without.
     /// That is also how a disk of the original looks beside one of a copy.
     pub fn superseded(&self) -> Vec<ServerId> {
         let Some(latest) = self.latest.filter(|_| !self.is_vouched) else { return Vec::new() };
@@ -78,7 +79,10 @@ impl<'a> Kinship<'a> {
         let earlier = self.holders().filter(|it| it.epoch != latest.epoch);
         earlier
             .filter(|it| self.has_parted() || !is_covered(self.backup, it))
-            .filter(|old| old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy)))
+            .filter(|old| {
+                gives_up_blocks(old, latest)
+                    || old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy))
+            })
             .map(|it| it.server)
             .collect()
     }
@@ -103,6 +107,7 @@ impl<'a> Kinship<'a> {
             || survey.epoch == latest.epoch
             || is_covered(self.backup, survey) && backup_precedes()
             || survey.mark.is_some_and(|mark| self.leads_to(mark, last_volume, latest))
+            || was_awaited(survey, latest)
     }
 
     /// Whether servers went on from the epoch of `mark` to that of `latest`, and the map was not
@@ -121,6 +126,28 @@ impl<'a> Kinship<'a> {
             |to: &Mark| mark.position < to.position && last_volume <= to.epoch.last_volume;
         !entries.is_empty() && entries.iter().all(follows)
     }
+}
+
+/// Whether the last epoch has all of a disk's shards, and the volumes, as that disk left them. Then
+/// nothing was written there without it, whichever way the one epoch came of the other.
+fn was_awaited(survey: &Survey, latest: &Survey) -> bool {
+    let entry = |of: &Survey, shard| {
+        of.known.shards.get(shard).map(|&it| ShardEntry { floor: Version::ZERO, ..it })
+    };
+    survey.known.volumes.is_some()
+        && survey.known.volumes == latest.known.volumes
+        && !survey.shards.is_empty()
+        && survey.shards.keys().all(|shard| entry(survey, shard) == entry(latest, shard))
+}
+
+/// Whether `later` has deleted or cut a volume of which `old` holds blocks.
+fn gives_up_blocks(old: &Survey, later: &Survey) -> bool {
+    let (Some(before), Some(after)) = (&old.known.volumes, &later.known.volumes) else {
+        return false;
+    };
+    let size = |volumes: &Volumes, id| volumes.by_id.get(id).map_or(0, |it| it.blocks);
+    let mut ends = old.shards.values().flat_map(|it| &it.ends);
+    ends.any(|(id, &end)| size(after, id) < end.min(size(before, id)))
 }
 
 /// Without its mark, a disk has still seen its last epoch begin.

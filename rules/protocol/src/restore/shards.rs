@@ -26,7 +26,7 @@ impl<'a> Copies<'a> {
         let held = surveys.iter().filter_map(|it| Some((it.server, it.shards.get(&entry.shard)?)));
         let mut holders = Vec::from_iter(held);
         // A deposed primary may be further on than its heir, with writes that nobody was told of.
-        holders.sort_by_key(|(_, it)| Reverse((it.complete, it.term, it.position)));
+        holders.sort_by_key(|(_, it)| Reverse((sure_term(it), it.position)));
         let Some(&(_, best)) = holders.first() else {
             return Self { holders, is_behind: entry.primary.is_some(), merges: false };
         };
@@ -35,7 +35,7 @@ impl<'a> Copies<'a> {
         let is_sound = |it: &ShardCopy| it.complete && it.term == best.term && !it.is_torn;
         let leader = holders.iter().position(|(_, it)| is_sound(it)).unwrap_or(0);
         holders.swap(0, leader);
-        holders[1..].sort_by_key(|(_, it)| Reverse((it.term, it.position)));
+        holders[1..].sort_by_key(|(_, it)| Reverse(it.position));
         let merges = holders.len() > 1 && (is_behind || leader > 0);
         Self { holders, is_behind, merges }
     }
@@ -81,8 +81,15 @@ impl<'a> Copies<'a> {
     }
 }
 
+/// A disk that has lost a page may have lost the mark of its last term, and kept that term's writes.
+fn sure_term(copy: &ShardCopy) -> Option<Term> {
+    copy.complete.then_some(copy.term)
+}
+
 fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
-    let is_later = |(_, it): &Holder<'_>| it.term >= best.term && it.position > best.position;
+    let is_later = |(_, it): &Holder<'_>| {
+        it.position > best.position && sure_term(it).is_none_or(|term| term >= best.term)
+    };
     let is_current = |(id, it): &Holder<'_>| it.complete && entry.has_in_sync(*id);
     // Those that went on without it have lost their copies, and what they wrote.
     let was_left = best.term <= entry.term && !holders.iter().any(is_current);

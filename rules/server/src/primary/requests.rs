@@ -82,11 +82,13 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
     // A shrink discards the blocks that it has cut off.
     let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
     let may_pass_end = is_discard || matches!(request.action, Action::Settle);
+    let is_behind = volumes.revision < request.volumes_revision;
     let failure = match volumes.by_id.get(&request.addr.volume()) {
+        // The import may have finished, and a restore that goes by this server would undo that.
+        Some(volume) if volume.importing && is_behind => return Some(Reply::Busy),
         Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
         Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
         None => Failure::UnknownVolume,
     };
-    let is_behind = volumes.revision < request.volumes_revision;
     Some(if is_behind { Reply::Busy } else { Reply::Failed(failure) })
 }
