@@ -41,6 +41,7 @@ Three that show the need for another guard were now saved by the floor, and were
 ## Cost
 
 Each group of writes waits for a Raft commit ([figures](../docs/performance.md#the-witness)), and writes wait for an election.
+A failover takes two more commits before its first write: with 700 ms added to each of the coordinators' syncs, and their leader killed too, it took 9.3 s and not 6 to 7.
 The peer messages `Position` and `Witnessed` are gone, and `Relay` is new.
 
 With 12 servers, 96 shards and 8,000 writes a second, the leader took a third of a core and `map.log` grew by 52 KB a second, until the snapshot

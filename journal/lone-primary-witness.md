@@ -1,5 +1,7 @@
 # A witness for a lone primary's writes
 
+The first option below has since [replaced this](103-a-witness-for-every-commit.md), for pairs too.
+
 ## The problem
 
 A primary with no mirror reported its position to the coordinators every 100 ms, after acknowledging. If its disk lost

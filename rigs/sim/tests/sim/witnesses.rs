@@ -3,7 +3,8 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, Progress, Saved};
-use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Sim, Verdict, ensure, ms, us};
+use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Failure;
 use onecopy_wire::session::Placement::Uncached;
 use onecopy_wire::{BlockAddr, ServerId};
@@ -101,6 +102,28 @@ fn a_disk_that_goes_back_as_its_partner_is_lost_is_exposed() {
     needs(Guard::PairedCommitWitnessed, Saved, || {
         loses_its_last_write(config(), &[], &[DeclareLost(1)])
     });
+}
+
+#[test]
+fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_accepted() {
+    let scenario = |config: Config| {
+        let moment = us(700) * config.seed as u32;
+        let mut sim = busy(config, Load { burst_gap: ms(2), ..Load::default() })?;
+        sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+        sim.inject(&[BackUp(0), BackUp(1)])?;
+        sim.run_for(moment)?;
+        sim.inject(&NODES_DIE)?;
+        sim.inject(&[OldDisk(0), OldDisk(1)])?;
+        sim.repair()?;
+        sim.run_for(ms(4000))?;
+        if sim.duty(0) == Duty::Behind || sim.duty(1) == Duty::Behind {
+            sim.inject(&[DeclareLost(1), Start(S1)])?;
+            sim.run_for(ms(2000))?;
+            sim.inject(&[AcceptDiskLoss(0)])?;
+        }
+        sim.finish()
+    };
+    needs(Guard::PairedCommitWitnessed, Fresh, || for_each_timing(40, scenario));
 }
 
 #[test]
