@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::thread;
+use std::{fs, thread};
 
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Request};
 use onecopy_cluster::Role;
@@ -10,7 +10,8 @@ use onecopy_launch::LocalCluster;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{
-    BINARY, TestCluster, assert_holds, eventually, fill, in_lanes, pattern, scratch, server,
+    BINARY, PATIENCE, TestCluster, assert_holds, eventually, fill, in_lanes, logs, pattern,
+    scratch, server,
 };
 use crate::small_disk::SmallDisk;
 
@@ -19,8 +20,12 @@ const WRITERS: u64 = 4;
 const BURST: u64 = 4096;
 
 fn limit_files(cluster: &TestCluster, id: u32) {
+    limit_files_to(cluster, id, FILE_LIMIT);
+}
+
+fn limit_files_to(cluster: &TestCluster, id: u32, bytes: u64) {
     let pid = Pid::from_raw(cluster.pid(server(id)).unwrap() as i32);
-    prlimit(pid, Resource::Fsize, Rlimit { current: Some(FILE_LIMIT), maximum: None }).unwrap();
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(bytes), maximum: None }).unwrap();
 }
 
 /// Writes bursts of new blocks until some fail, which they must do for want of space.
@@ -85,6 +90,8 @@ fn a_store_that_takes_its_space_again_leaves_the_last_of_it_to_others() {
     cluster.kill(server(0));
     disk.take(&cluster.dir().join("server-0"));
     cluster.restart(server(0)).unwrap();
+    // So that a flood ends even if server 0 falls out of sync.
+    limit_files_to(&cluster, 1, 2 * FILE_LIMIT);
     cluster.settle();
     cluster.onecopy("volume create flooded --size 1TiB").ok();
     flood(&cluster, 0);
@@ -128,8 +135,22 @@ fn an_upgrade_on_a_full_disk_serves_the_data() {
     assert!(tar.status().unwrap().success());
     disk.take(&dir.path().join("server-0"));
     disk.fill(u64::MAX);
-    let mut cluster = LocalCluster::start(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
+    cluster.start_in_order().unwrap();
+    let log = cluster.log_path(server(0)).to_owned();
+    eventually("server 0 has started", || {
+        assert!(cluster.reap().is_empty(), "{}", logs(dir.path()));
+        fs::read_to_string(&log).unwrap().contains("listens on")
+    });
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    let volume = client.volume("db").unwrap();
+    assert_holds(&volume, 0..400, 0);
+
+    // If it started late and fell out of sync, it catches up only once it has space.
+    disk.empty();
+    cluster.wait_until_settled(PATIENCE).unwrap();
     cluster.kill(server(1));
+    drop((volume, client));
     let client = Client::connect(cluster.file(), Options::default()).unwrap();
     assert_holds(&client.volume("db").unwrap(), 0..400, 0);
 }

@@ -1,6 +1,6 @@
 //! A file system that a test can fill to its last byte.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -46,5 +46,9 @@ impl SmallDisk {
     pub fn fill(&self, bytes: u64) {
         let file = File::options().append(true).create(true).open(self.path.join("filler"));
         let _ = io::copy(&mut io::repeat(1).take(bytes), &mut file.unwrap());
+    }
+
+    pub fn empty(&self) {
+        fs::remove_file(self.path.join("filler")).unwrap();
     }
 }
