@@ -8,7 +8,8 @@ leaves out discarded blocks, and it began only at a length that the reserve coul
 **Fix.** The store keeps room for repeating its whole index, and compacts early once the journal has used up the reserve.
 A disk tier that has no room takes only discards of blocks that it lists, since any other would make its index grow.
 
-**Test.** `a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end`.
+**Tests.** `a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end` and
+`a_disk_tier_with_no_room_takes_the_discards_that_free_some_before_any_other`.
 
 **Not taken.** The primary could answer such a discard with the block's present version. That covers one kind of entry, and would let two
 conditional discards succeed on one version.

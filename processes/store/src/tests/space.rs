@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_server_rules::disk::Disk;
-use onecopy_wire::{BlockAddr, VolumeId};
+use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::Change;
+use super::read_back::open;
+use super::tier_rig::{DISK, FLASH_BLOCKS, Rig};
 use crate::format::PAGES_AHEAD;
 use crate::space::RESERVE;
 
@@ -170,4 +172,29 @@ fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_en
     (0..4).for_each(|_| discard_all(&mut driver));
     driver.store.close().unwrap();
     Driver::new(medium.open().unwrap(), driver.model).assert_contents();
+}
+
+#[test]
+fn a_disk_tier_with_no_room_takes_the_discards_that_free_some_before_any_other() {
+    const NEW: u64 = 1 << 20;
+    let (disk, mut driver, mut count) = full_store();
+    while driver.store.has_room() {
+        driver.set(block(count), true);
+        count += 1;
+    }
+    // A start frees the slots that were taken for the journal's next pages.
+    driver.write(count..count + 80);
+    driver.store.close().unwrap();
+    let tiers = open(&[Medium::of(Image::default()), disk]);
+    let mut rig = Rig::of(tiers, Default::default(), 0);
+    let mut discard = |numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            rig.stage(Change::Write(block(number), (Version(NEW + number), None)));
+            rig.publish_oldest();
+        }
+        (0..1000).for_each(|_| rig.poll(DISK));
+        rig.tiers.flash.index().block_count()
+    };
+    assert_eq!(discard(NEW..NEW + 500), 500);
+    assert!(discard(0..1000) <= FLASH_BLOCKS);
 }
