@@ -63,12 +63,17 @@ pub fn lose_coordinators(cluster: &mut TestCluster) {
 }
 
 pub fn add_server(cluster: &mut TestCluster) {
+    begin_to_add_server(cluster);
+    cluster.settle();
+}
+
+pub fn begin_to_add_server(cluster: &mut TestCluster) {
     let (id, mut file) = (servers(cluster).len() as u32, cluster.file().clone());
     file.servers.push(ServerEntry::new(ServerId(id), cluster.provide(server(id)).unwrap()));
     Control::new(&file).change_servers(file.servers.last(), &[]).unwrap();
     cluster.set_file(file).unwrap();
     cluster.restart(server(id)).unwrap();
-    cluster.settle();
+    await_start(cluster, id, 1);
 }
 
 /// Leaves the servers' directories as earlier releases did.

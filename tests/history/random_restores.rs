@@ -13,7 +13,9 @@ use onecopy_store::{Target, TierOptions, Tiers, damage};
 use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use rand::prelude::*;
 
-use crate::backups::{add_server, apply, backup, lose_coordinators, plan, servers};
+use crate::backups::{
+    add_server, apply, backup, begin_to_add_server, lose_coordinators, plan, servers,
+};
 use crate::common::{TestCluster, pattern, scratch, server};
 use crate::restored::back_up;
 use crate::{COORDINATORS, copy, kill_all, supervise};
@@ -66,7 +68,7 @@ impl Run {
         eprintln!("step {step} on {name}, with {:?} down", self.down);
         match (step, self.down) {
             (0..=2, None) => self.stop_a_server(),
-            (0, Some(_)) => self.heal(),
+            (0..=1, Some(_)) => self.heal(),
             (3, _) => back_up(&self.cluster),
             (4, _) => self.cold_start(),
             (5, None) => {
@@ -183,13 +185,18 @@ impl Run {
 fn check(seed: u64) {
     let mut run = Run::new(seed);
     (0..STEPS).for_each(|_| run.step());
+    let is_moving = run.down.is_none() && run.random.random_ratio(2, 3);
+    if is_moving {
+        begin_to_add_server(&mut run.cluster);
+        NAMES.into_iter().for_each(|name| run.write(name));
+    }
     let shards = Control::new(run.cluster.file()).map().unwrap().shards.len();
     lose_coordinators(&mut run.cluster);
     let all = servers(&run.cluster);
     let fates = Vec::from_iter(all.iter().map(|&id| run.strike(id)));
     let surveyed =
         Vec::from_iter(all.into_iter().filter(|&id| fates[id as usize] != Fate::LeftOut));
-    eprintln!("seed {seed}: {fates:?}, with {:?} down", run.down);
+    eprintln!("seed {seed}: {fates:?}, with {:?} down, moving: {is_moving}", run.down);
     if surveyed.is_empty() {
         return;
     }
@@ -198,7 +205,7 @@ fn check(seed: u64) {
 
     let planned = || plan(cluster, &backup(cluster), &surveyed);
     let is_whole = fates.iter().all(|&it| it == Fate::Whole);
-    let findings = match is_whole {
+    let findings = match is_whole && !is_moving {
         true => planned().arg("--no-disk-is-a-copy").json(),
         false => planned().arg("--accept-data-loss").arg("--no-disk-is-a-copy").json(),
     };

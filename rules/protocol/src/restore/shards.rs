@@ -95,3 +95,26 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
     let was_left = best.term <= entry.term && !holders.iter().any(is_current);
     !best.complete || best.position < entry.floor || holders.iter().any(is_later) || was_left
 }
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_with_a_torn_write_is_merged_into_its_partners_and_is_no_risk() {
+        let ids = [ServerId(0), ServerId(1)];
+        let [primary, mirror] = ids.map(|server| Some(Member { server, incarnation: NOBODY }));
+        let unformed = ShardEntry::unformed(ShardId(0), ids);
+        let mut entry = ShardEntry { term: Term(1), primary, mirror, ..unformed };
+        let surveys = [(0, 8, true), (1, 7, false)].map(|(id, position, is_torn)| {
+            let (term, position, ends) = (entry.term, Version(position), Default::default());
+            let copy = ShardCopy { complete: true, term, position, is_torn, ends };
+            Survey { server: ids[id], shards: [(entry.shard, copy)].into(), ..Survey::default() }
+        });
+        let copies = Copies::of(&surveys, &entry);
+        copies.begin_term(&mut entry);
+        assert_eq!((entry.primary, entry.awaits_merge, copies.is_behind), (mirror, true, false));
+    }
+}
