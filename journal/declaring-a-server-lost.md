@@ -21,3 +21,4 @@ Three kinds can hear a server, and each has a test in which it is the only one:
 the refusal: whoever hears the server shows that it can be stopped.
 
 What is left is a server that is frozen, or is cut off together with all its nodes. Nobody in reach hears from either.
+The lease was [added later](101-lone-primary-lease.md) for those.

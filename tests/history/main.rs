@@ -11,6 +11,7 @@ mod domains;
 mod epochs;
 mod files;
 mod foundings;
+mod leases;
 mod losses;
 #[cfg(debug_assertions)]
 mod random_restores;

@@ -12,6 +12,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_protocol::map_rules::{
     Action, LossReport, NewServer, Order, Outcome, RECEIPTS, Refusal,
 };
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{Serial, ServerId, ShardId};
 
@@ -105,13 +106,18 @@ impl Control {
         Ok(LossReport::of(&self.map()?, server)?)
     }
 
-    /// Declares a stopped server lost. Shards at risk stay as they are unless `accept_loss`.
+    /// Declares a server lost. Shards at risk stay as they are unless `accept_loss`. If it still
+    /// runs somewhere, its lease on those has run out by the time that this returns.
     pub fn declare_lost(
         &self,
         server: ServerId,
         accept_loss: bool,
     ) -> Result<LossReport, ControlError> {
-        as_loss(self.order(Action::DeclareLost { server, accept_loss })?)
+        let report = as_loss(self.order(Action::DeclareLost { server, accept_loss })?)?;
+        if accept_loss && !report.at_risk.is_empty() {
+            thread::sleep(LEASE);
+        }
+        Ok(report)
     }
 
     /// Lets `server` lead the shards that only it held, though its disk is old or empty. It first

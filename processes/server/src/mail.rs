@@ -8,6 +8,7 @@ use arc_swap::ArcSwapOption;
 use onecopy_auth::Access;
 use onecopy_net::{Released, Waker};
 use onecopy_os::clock;
+use onecopy_protocol::lone_lease::Promise;
 use onecopy_server_rules::LaneReport;
 use onecopy_wire::Time;
 use onecopy_wire::frame::Caller;
@@ -28,6 +29,7 @@ pub enum Letter {
     Question(Box<Question>),
     /// The question with this number needs no answer any more.
     Withdrawal(u64),
+    Promise(Box<Promise>),
 }
 
 /// A lane's part of a tool's query.

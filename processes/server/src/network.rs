@@ -6,6 +6,7 @@ use std::sync::Arc;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -97,6 +98,10 @@ impl ServerNet for Network {
 
     fn leader_due(&self) -> Time {
         self.process.map_link.leader_due()
+    }
+
+    fn ask_lease(&mut self, request: LeaseRequest) {
+        self.process.map_link.ask_lease(request);
     }
 
     fn observe(&mut self, event: CopyEvent) {

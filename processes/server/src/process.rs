@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use onecopy_cluster::{MapLink, OwnRun};
+use onecopy_protocol::lone_lease::Promise;
 use onecopy_server_rules::RamPool;
 use onecopy_wire::Member;
 use onecopy_wire::lanes::LaneTable;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::complaints::Complaints;
 use crate::lineage::Lineage;
-use crate::mail::Mailbox;
+use crate::mail::{Letter, Mailbox};
 use crate::places::Places;
 
 pub struct Process {
@@ -41,6 +42,17 @@ pub struct Flags {
 }
 
 impl Process {
+    /// Has each coordinator's promise go straight to the lane that asked.
+    pub fn route_promises(self: &Arc<Self>) {
+        let process = Arc::downgrade(self);
+        self.map_link.on_promise(move |promise: Promise| {
+            if let (Some(process), Some(first)) = (process.upgrade(), promise.terms.first()) {
+                let lane = process.table.lane_of(first.shard);
+                process.mailboxes[usize::from(lane.0)].post(Letter::Promise(promise.into()));
+            }
+        });
+    }
+
     pub fn wake_lanes(&self) {
         self.mailboxes.iter().for_each(Mailbox::wake);
     }

@@ -104,6 +104,8 @@ pub enum Fault {
     DeclareLost(usize),
     /// As [`Self::DeclareLost`], but shards that only it held go on from their partners' disks.
     WriteOff(usize),
+    /// The same for a server that is out of reach, and runs on.
+    WriteOffUnseen(usize),
     /// An operator lets a server lead with whatever its disk and any running partner's hold.
     AcceptDiskLoss(usize),
     /// An operator deletes the volume with this id.
@@ -235,6 +237,7 @@ impl Sim {
             Fault::CloneNode(original, copy) => self.clone_node(original, copy)?,
             Fault::DeclareLost(at) => self.declare_lost(at, false)?,
             Fault::WriteOff(at) => self.declare_lost(at, true)?,
+            Fault::WriteOffUnseen(at) => self.declare_unseen_lost(at, true)?,
             Fault::AcceptDiskLoss(at) => self.accept_disk_loss(at)?,
             Fault::DeleteVolume(id) => self.order(volume_action(id, VolumeEdit::Delete))?,
             Fault::VictimCache(id, on) => {

@@ -11,11 +11,16 @@ use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 use crate::Sim;
 use crate::check::Verdict;
 use crate::model::image::{Cell, Replaced};
+use crate::timeline::Host;
 
 impl Sim {
     pub(crate) fn declare_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
+        self.stop(Host::Server(at), false);
+        self.declare_unseen_lost(at, accept_loss)
+    }
+
+    pub(crate) fn declare_unseen_lost(&mut self, at: usize, accept_loss: bool) -> Verdict {
         let server = ServerId(at as u32);
-        self.stop(server.into(), false);
         if accept_loss {
             let at_risk = self.at_risk(server);
             self.give_up_writes(&at_risk, |entry| vec![entry.partner_of(server)]);

@@ -138,6 +138,10 @@ impl Sim {
                 let update = self.world.decide(from, &proposals);
                 self.publish(update)
             }
+            Event::AskLease(from, lane, request) => {
+                self.world.promise(from, lane, request);
+                Ok(())
+            }
             Event::Burst(load_number) => {
                 self.on_burst(load_number);
                 Ok(())

@@ -6,6 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_protocol::lone_lease::{LeaseRequest, Promise};
 use onecopy_protocol::node::OpId;
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::BlockAddr;
@@ -77,6 +78,7 @@ pub enum LaneInput {
     Map(Rc<MapUpdate>),
     Durable(Ticket),
     Loaded(u64),
+    Promise(Rc<Promise>),
     Hello(End, Box<Caller>),
     Leave,
     Evacuate,
@@ -88,6 +90,8 @@ pub enum Event {
     Arrive(End),
     /// Proposals reach the coordinators.
     Propose(Process, Vec<Proposal>),
+    /// So does a lane's request for a lease.
+    AskLease(Process, LaneId, LeaseRequest),
     /// A burst of calls begins, if the load with this number still runs.
     Burst(u32),
     Inject(Fault),

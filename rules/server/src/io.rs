@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_wire::Time;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -47,6 +48,8 @@ pub trait ServerNet {
     /// Tries once to get these to the coordinators; the machine repeats what still matters. The
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);
+    /// Tries once to get this to every coordinator. Each may answer this lane with a promise.
+    fn ask_lease(&mut self, request: LeaseRequest);
     /// By when the coordinators' leader should next be heard. It is long past if they have none.
     fn leader_due(&self) -> Time {
         Time::NEVER

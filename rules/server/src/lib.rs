@@ -1,7 +1,8 @@
 //! A storage server's rules.
 //!
 //! For each shard that it stores, a server is the primary, the mirror or outside, as the committed
-//! map says. A primary answers only under its mirror's lease, commits a write only when it is
+//! map says. A primary answers only under its mirror's lease, or the coordinators' if it has
+//! none, commits a write only when it is
 //! durable on the whole in-sync set and no old copy is readable, and knows where each block's one
 //! cached copy is.
 //!
@@ -148,7 +149,7 @@ impl Server {
         if Guard::JumpEndsLeases.holds() {
             self.handle(io, |shards, cx| {
                 cx.host.clock_jumped = cx.now;
-                shards.primaries().for_each(|primary| primary.give_up_lease(cx));
+                shards.primaries().for_each(|primary| primary.end_lease(cx));
             });
         }
     }
@@ -199,6 +200,7 @@ impl Server {
             if !proposals.is_empty() {
                 cx.net.propose(&proposals);
             }
+            shards.ask_lone_leases(cx);
         }
         shards.report_floors(cx);
         result

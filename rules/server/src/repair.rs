@@ -328,7 +328,7 @@ impl Search {
         let silent = || entry.sources_of(host.me.server).filter(|id| !self.refused.contains(id));
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
-            .any(|id| entry.has_in_sync(id) || host.live_partner(entry.shard, id).is_some());
+            .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));
         // Only its bytes take a block off the list. A holder that falls silent has brought none.
         if let Some(flaw) = cx.disk.condition(entry.shard, addr).flaw
             && is_current

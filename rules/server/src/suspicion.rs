@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::SUSPECT;
+use onecopy_protocol::timing::{REDIAL, SUSPECT};
 use onecopy_wire::peer::DiskSpeed;
 use onecopy_wire::{Member, ServerId, ShardId, Time};
 
@@ -19,6 +19,13 @@ impl Host {
     /// The process of a shard's other server, if it is linked and speaks.
     pub fn live_partner(&self, shard: ShardId, id: ServerId) -> Option<Member> {
         self.partners.of(shard, id).live(&self.stalls)
+    }
+
+    /// Whether it spoke so lately that only a link may be broken, and about to be dialled again.
+    pub fn is_within_reach(&self, shard: ShardId, id: ServerId, now: Time) -> bool {
+        let heard = self.partners.of(shard, id).heard;
+        self.live_partner(shard, id).is_some()
+            || heard > Time::ZERO && now - heard < REDIAL + SUSPECT
     }
 
     /// Whether it has been silent for so long that nothing waits for it any more.

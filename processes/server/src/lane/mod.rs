@@ -201,6 +201,9 @@ impl Lane {
                 Ok(Letter::Map(update)) => self.on_map(*update),
                 Ok(Letter::Question(question)) => self.on_question(*question),
                 Ok(Letter::Withdrawal(number)) => self.relays.withdraw(number),
+                Ok(Letter::Promise(promise)) => {
+                    self.machine.apply(|server, io| server.on_promise(io, &promise));
+                }
                 Err(_) => return,
             }
         }

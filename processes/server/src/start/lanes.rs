@@ -37,6 +37,7 @@ pub struct Site<'a> {
 
 impl Site<'_> {
     pub fn build(&self, parts: Vec<Parts>, store: Tiers) -> Result<Vec<Lane>, ServerError> {
+        self.process.route_promises();
         let table = &self.process.table;
         let stores = store.into_lanes(table.count(), |shard| table.lane_of(shard).0.into())?;
         let mut lanes = Vec::new();

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_protocol::lone_lease::{Giver, LeaseRequest, Promise};
 use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, VolumeId};
+use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, VolumeId};
 
 use crate::config::Config;
 use crate::dice::ms;
-use crate::timeline::{Event, Host, Input, Process};
+use crate::timeline::{Event, Host, Input, LaneInput, Process};
 use crate::trace::Short;
 use crate::world::World;
 
@@ -148,6 +149,28 @@ impl World {
             self.tell(from.host, &Rc::new(MapUpdate { shards, ..MapUpdate::default() }));
         }
         changed
+    }
+
+    pub fn ask_lease(&mut self, host: Host, lane: LaneId, request: LeaseRequest) {
+        self.machine_mut(host).sent += 1;
+        let lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
+        if let (Some(process), false) = (self.process(host), lost) {
+            let delay = self.map_delay();
+            self.timeline.after(delay, Event::AskLease(process, lane, request));
+        }
+    }
+
+    /// Their own simulator has the givers that lag, restart and lose their disks.
+    pub fn promise(&mut self, to: Process, lane: LaneId, request: LeaseRequest) {
+        let LeaseRequest { asked, mut terms, .. } = request;
+        terms.retain(|term| term.stands_in(self.coordinators.map()));
+        if self.reaches_map(to.host) {
+            let promise =
+                Promise { giver: Giver { id: 0, generation: 0, voters: 1 }, asked, terms };
+            let input = Input::Lane(lane, LaneInput::Promise(promise.into()));
+            let delay = self.map_delay();
+            self.timeline.after(delay, Event::Input(to, input));
+        }
     }
 
     pub fn broadcast(&mut self, update: MapUpdate) {

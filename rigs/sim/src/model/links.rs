@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{Route, ServerLane};
@@ -160,6 +161,10 @@ impl ServerNet for ServerWires<'_> {
 
     fn propose(&mut self, proposals: &[Proposal]) {
         self.world.propose(self.shared.host, proposals);
+    }
+
+    fn ask_lease(&mut self, request: LeaseRequest) {
+        self.world.ask_lease(self.shared.host, self.lane, request);
     }
 
     fn observe(&mut self, event: CopyEvent) {

@@ -99,6 +99,7 @@ impl ServerProcess {
                 at.world.trace(at.shared.host, format_args!("lane {id} loaded {read:?}"));
                 lane.drive(at, |it, io| it.on_loaded(io, tag, read.loaded()));
             }
+            LaneInput::Promise(promise) => lane.drive(at, |it, io| it.on_promise(io, &promise)),
             LaneInput::Hello(end, caller) => {
                 lane.on_hello(at, end, *caller);
                 at.world.read_again([end]);

@@ -24,6 +24,8 @@ mod lanes;
 #[cfg(debug_assertions)]
 mod late_writes;
 #[cfg(debug_assertions)]
+mod lone_leases;
+#[cfg(debug_assertions)]
 mod merges;
 mod moves;
 #[cfg(debug_assertions)]

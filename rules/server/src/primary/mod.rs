@@ -15,6 +15,7 @@ mod follower;
 mod hand_over;
 mod holdings;
 mod log;
+mod lone_lease;
 mod notices;
 mod predecessors;
 mod reads;
@@ -46,6 +47,7 @@ use self::hand_over::HandOver;
 pub(super) use self::hand_over::listing_time;
 pub(super) use self::holdings::Holdings;
 use self::log::Log;
+use self::lone_lease::LoneLease;
 use self::scrub::Scrub;
 use self::sessions::Session;
 use self::settles::Settles;
@@ -85,6 +87,7 @@ pub(super) struct Primary {
     start: Version,
     /// Until when it may answer.
     leased_until: Time,
+    lone_lease: LoneLease,
     /// It takes no lease until it knows this revision of the volumes.
     generation: u64,
     /// The roster revision that the mirror has, which is the nodes that it may answer.
@@ -130,6 +133,7 @@ impl Primary {
             inherited,
             start,
             leased_until: Time::ZERO,
+            lone_lease: LoneLease::default(),
             generation: entry.generation,
             vouched: 0,
             followers: Vec::from_iter(entry.mirror.map(mirror)),

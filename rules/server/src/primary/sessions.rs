@@ -60,27 +60,23 @@ impl Primary {
         let (until, vouched) =
             others.fold(given, |least, it| (least.0.min(it.lease.0), least.1.min(it.lease.1)));
         self.vouched = self.vouched.max(vouched);
-        self.set_lease(cx, self.leased_until.max(until));
+        self.set_lease(cx, self.leased_until.max(until.min(self.lone_limit())));
         self.commit_durable(cx);
         cx.resume(self.shard);
     }
 
-    /// Answers nothing until its followers have promised again.
-    pub fn give_up_lease(&mut self, cx: &mut Cx<'_>) {
-        if self.needs_lease() {
-            self.end_lease(cx);
-        }
-    }
-
-    pub(super) fn end_lease(&mut self, cx: &mut Cx<'_>) {
+    /// Answers nothing until its followers, or the coordinators, have promised again.
+    pub fn end_lease(&mut self, cx: &mut Cx<'_>) {
         self.set_lease(cx, Time::ZERO);
+        self.lone_lease.until = Time::ZERO;
         self.followers.iter_mut().for_each(|follower| follower.lease.0 = Time::ZERO);
     }
 
-    /// With no mirror that could take over, it needs nobody's promise.
+    /// With no mirror that could take over, it needs only the coordinators' promise.
     pub(super) fn lease_itself(&mut self, cx: &mut Cx<'_>) {
         if !self.needs_lease() && !self.hand_over.has_yielded() {
-            self.set_lease(cx, cx.now + after_drift(LEASE));
+            let until = self.lone_limit().min(cx.now + after_drift(LEASE));
+            self.set_lease(cx, self.leased_until.max(until));
         }
     }
 

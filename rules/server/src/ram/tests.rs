@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use onecopy_protocol::lone_lease::LeaseRequest;
 use onecopy_wire::block::mix;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::{Proposal, Share, Volume};
@@ -30,6 +31,7 @@ impl ServerNet for Copies {
     fn to_peer(&mut self, _: ServerLane, _: &PeerMessage<'_>) {}
     fn close_peer(&mut self, _: ServerLane) {}
     fn report(&mut self, _: Arc<LaneReport>) {}
+    fn ask_lease(&mut self, _: LeaseRequest) {}
     fn propose(&mut self, _: &[Proposal]) {}
     fn observe(&mut self, event: CopyEvent) {
         match event {

@@ -90,7 +90,8 @@ fn of_several_undone_writes_the_version_before_the_first_comes_back() -> Verdict
     }
     sim.inject(&[0, 2, 3].map(|node| Crash(Host::Node(node))))?;
     sim.inject(&[PowerCut(S0)])?;
-    sim.run_to(|sim| sim.in_sync() == [S1])?;
+    // Until it learns that it leads, it would still take the writes.
+    sim.run_to(|sim| sim.in_sync() == [S1] && sim.duty(1) != Duty::Mirroring)?;
     finish_at(sim, version)
 }
 
