@@ -62,6 +62,28 @@ fn the_host_that_failed_first_and_returns_first_waits_for_the_later_disks() {
 }
 
 #[test]
+fn a_host_that_lost_power_does_not_trust_its_note_of_the_last_commit() {
+    let mut cluster = filled(TestCluster::start(2));
+    let notes = COORDINATORS.map(|role| HostNotes::new(cluster.file(), role));
+    let unsynced = notes.each_ref().map(|it| it.read("mark").unwrap().1);
+    cluster.kill(COORDINATORS[0]);
+    cluster.onecopy("volume create w --size 4MiB").ok();
+    kill_all(&mut cluster);
+    for (notes, mark) in notes.iter().zip(unsynced) {
+        notes.write("mark", &mark).unwrap();
+        fs::write(notes.read("boot").expect("it was running").0, "an earlier boot").unwrap();
+    }
+    COORDINATORS[1..].iter().for_each(|&role| swap_disk(&mut cluster, role));
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    expect_warning(&cluster, "coordinator-recovering", "lost power and cannot tell");
+    COORDINATORS[1..].iter().for_each(|&role| restart_on_other_disk(&mut cluster, role));
+    supervise(&mut cluster);
+    write(&cluster, "w", 2);
+    cluster.stop();
+    assert!(notes.iter().all(|it| it.read("boot").is_none()), "an orderly stop syncs the note");
+}
+
+#[test]
 fn a_running_process_keeps_empty_coordinators_from_founding() {
     let mut cluster = filled(TestCluster::start(2));
     COORDINATORS.into_iter().for_each(|role| swap_disk(&mut cluster, role));

@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
 
 use onecopy_cluster::{ClusterFile, DataDir, Gone, HostNotes, Role, replace_file};
 use onecopy_wire::history::{HistoryId, Mark};
@@ -25,6 +24,9 @@ const PARTED: &str = "parted";
 /// A rescued map that has been moved into the directory.
 const TAKEN_IN: &str = "map.rescued";
 const COMMITTED: &str = "mark";
+/// Names the host's boot, for as long as the note of the last commit may not be on its disk.
+const RUNNING: &str = "boot";
+const SET_BEGAN: &str = "set";
 
 #[derive(Clone)]
 pub struct Directory {
@@ -84,15 +86,56 @@ impl Directory {
     }
 
     /// How far this coordinator had committed when it last ran on this host, on whatever disk.
+    /// If the host went down under it, that may be any point.
     pub fn remembered(&self) -> Option<Mark> {
-        log_file::take_record(&mut &self.notes.read(COMMITTED)?.1[..])
+        let mark = self.read_mark(COMMITTED)?;
+        Some(if self.went_down() { Mark { position: u64::MAX, ..mark } } else { mark })
+    }
+
+    /// Where the set of coordinators last changed, if this one has seen that on this host.
+    pub fn set_began(&self) -> Option<Mark> {
+        self.read_mark(SET_BEGAN)
+    }
+
+    fn read_mark(&self, kind: &str) -> Option<Mark> {
+        log_file::take_record(&mut &self.notes.read(kind)?.1[..])
+    }
+
+    fn went_down(&self) -> bool {
+        self.notes.read(RUNNING).is_some_and(|(_, boot)| boot != boot_id())
+    }
+
+    /// Call it once the directory durably holds the change.
+    pub fn note_set(&self, mark: Mark) {
+        if let Err(cause) = self.notes.write(SET_BEGAN, &log_file::record(&mark)) {
+            tracing::warn!("cannot keep this host's note of the set of coordinators: {cause}");
+        }
+    }
+
+    /// Call it before anything can commit. A host that cannot keep notes is warned of later.
+    pub fn note_running(&self) {
+        if self.notes.read(RUNNING).is_none() {
+            let _ = self.notes.write(RUNNING, &boot_id());
+        }
+    }
+
+    /// Makes the note of the last commit durable, so that it holds after a reboot too.
+    pub fn note_stopped(&self, committed: Option<Mark>) {
+        let Some((running, _)) = self.notes.read(RUNNING) else { return };
+        let mark = committed.or_else(|| self.remembered());
+        if mark.is_none_or(|mark| self.notes.write(COMMITTED, &log_file::record(&mark)).is_ok()) {
+            let _ = fs::remove_file(running);
+        }
     }
 
     /// Starts to remember that, at `mark`.
     pub fn remember(&self, mark: Mark) -> io::Result<Memory> {
         let path = self.notes.write(COMMITTED, &log_file::record(&mark))?;
+        if self.went_down() {
+            self.notes.write(RUNNING, &boot_id())?;
+        }
         let file = File::options().write(true).open(path)?;
-        Ok(Memory { file, written: mark, unsynced_since: None })
+        Ok(Memory { file, written: mark })
     }
 
     /// Call it once the directory durably holds a map of `history`.
@@ -135,22 +178,23 @@ impl Directory {
     }
 }
 
-/// The host's note of the last commit. It is written at once, and synced a few times a second at most.
+/// The host's note of the last commit. It is written at once and not synced, so it holds until a reboot.
 pub struct Memory {
     file: File,
     written: Mark,
-    unsynced_since: Option<Instant>,
 }
 
 impl Memory {
     pub fn advance(&mut self, mark: Mark) -> io::Result<()> {
         if std::mem::replace(&mut self.written, mark) != mark {
             self.file.write_all_at(&log_file::record(&mark), 0)?;
-            self.unsynced_since.get_or_insert_with(Instant::now);
         }
-        let is_due = self.unsynced_since.take_if(|since| since.elapsed() >= DataDir::CHECK_GAP);
-        is_due.map_or(Ok(()), |_| self.file.sync_data())
+        Ok(())
     }
+}
+
+fn boot_id() -> Vec<u8> {
+    fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 /// The map that an earlier process saved, if that is all that `found` is and more.

@@ -7,6 +7,7 @@
 
 mod calls;
 mod consensus;
+mod deposits;
 mod directory;
 mod error;
 mod format1;
@@ -61,7 +62,8 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let open_files = raise_open_files_limit()?;
     let writer = log_file::start_writer(directory.data.clone())?;
     let mut store = Store::new(found, &consensus::voters(file), writer)?;
-    store.remembered = directory.remembered();
+    (store.remembered, store.set_began) = (directory.remembered(), directory.set_began());
+    directory.note_running();
     directory.earlier_run().map(|why| store.earlier_run.set(why));
 
     let mut threads = Threads::start(listener, open_files)?;
@@ -69,7 +71,9 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
         let node = || Node::new(file.clone(), id, credential.clone(), store.clone());
         while let Some(image) = threads.serve(node(), &directory)? {
             tracing::info!("the coordinators are now {:?}", image.snapshot.voters);
+            let mark = image.mark();
             threads.block_on(store.adopt(image)).map_err(node::fatal)?;
+            mark.inspect(|&mark| directory.note_set(mark));
         }
         Ok(())
     };

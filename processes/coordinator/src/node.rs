@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::consensus::{self, LEADER_SILENCE, PATIENCE, Raft};
+use crate::deposits::Deposits;
 use crate::image::Image;
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
@@ -45,6 +46,7 @@ pub struct Node {
     pub proposals: Proposals,
     pub runs: Runs,
     pub vetted: Vetted,
+    pub deposits: Deposits,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
@@ -82,6 +84,7 @@ impl Node {
             proposals: Proposals::default(),
             runs: Runs::default(),
             vetted: Vetted::default(),
+            deposits: Deposits::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
             cold_start: OnceLock::new(),

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::consensus::{LogId, PATIENCE, Types, Vote};
+use crate::deposits::{Deposit, Ticket};
 use crate::framed::{Ended, Framed};
 use crate::host::Line;
 use crate::image::Image;
@@ -59,6 +60,12 @@ pub enum Request {
     ConfirmedImage,
     /// [`TransferLeaderResponse`].
     TakeOver(TransferLeaderRequest<Types>),
+    /// A [`Ticket`], if the receiver votes.
+    Ticket,
+    /// Nothing. The asker is about to exit.
+    Deposit(Ticket, Box<Deposit>),
+    /// The [`Deposit`] of the asker's last process, if there is one.
+    Withdraw,
 }
 
 /// An [`AppendResult`] that can travel.
@@ -76,10 +83,13 @@ pub enum Response {
     Appended(Appended),
     Voted(VoteResponse<Types>),
     Installed(Vote),
-    Progress(Progress),
+    Progress(Box<Progress>),
     Vetted(()),
     Image(Box<Image>),
     TakesOver(TransferLeaderResponse<Types>),
+    Ticket(Ticket),
+    Kept(()),
+    Withdrawn(Option<Box<Deposit>>),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -91,6 +101,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 
 /// Until recovery has ended, Raft's requests are all rejected.
 pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Response, Ended> {
+    node.deposits.note(sender);
     let generation = sender.generation;
     node.is_outdated.fetch_or(generation > node.voter_set.generation, Relaxed);
     let is_foreign = generation != node.voter_set.generation && Guard::RequestsNameSet.holds();
@@ -124,7 +135,15 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         Request::TakeOver(request) => {
             Response::TakesOver(raft()?.handle_transfer_leader(request).await.map_err(rejected)?)
         }
-        Request::Progress(asker) => Response::Progress(Progress::towards(node, asker)),
+        Request::Progress(asker) => Response::Progress(Progress::towards(node, asker).into()),
+        Request::Ticket => {
+            Response::Ticket(raft().map(|_| node.deposits.ticket(node.run, sender))?)
+        }
+        Request::Deposit(ticket, deposit) => {
+            node.deposits.keep(node.run, sender, ticket, deposit);
+            Response::Kept(())
+        }
+        Request::Withdraw => Response::Withdrawn(node.deposits.hand_out(sender)),
         Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -2,14 +2,16 @@
 //!
 //! Its disk may be old or empty, and it cannot tell. So it may have forgotten a vote that it gave
 //! or an entry that it acknowledged, and Raft is safe only if nobody does. It therefore replaces
-//! what it has with an image that covers all that it can have promised, from one of two sources:
+//! what it has with an image that covers all that it can have promised, from one of three sources:
 //!
 //! - **A leader** that has just committed an entry without it. That entry follows all that the
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
-//! - **The most advanced log of all**, with the highest vote of all, when too few others are
-//!   voting to have a leader. That takes an answer from every coordinator.
+//! - **Its own last process**, if that stopped in good order and left its image with others (see
+//!   `deposits`), when too few are voting to have a leader.
+//! - **The most advanced log of all**, with the highest vote of all, failing both. That takes an
+//!   answer from every coordinator.
 //!
-//! Either must descend from all that its disk shows to be committed. Otherwise the disk is of another
+//! Each must descend from all that its disk shows to be committed. Otherwise the disk is of another
 //! history, or the others' were all set back. Only an operator knows which to keep, so it waits.
 
 use std::collections::BTreeSet;
@@ -29,7 +31,7 @@ use crate::image::Image;
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
 use crate::peers::{Peer, Request};
-use crate::succession;
+use crate::{deposits, succession};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -53,6 +55,7 @@ pub struct Progress {
     cold_start: Option<u64>,
     committed: Option<Mark>,
     remembered: Option<Mark>,
+    set_began: Option<Mark>,
     /// What it has committed rules out what the asker has.
     contradicts: bool,
     vote: Vote,
@@ -81,6 +84,7 @@ impl Progress {
             cold_start: node.cold_start.get().copied(),
             committed: image.mark(),
             remembered: node.machine.store.remembered,
+            set_began: node.machine.store.set_began,
             contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
             last: image.last(),
@@ -92,7 +96,10 @@ impl Progress {
 /// still vote for a candidate that counts the forgotten vote.
 pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
     node.reign.borrow().ok_or("its reign has yet to begin")?;
-    node.commit(Command::Barrier).await?;
+    match Guard::ImageFollowsCommit.holds() {
+        true => node.commit(Command::Barrier).await.map(drop)?,
+        false => node.confirm().await?,
+    }
     let ledger = node.machine.ledger.borrow().clone();
     let leader = ledger.applied.leader_id;
     Ok(Image::of(Vote::new_committed(leader.term, leader.node_id), ledger))
@@ -155,6 +162,13 @@ impl Recovery<'_> {
             let image = fetch(&mut self.peers[leader], Request::ConfirmedImage).await?;
             return check_descent(self.node, &image).map(|()| image);
         }
+        let voting = self.peers.iter_mut().zip(&answers);
+        let voting = voting.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting));
+        if let Some(deposit) = deposits::withdraw(voting.map(|(peer, _)| peer)).await {
+            check_descent(self.node, &deposit.image)?;
+            deposit.cold_start.map(|index| self.node.cold_start.set(index));
+            return Ok(deposit.image);
+        }
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
             return Err(parted.clone());
@@ -167,7 +181,8 @@ impl Recovery<'_> {
         })?;
         // An entry could pass unseen from one that restarts during a round to one already asked.
         let runs: Vec<_> = others.iter().map(|progress| progress.run).collect();
-        if std::mem::replace(&mut self.runs, runs) != self.runs {
+        if std::mem::replace(&mut self.runs, runs) != self.runs && Guard::RecoveryAsksTwice.holds()
+        {
             return Err("it is comparing the coordinators' logs".into());
         }
         let image = self.most_advanced(&own, &others).await?;
@@ -177,8 +192,13 @@ impl Recovery<'_> {
         if Guard::EmptyMajorityWaits.holds() {
             check_memories(&image, Vec::from_iter(others.iter().chain([&own])))?;
         }
-        // Otherwise a copy could start from the original's disks, and pass for them.
-        let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
+        if Guard::EndedSetStaysEnded.holds() {
+            check_set(&image, others.iter().chain([&own]))?;
+        }
+        // Otherwise a copy could start from the original's disks, and pass for them. It goes on the
+        // round's connections, and so also fails if a peer has restarted.
+        let asked_again = self.peers.iter_mut().filter(|_| Guard::RecoveryAsksTwice.holds());
+        let vetted = join_all(asked_again.map(|peer| fetch::<()>(peer, Request::Vet)));
         vetted.await.into_iter().collect::<Result<(), _>>()?;
         // Whoever leads first must know of a start that has had no epoch yet.
         let cold_start = match others.iter().any(|progress| progress.voting) {
@@ -235,7 +255,8 @@ impl Recovery<'_> {
         if marks.any(|mark| !image.holds(mark)) && Guard::HistoriesStayApart.holds() {
             return Err(format!("the coordinators' disks hold different histories; {PARTED}"));
         }
-        let votes = all().map(|progress| progress.vote).chain([image.vote]);
+        let votes = all().filter(|_| Guard::RecoveryKeepsHighestVote.holds());
+        let votes = votes.map(|progress| progress.vote).chain([image.vote]);
         let highest = votes.map(|vote| *vote.leader_id()).max().expect("there is our own");
         // Not committed, so that a coordinator that once led must be elected again.
         image.vote = Vote::new(highest.term, highest.node_id);
@@ -252,8 +273,21 @@ fn check_memories(image: &Image, all: Vec<&Progress>) -> Result<(), String> {
         return Ok(());
     }
     Err("most coordinators have no map, and their hosts remember a later one than any that is \
-         left; mount their disks, and restart them; only if those are lost for good, delete the \
+         left, or lost power and cannot tell; mount their disks, and restart them; only if those are lost for good, delete the \
          .mark files among their hosts' notes, which gives up the map's last changes"
+        .into())
+}
+
+/// A set that has handed the map on must not start again from disks that are older than that.
+fn check_set<'a>(image: &Image, all: impl Iterator<Item = &'a Progress>) -> Result<(), String> {
+    let history = image.founding().map(|(history, _)| history);
+    let marks = all.filter_map(|progress| progress.set_began);
+    if marks.filter(|mark| Some(mark.history) == history).all(|mark| image.holds(mark)) {
+        return Ok(());
+    }
+    Err("every disk is from before a change of the coordinators that their hosts remember; start \
+         the present ones on their latest directories, or if those are lost, see \
+         `onecopy restore --help`"
         .into())
 }
 

@@ -28,6 +28,8 @@ pub struct Store {
     pub earlier_run: Arc<OnceLock<String>>,
     /// How far its host remembers it to have committed.
     pub remembered: Option<Mark>,
+    /// Where its host remembers the last change of the set of coordinators.
+    pub set_began: Option<Mark>,
 }
 
 impl Store {
@@ -54,7 +56,7 @@ impl Store {
             });
         }
         let (image, reached) = (Arc::new(Mutex::new(image)), Arc::default());
-        Ok(Self { image, reached, writer, earlier_run, remembered: None })
+        Ok(Self { image, reached, writer, earlier_run, remembered: None, set_began: None })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {

@@ -8,6 +8,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use onecopy_cluster::DataDir;
+use onecopy_wire::history::Mark;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 use crate::directory::Directory;
 use crate::image::Image;
 use crate::node::Node;
-use crate::{Error, leading, listener, recovery};
+use crate::{Error, deposits, leading, listener, recovery};
 
 /// What lasts from one generation to the next.
 pub struct Threads {
@@ -84,6 +85,10 @@ impl Threads {
         // Whatever was acknowledged is durable already, and a name look-up may hang. Raft's tasks
         // run on this thread, so none of them touches the store after this.
         [callers, raft].into_iter().for_each(Runtime::shutdown_background);
+        if is_stopping && matches!(ended, Ok(None)) {
+            self.block_on(deposits::leave(&node));
+            directory.note_stopped(voted_to(&node));
+        }
         Ok(ended?.filter(|_| !is_stopping))
     }
 
@@ -105,9 +110,7 @@ async fn watch(mut directory: Directory, node: Arc<Node>) {
     let mut memory = None;
     while directory.data.check().is_ok() {
         recovery::has_parted(&node).then(|| directory.note_parted());
-        let mark =
-            Some(node.machine.ledger.borrow()).filter(|it| it.is_formed()).map(|it| it.mark());
-        if let Some(mark) = mark.filter(|_| node.raft().is_ok()) {
+        if let Some(mark) = voted_to(&node) {
             let memory = memory.get_or_insert_with(|| {
                 directory.note_history(mark.history);
                 directory.remember(mark).ok()
@@ -119,6 +122,12 @@ async fn watch(mut directory: Directory, node: Arc<Node>) {
         }
         let _ = timeout(DataDir::CHECK_GAP, node.machine.applied.notified()).await;
     }
+}
+
+/// How far it has committed, once it votes.
+fn voted_to(node: &Node) -> Option<Mark> {
+    let ledger = node.machine.ledger.borrow();
+    (ledger.is_formed() && node.raft().is_ok()).then(|| ledger.mark())
 }
 
 fn thread(name: &str) -> io::Result<Runtime> {

@@ -10,10 +10,9 @@ use tokio::time::{sleep, timeout};
 use super::machine;
 use super::scheduler::{self, Owner};
 use super::world::{World, with};
-use crate::leading;
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     Crash,
     /// As at SIGTERM.
     Stop,
@@ -75,10 +74,10 @@ async fn inject(fault: Fault, victims: BTreeSet<u32>, longest: Duration) {
         }
         Fault::Stop => {
             for id in victims {
-                let Some(node) = with(|world| world.machine(id).node.clone()) else { continue };
-                let resignation = async move { leading::resign(&node).await };
-                let _ = scheduler::spawn(Owner::Generation(id), resignation).await;
-                machine::crash(id);
+                if with(|world| world.machine(id).node.is_none()) {
+                    continue;
+                }
+                machine::stop(id).await;
                 await_tender_moment(longest).await;
                 machine::start(id);
             }
@@ -131,7 +130,7 @@ impl World {
         cuts
     }
 
-    fn set_disk_back(&mut self, id: u32, fault: Fault) {
+    pub fn set_disk_back(&mut self, id: u32, fault: Fault) {
         if matches!(fault, Fault::Crash) || !self.may_forget(id) {
             return;
         }

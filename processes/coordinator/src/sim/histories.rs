@@ -14,7 +14,7 @@ use super::world::with;
 use super::{HEALING, any_size, faults, operators, repeat, start};
 
 /// Enough for every coordinator to hear of the last commit.
-const SETTLING: Duration = Duration::from_secs(3);
+pub const SETTLING: Duration = Duration::from_secs(3);
 
 /// The disks of a cluster that is not the one in use, and the volumes that it has acknowledged.
 #[derive(Default)]
@@ -62,7 +62,7 @@ async fn start_and_copy() -> Other {
 }
 
 /// Every acknowledged volume must be there, and one more is made.
-async fn prove_whole() {
+pub async fn prove_whole() {
     let work = async { (operators::list_volumes().await, operators::create_volume().await) };
     if timeout(HEALING, work).await.is_err() {
         with(|world| world.broken("no progress".into()));
@@ -70,7 +70,7 @@ async fn prove_whole() {
     sleep(SETTLING).await;
 }
 
-fn pass() {
+pub fn pass() {
     with(|world| _ = world.verdict.get_or_insert(Ok(())));
 }
 

@@ -14,7 +14,7 @@ use super::world::with;
 use crate::log_file::{self, Change, Done, Found};
 use crate::node::Node;
 use crate::store::Store;
-use crate::{Error, consensus};
+use crate::{Error, consensus, deposits, leading};
 
 pub struct Machine {
     /// What its next process starts with.
@@ -26,6 +26,7 @@ pub struct Machine {
     pub has_run: bool,
     /// How far its host remembers it to have committed.
     pub remembered: Option<Mark>,
+    pub set_began: Option<Mark>,
     /// Earlier states of the disk.
     pub backups: Vec<Vec<u8>>,
     /// Its disk was set back, and it has not voted since.
@@ -47,6 +48,7 @@ impl Machine {
             plays: None,
             has_run: false,
             remembered: None,
+            set_began: None,
             backups: Vec::new(),
             has_forgotten: false,
             is_retired: false,
@@ -61,7 +63,7 @@ impl Machine {
         self.backups.extend(self.disk.clone());
     }
 
-    fn read_disk(&self) -> Found {
+    pub fn read_disk(&self) -> Found {
         let parse = |bytes: &Vec<u8>| log_file::parse(bytes, Path::new(log_file::NAME)).unwrap();
         self.disk.as_ref().map_or(Found::Nothing, parse)
     }
@@ -92,6 +94,19 @@ pub fn crash(id: u32) {
     });
 }
 
+/// As at SIGTERM.
+pub async fn stop(id: u32) {
+    let Some(node) = with(|world| world.machine(id).node.clone()) else { return crash(id) };
+    let resigning = Arc::clone(&node);
+    let resignation = async move { leading::resign(&resigning).await };
+    let has_lived = scheduler::spawn(Owner::Generation(id), resignation).await.is_ok();
+    crash(id);
+    if has_lived {
+        let _ =
+            scheduler::spawn(Owner::Process(id), async move { deposits::leave(&node).await }).await;
+    }
+}
+
 /// Does what [`crate::run`] does with real threads.
 async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     let (file, found, credential) = with(|world| {
@@ -102,6 +117,7 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
     scheduler::spawn(Owner::Process(id), write(id, changes));
     let mut store = Store::new(found, &consensus::voters(&file), writer)?;
     store.remembered = with(|world| world.machines[&id].remembered);
+    store.set_began = with(|world| world.machines[&id].set_began);
     let (plays, has_run) = with(|world| (world.machines[&id].plays, world.machines[&id].has_run));
     has_run.then(|| store.earlier_run.set("its host remembers".into()));
     loop {
@@ -116,7 +132,9 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
         let image = scheduler::spawn(Owner::Generation(id), life).await.unwrap()?;
         scheduler::end(|owner| owner == Owner::Generation(id));
         with(|world| world.machine(id).node = None);
+        let mark = image.mark();
         store.adopt(image).await?;
+        with(|world| world.machine(id).set_began = mark.or(world.machines[&id].set_began));
     }
 }
 

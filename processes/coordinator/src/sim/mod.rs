@@ -9,6 +9,7 @@ pub mod host;
 mod leases;
 mod machine;
 mod operators;
+mod restarts;
 mod scheduler;
 mod straggler;
 mod world;
@@ -256,6 +257,35 @@ fn each_guard_is_missed_when_it_is_off() {
     needs(Guard::LastEntryEndsSet, "two histories", scenario);
     needs(Guard::RequestsNameSet, "crossed", scenario);
     needs(Guard::RequestsNameSet, "two histories", straggler::scenario);
+}
+
+#[test]
+fn one_that_stopped_in_good_order_makes_a_majority_again_on_any_disk() {
+    always(restarts::bare_majority);
+    always(restarts::second_successor);
+    always(restarts::orderly_storm);
+}
+
+#[test]
+fn a_set_that_has_ended_does_not_start_again_on_old_disks() {
+    always(restarts::ended_set);
+}
+
+#[test]
+fn recovery_covers_every_vote_and_entry_that_may_have_been_promised() {
+    always(restarts::forgotten_vote);
+    always(restarts::highest_vote);
+    always(restarts::passing_entry);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn each_guard_of_a_restart_is_missed_when_it_is_off() {
+    needs(Guard::DepositServesOnce, "lost", restarts::second_successor);
+    needs(Guard::EndedSetStaysEnded, "lost", restarts::ended_set);
+    needs(Guard::ImageFollowsCommit, "electable", restarts::forgotten_vote);
+    needs(Guard::RecoveryKeepsHighestVote, "votes again", restarts::highest_vote);
+    needs(Guard::RecoveryAsksTwice, "lost", restarts::passing_entry);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_cluster::{ControlError, CoordinatorState, Interest};
 use onecopy_wire::ShardId;
+use rustix::process::Signal;
 
 use crate::harness::{Cluster, Watcher, eventually, takeover};
 
@@ -87,6 +88,19 @@ fn a_restarted_coordinator_gives_a_lone_leader_no_majority() {
     cluster.thaw(frozen);
     cluster.settle();
     assert_eq!(cluster.volume_names(), ["acknowledged"]);
+}
+
+#[test]
+fn one_that_stops_in_good_order_gives_a_lone_leader_its_majority_back() {
+    let mut cluster = Cluster::running(3, 2);
+    let [_, restarted, dead] = cluster.settle()[..] else { unreachable!() };
+    cluster.kill(dead);
+    cluster.control.create_volume("before", 1).unwrap();
+    assert!(cluster.stop(restarted, Signal::TERM).success());
+    cluster.wipe(restarted);
+    cluster.start(restarted);
+    cluster.control.create_volume("since", 1).unwrap();
+    assert_eq!(cluster.volume_names(), ["before", "since"]);
 }
 
 #[test]

@@ -1,0 +1,193 @@
+//! What a restarted coordinator may vote on. Random faults seldom get to these cases.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
+
+use super::faults::Fault;
+use super::histories::{SETTLING, pass, prove_whole};
+use super::scheduler::{self, Owner};
+use super::world::with;
+use super::{HEALING, any_size, faults, machine, operators, repeat, start};
+use crate::consensus::{LogId, Vote};
+use crate::log_file::{self, Found};
+
+/// A cluster that has been calm for a while. Returns its coordinators in any order.
+async fn calm(size: u32) -> Vec<u32> {
+    with(|world| world.pace.1 = 0.0);
+    start(size).await;
+    sleep(SETTLING).await;
+    let mut ids = Vec::from_iter(0..size);
+    with(|world| ids.shuffle(&mut world.rng));
+    ids
+}
+
+fn disk(id: u32) -> Option<Vec<u8>> {
+    with(|world| world.machines[&id].disk.clone())
+}
+
+fn restart_on(id: u32, disk: Option<Vec<u8>>) {
+    machine::crash(id);
+    with(|world| world.machine(id).disk = disk);
+    machine::start(id);
+}
+
+fn cut(one: u32, other: u32) {
+    with(|world| world.cuts.extend([(one, other), (other, one)]));
+}
+
+/// Its vote and the end of its log, once it votes.
+async fn await_vote(id: u32) -> (Vote, LogId) {
+    loop {
+        let node = with(|world| world.machines[&id].node.clone());
+        if let Some(node) = node.filter(|node| node.raft().is_ok()) {
+            let image = node.machine.store.image();
+            return (image.vote, image.last());
+        }
+        with(|world| world.tender.clone()).notified().await;
+    }
+}
+
+fn expect(holds: bool, otherwise: &str) {
+    if !holds {
+        with(|world| world.broken(otherwise.into()));
+    }
+}
+
+/// As many as may be are dead. Each of the rest is restarted in turn, on its own, an old or no disk.
+pub async fn bare_majority() {
+    let ids = calm(any_size()).await;
+    let (dead, living) = ids.split_at(ids.len() / 2);
+    dead.iter().copied().for_each(machine::crash);
+    for &id in living {
+        let old = disk(id);
+        prove_whole().await;
+        machine::stop(id).await;
+        let mut disks = [disk(id), old, None];
+        with(|world| disks.shuffle(&mut world.rng));
+        restart_on(id, disks[0].take());
+        prove_whole().await;
+    }
+    pass();
+}
+
+/// One leaves a deposit, comes back, helps to commit what the keeper misses, and crashes. Its next
+/// process has an old disk, and reaches only that keeper.
+pub async fn second_successor() {
+    let [id, keeper, third] = calm(3).await[..] else { unreachable!() };
+    let old = disk(id);
+    cut(id, third);
+    machine::stop(id).await;
+    with(|world| world.cuts.clear());
+    machine::start(id);
+    await_vote(id).await;
+    [id, third].into_iter().for_each(|other| cut(keeper, other));
+    prove_whole().await;
+    machine::crash(third);
+    with(|world| world.cuts.clear());
+    with(|world| world.may_part = true);
+    restart_on(id, old);
+    let _ = timeout(HEALING, operators::list_volumes()).await;
+    machine::start(third);
+    prove_whole().await;
+    pass();
+}
+
+/// Orderly stops, many of them onto old disks, go on through a storm.
+pub async fn orderly_storm() {
+    let size = any_size();
+    start(size).await;
+    repeat(Duration::from_secs(1), operators::create_volume);
+    repeat(Duration::from_secs(2), operators::list_volumes);
+    let mut storm = scheduler::spawn(Owner::Harness, faults::storm());
+    while storm.try_recv().is_err() {
+        let id = with(|world| world.rng.random_range(0..size));
+        machine::stop(id).await;
+        machine::crash(id);
+        with(|world| world.set_disk_back(id, Fault::OldDisk));
+        sleep(with(|world| world.any_span(Duration::from_secs(2)))).await;
+        machine::start(id);
+        sleep(with(|world| world.any_span(Duration::from_secs(6)))).await;
+    }
+    with(|world| world.pace.1 = 0.0);
+    prove_whole().await;
+    pass();
+}
+
+/// The set changes. Then only the first set runs, on disks from before that.
+pub async fn ended_set() {
+    let first = calm(any_size()).await;
+    let old = Vec::from_iter(first.iter().map(|&id| disk(id)));
+    while !operators::change_coordinators().await {}
+    prove_whole().await;
+    (0..with(|world| world.machines.len() as u32)).for_each(machine::crash);
+    let file = with(|world| world.file_of(&world.sets[0]));
+    with(|world| world.may_part = true);
+    for (id, disk) in first.into_iter().zip(old) {
+        with(|world| world.machine(id).file = file.clone());
+        restart_on(id, disk);
+    }
+    let _ = timeout(HEALING, operators::list_volumes()).await;
+    pass();
+}
+
+/// A follower may have voted for a candidate whose log is as long as any. By the time that it
+/// votes again, a majority must refuse that candidate.
+pub async fn forgotten_vote() {
+    let ids = calm(5).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let candidate = leader.machine.store.image().last();
+    let id = ids.into_iter().find(|&id| id != leader.id).expect("it has followers");
+    restart_on(id, disk(id));
+    await_vote(id).await;
+    let others = with(|it| Vec::from_iter(it.machines.values().filter_map(|it| it.node.clone())));
+    let refuse =
+        others.iter().filter(|it| it.id != id && it.machine.store.image().last() > candidate);
+    expect(refuse.count() >= 3, "electable: a forgotten vote could still win an election");
+    pass();
+}
+
+/// All stop, and only a candidate whose log is behind knows of a term in which the others may have voted.
+pub async fn highest_vote() {
+    let [id, candidate, third] = calm(3).await[..] else { unreachable!() };
+    machine::crash(candidate);
+    prove_whole().await;
+    [id, third].into_iter().for_each(machine::crash);
+    let Found::Image(mut image) = with(|world| world.machines[&candidate].read_disk()) else {
+        panic!("it has a map")
+    };
+    image.vote = Vote::new(1000, candidate);
+    restart_on(candidate, Some(log_file::encode(&image)));
+    cut(candidate, third);
+    [id, third].into_iter().for_each(machine::start);
+    let (vote, _) = await_vote(id).await;
+    expect(vote.leader_id().term >= 1000, "votes again: in a term in which it may have voted");
+    pass();
+}
+
+/// All stop, and one disk has the last entry. While a coordinator asks around, that entry passes
+/// from the one that it has yet to reach to the one that has answered.
+pub async fn passing_entry() {
+    let [id, early, late] = calm(3).await[..] else { unreachable!() };
+    let [own, behind] = [id, early].map(disk);
+    prove_whole().await;
+    let last = with(|world| world.leader()).expect("it has a leader").machine.store.image().last();
+    let ahead = disk(late);
+    [id, early, late].into_iter().for_each(machine::crash);
+    with(|world| world.may_part = true);
+    cut(early, late);
+    cut(id, late);
+    restart_on(early, behind.clone());
+    restart_on(late, ahead.clone());
+    sleep(SETTLING).await;
+    restart_on(id, own);
+    sleep(Duration::from_millis(500)).await;
+    restart_on(early, ahead);
+    restart_on(late, behind);
+    with(|world| world.cuts.clear());
+    cut(early, late);
+    expect(await_vote(id).await.1 >= last, "lost: the entry passed unseen");
+    pass();
+}
