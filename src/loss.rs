@@ -138,11 +138,12 @@ fn is_out_of_reach(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Re
 }
 
 pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
-    let (file, server) = (global.current_cluster_file()?, ServerId(options.server));
+    let (file, server) = (global.cluster_file_with_keepers()?, ServerId(options.server));
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
     let disks = partner_disks(&file, &control.map()?, server);
-    let fate = "go on with the newer of their two copies of each block, LOSING what both lack";
+    let fate =
+        "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
     let stakes = at_risk(&report, fate);
     if options.dry_run {
         return print(global, &report, false, &stakes);
@@ -158,7 +159,8 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
          server {server}, stop the partner, run `onecopy declare-lost` for it, start it again, \
          and repeat this"
     );
-    if let Some(names) = name_some("server", &disks.silent) {
+    let silent = Vec::from_iter(disks.silent.union(&disks.silent_others).copied());
+    if let Some(names) = name_some("server", &silent) {
         ensure!(
             options.force,
             "{names} may have a better copy, which this would erase, and does not answer; \
@@ -166,6 +168,9 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
         );
     }
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
+    if !disks.partly_silent.is_empty() {
+        control.give_up_holders(server, disks.partly_silent, silent)?;
+    }
     let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
     let mut report = control.accept_disk_loss(server, &disks.alone)?;
     let text = format!(

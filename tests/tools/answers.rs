@@ -1,6 +1,8 @@
 //! No command says yes, or "all is well", of what it could not see.
 
+use std::collections::HashSet;
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use onecopy_client::Placement;
@@ -9,7 +11,7 @@ use onecopy_launch::{Port, Process, Role};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_store::damage_block;
 use onecopy_wire::inspect::{Answer, Query, ShardStatus};
-use onecopy_wire::{BlockAddr, ServerId};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -180,4 +182,90 @@ fn a_block_that_no_server_in_reach_can_read_is_never_passed_over() {
     cluster.onecopy("lost-blocks").fails("has yet to say");
     cluster.restart(server(primary)).unwrap();
     eventually("it is repaired", || volume.read(4).is_ok_and(|page| page[..] == pattern(4, 0)));
+}
+
+/// Server 0 copies its shards to server 2, in place of server 1, and loses its disk before the end.
+/// Returns the blocks of round 1, which were written meanwhile, and so are only on server 2.
+fn lose_the_disk_during_a_move(cluster: &mut TestCluster) -> (Range<u64>, (Process, Port)) {
+    const LATE: Range<u64> = 0..256;
+    let volume = filled(cluster);
+    let mut slow = cluster.file().clone();
+    slow.resync_rate = 64 << 10;
+    slow.save(cluster.file_path()).unwrap();
+    cluster.terminate(server(0)).unwrap();
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    cluster.kill(server(1));
+    fill(&volume, LATE, 0, Placement::Uncached);
+    let newcomer = add_server(cluster, "--replaces 1");
+    eventually("every shard is begun", || {
+        let shards = shards_on(cluster, 2);
+        shards.len() == 16 && shards.iter().all(|it| !it.is_blank)
+    });
+    fill(&volume, LATE, 1, Placement::Uncached);
+    eventually("they have arrived", || {
+        let disk = fs::read(cluster.dir().join("server-2/blocks")).unwrap();
+        let slots = HashSet::<&[u8]>::from_iter(disk.chunks(BLOCK_SIZE));
+        LATE.into_iter().all(|block| slots.contains(&pattern(block, 1)[..]))
+    });
+    take_disk(cluster, 0);
+    let mut fast = ClusterFile::load(cluster.file_path()).unwrap();
+    fast.resync_rate = cluster.file().resync_rate;
+    fast.save(cluster.file_path()).unwrap();
+    cluster.restart(server(0)).unwrap();
+    await_state(cluster, 0, "behind");
+    (LATE, newcomer)
+}
+
+fn accept(cluster: &TestCluster, line: &str) {
+    cluster.onecopy(line).ok();
+    eventually("it serves", || {
+        onecopy_inspect::status(cluster.file()).shards.not_serving.is_empty()
+    });
+}
+
+#[test]
+fn an_accepted_loss_keeps_a_newcomers_blocks_though_the_partner_is_gone() {
+    let mut cluster = TestCluster::start(2);
+    let (late, _newcomer) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.onecopy("accept-loss 0 --yes").fails("server 1 may have a better copy");
+    accept(&cluster, "accept-loss 0 --yes --force");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
+}
+
+#[test]
+fn an_accepted_loss_merges_the_partners_blocks_and_the_newcomers() {
+    let mut cluster = TestCluster::start(2);
+    let (late, _newcomer) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    accept(&cluster, "accept-loss 0 --yes");
+    let volume = cluster.client(0).volume("db").unwrap();
+    assert_holds(&volume, late.end..WRITTEN.end, 0);
+    assert_holds(&volume, late, 1);
+}
+
+#[test]
+fn an_accepted_loss_waits_for_no_newcomer_that_is_given_up() {
+    let mut cluster = TestCluster::start(2);
+    drop(lose_the_disk_during_a_move(&mut cluster));
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    cluster.onecopy("accept-loss 0 --yes").fails("server 2 may have a better copy");
+    accept(&cluster, "accept-loss 0 --yes --force");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), WRITTEN, 0);
+}
+
+#[test]
+fn an_accepted_loss_keeps_a_former_holders_blocks() {
+    let mut cluster = TestCluster::start(2);
+    let (late, _newcomer) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    let address = &cluster.file().servers[1].address;
+    cluster.onecopy(&format!("add-server {address} --replaces 2")).ok();
+    let map = Control::new(cluster.file()).map().unwrap();
+    assert!(map.shards.iter().all(|it| it.former.contains(ServerId(2))));
+    accept(&cluster, "accept-loss 0 --yes");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
 }

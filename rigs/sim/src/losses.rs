@@ -28,17 +28,24 @@ impl Sim {
         self.order(Action::DeclareLost { server, accept_loss })
     }
 
-    /// As the command does with `--force`, it gives up the disks of partners that are down.
+    /// As the command does with `--force`, it gives up the disks of holders that are down.
     pub(crate) fn accept_disk_loss(&mut self, at: usize) -> Verdict {
         let (server, at_risk) = (ServerId(at as u32), self.at_risk(ServerId(at as u32)));
-        let is_alone = |shard: &ShardId| {
-            let partner = self.map().shards[shard.0 as usize].partner_of(server);
-            !self.world.machine(partner.into()).running
-        };
-        let alone = Vec::from_iter(at_risk.iter().copied().filter(is_alone));
+        let (mut alone, mut shards, mut holders) = (Vec::new(), Vec::new(), Vec::new());
+        for &shard in &at_risk {
+            let sources = self.map().shards[shard.0 as usize].sources_of(server);
+            let (up, down): (Vec<_>, Vec<_>) =
+                sources.partition(|&id| self.world.machine(id.into()).running);
+            alone.extend(up.is_empty().then_some(shard));
+            shards.extend((!up.is_empty() && !down.is_empty()).then_some(shard));
+            holders.extend(down);
+        }
+        if !shards.is_empty() {
+            self.order(Action::GiveUpHolders { server, shards, holders })?;
+        }
         self.give_up_writes(&at_risk, |entry| match alone.contains(&entry.shard) {
             true => vec![server],
-            false => vec![server, entry.partner_of(server)],
+            false => [server].into_iter().chain(entry.sources_of(server)).collect(),
         });
         self.order(Action::AcceptDiskLoss(server, alone))
     }
@@ -78,7 +85,8 @@ impl Sim {
                 self.note_harm(addr, cell.version);
                 self.world.history.note_survivor(addr, cell.version);
                 if cell.is_good() && self.world.history.stamp_at(addr, cell.version).is_some() {
-                    kept.insert(addr, cell.version);
+                    let newest = kept.entry(addr).or_default();
+                    *newest = cell.version.max(*newest);
                 }
             }
         }

@@ -50,9 +50,7 @@ impl Candidate {
             return None;
         }
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
-            // An operator may yet give the partner's disk up too.
-            self.is_behind =
-                cx.host.live_partner(entry.shard, entry.partner_of(cx.host.me.server)).is_none();
+            self.is_behind = Merge::lacks_a_source(cx, entry);
             if partner_reported_role.is_some() {
                 self.merge.ask(cx, entry);
             }

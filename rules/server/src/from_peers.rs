@@ -1,12 +1,15 @@
 //! What partners say: heartbeats, leases, and routing what concerns one shard.
 
 use onecopy_protocol::timing::SUSPECT;
-use onecopy_wire::Member;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::peer::{Beat, DiskSpeed, PeerMessage, ShardBeat, ToMirror};
+use onecopy_wire::peer::{Beat, DiskSpeed, MergeStep, PeerMessage, ShardBeat, ToMirror};
+use onecopy_wire::{Member, ShardId};
 
+use crate::cursor::Cursor;
 use crate::host::Cx;
+use crate::merge;
 use crate::partner::Partner;
+use crate::shard::Role;
 use crate::{Server, ServerIo, Shards};
 
 impl Server {
@@ -101,9 +104,7 @@ impl Shards {
                 }
             }
             PeerMessage::Merge(shard, revision, step) => {
-                if let Some(shard) = self.by_id.get_mut(&shard) {
-                    shard.on_merge(cx, sender.server, revision, step);
-                }
+                self.on_merge(cx, sender, shard, revision, step);
             }
             PeerMessage::Want(addr, version) => {
                 cx.on_want(&self.elsewhere(addr), sender.server, addr, version);
@@ -118,6 +119,32 @@ impl Shards {
                     it.on_mirror_message(cx, sender, message);
                 }
             }
+        }
+    }
+
+    /// A former holder is asked too, and has only the shard's entry.
+    fn on_merge(
+        &mut self,
+        cx: &mut Cx<'_>,
+        sender: Member,
+        shard: ShardId,
+        revision: u64,
+        step: MergeStep,
+    ) {
+        let entry = self.entry(shard).filter(|_| cx.host.has_shard(shard));
+        let Some(entry) = entry.as_ref().filter(|it| it.awaits_merge && it.revision == revision)
+        else {
+            return;
+        };
+        match (step, self.by_id.get_mut(&shard).map(|it| &mut it.role)) {
+            (MergeStep::List { region, from, digest }, _) if entry.has_in_sync(sender.server) => {
+                let at = Cursor { region: region.into(), from };
+                merge::list(cx, entry, sender.server, at, digest);
+            }
+            (MergeStep::Listed(listing), Some(Role::Outside(heir))) => {
+                heir.merge.on_listed(cx, entry, sender, listing);
+            }
+            _ => {}
         }
     }
 

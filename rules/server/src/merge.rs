@@ -1,8 +1,10 @@
-//! After an accepted loss, the heir takes what only its partner's disk has, before it leads and
-//! that disk is made equal to its own.
+//! After an accepted loss, the heir takes what only the shard's other disks have, before it leads
+//! and they are made equal to its own. Those are its partner's, a newcomer's and former holders'.
 //!
-//! Each such block becomes a hole at the partner's version. A repair then fetches the bytes, and a
-//! resync leaves the partner's alone. The map says when a merge is due, so a crash only repeats it.
+//! Each such block becomes a hole at the other's version. A repair then fetches the bytes, and a
+//! resync leaves the other's alone. The map says when a merge is due, so a crash only repeats it.
+
+use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
@@ -10,24 +12,32 @@ use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{MergeListing, MergeStep, PeerMessage, Record};
-use onecopy_wire::{BlockAddr, ServerId, Version};
+use onecopy_wire::{BlockAddr, Member, ServerId, Time, Version};
 
 use crate::cursor::Cursor;
 use crate::disk::{Cause, Stored, Ticket, Torn};
 use crate::host::Cx;
 
-/// The heir's progress through its partner's blocks.
+/// A source that has yet to hear of the loss ignores a question, so it is asked again after this.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// The heir's progress through its sources' blocks.
 #[derive(Default)]
 pub(crate) struct Merge {
+    /// How many of the entry's sources it has been through.
+    finished: usize,
+    is_done: bool,
+    /// The process that `next` refers to.
+    source: Option<Member>,
     next: Cursor,
-    is_waiting: bool,
+    asked_at: Option<Time>,
     /// The last change that it made to the disk.
     staged: Ticket,
 }
 
 impl Merge {
     pub fn is_done(&self) -> bool {
-        self.next.region == REGIONS
+        self.is_done
     }
 
     pub fn has_staged(&self) -> bool {
@@ -45,26 +55,45 @@ impl Merge {
         }
     }
 
+    /// Whether it waits for a server whose disk an operator may yet give up too.
+    pub fn lacks_a_source(cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        entry
+            .sources_of(cx.host.me.server)
+            .any(|id| cx.host.live_partner(entry.shard, id).is_none())
+    }
+
     /// Asks for the next page, once the last one is durable.
     pub fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
-        if self.is_done() || self.is_waiting || !self.is_durable(cx) {
+        let is_waiting = self.asked_at.is_some_and(|at| cx.now - at < PATIENCE);
+        if self.is_done() || is_waiting || !self.is_durable(cx) {
             return;
         }
-        self.is_waiting = true;
+        let source = entry.sources_of(cx.host.me.server).nth(self.finished);
+        let Some(source) = source.and_then(|id| cx.host.live_partner(entry.shard, id)) else {
+            return;
+        };
+        // Another process may have another disk.
+        if self.source.replace(source) != Some(source) {
+            self.next = Cursor::default();
+        }
+        self.asked_at = Some(cx.now);
         let Cursor { region, from } = self.next;
         let digest = cx.disk.digests(entry.shard)[region];
         let step = MergeStep::List { region: region as u16, from, digest };
-        let partner = entry.partner_of(cx.host.me.server);
-        cx.tell_partner(
-            entry.shard,
-            partner,
-            &PeerMessage::Merge(entry.shard, entry.revision, step),
-        );
+        let question = PeerMessage::Merge(entry.shard, entry.revision, step);
+        cx.tell_partner(entry.shard, source.server, &question);
     }
 
-    pub fn on_listed(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, listing: MergeListing) {
+    pub fn on_listed(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        sender: Member,
+        listing: MergeListing,
+    ) {
         let Cursor { region, from } = self.next;
-        if !self.is_waiting || (usize::from(listing.region), listing.from) != (region, from) {
+        let is_asked = self.asked_at.is_some() && self.source == Some(sender);
+        if !is_asked || (usize::from(listing.region), listing.from) != (region, from) {
             return;
         }
         for (addr, version, is_discarded) in listing.blocks {
@@ -79,7 +108,11 @@ impl Merge {
             Some(from) => Cursor { region, from },
             None => Cursor { region: region + 1, from: BlockAddr(0) },
         };
-        self.is_waiting = false;
+        self.asked_at = None;
+        if self.next.region == REGIONS {
+            self.finished += 1;
+            self.is_done = entry.sources_of(cx.host.me.server).count() == self.finished;
+        }
         cx.host.review_due |= self.is_done();
         self.ask(cx, entry);
     }

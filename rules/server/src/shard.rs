@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{MergeStep, ReportedRole, ShardBeat, ToMirror};
+use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
@@ -13,7 +13,6 @@ use crate::candidate::Candidate;
 use crate::cursor::Cursor;
 use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
-use crate::merge;
 use crate::mirror::Mirror;
 use crate::nodes::Caller;
 use crate::partner::ReportedRoles;
@@ -230,20 +229,6 @@ impl Shard {
             Role::Mirror(mirror) => mirror.report_position(cx),
             Role::Outside(candidate) if is_partner => candidate.merge.restart(),
             Role::Outside(_) => {}
-        }
-    }
-
-    pub fn on_merge(&mut self, cx: &mut Cx<'_>, sender: ServerId, revision: u64, step: MergeStep) {
-        let entry = &self.entry;
-        if !entry.awaits_merge || revision != entry.revision || sender != self.partner() {
-            return;
-        }
-        match (step, &mut self.role) {
-            (MergeStep::List { region, from, digest }, _) => {
-                merge::list(cx, entry, sender, Cursor { region: region.into(), from }, digest);
-            }
-            (MergeStep::Listed(it), Role::Outside(heir)) => heir.merge.on_listed(cx, entry, it),
-            (MergeStep::Listed(_), _) => {}
         }
     }
 

@@ -74,6 +74,11 @@ impl Shards {
         self.entries[self.id_of(addr).0 as usize]
     }
 
+    /// What was last heard of a shard, wherever it is stored.
+    pub fn entry(&self, shard: ShardId) -> Option<ShardEntry> {
+        self.entries.get(shard.0 as usize).copied()
+    }
+
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
         if let Some(shard) = self.by_id.get_mut(&heard.shard) {

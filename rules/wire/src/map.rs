@@ -112,14 +112,23 @@ impl ShardEntry {
     /// The servers that an involved `server` asks for a block that it cannot read.
     pub fn sources_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
         let is_home = self.home.contains(&server);
-        self.peers_of(server).chain(self.former.iter().filter(move |_| is_home))
+        let newcomer = self.newcomer.filter(|_| self.lone_leaver() == Some(server));
+        self.peers_of(server).chain(newcomer).chain(self.former.iter().filter(move |_| is_home))
+    }
+
+    /// The server that is to leave it, if that leads alone, and so cannot reach the newcomer's
+    /// blocks through the other.
+    fn lone_leaver(&self) -> Option<ServerId> {
+        let is_alone = self.mirror.is_none() && self.has_in_sync(self.home[1]);
+        is_alone.then_some(self.home[1])
     }
 
     /// The servers that any `server` keeps a link with for it.
     pub fn links_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
         let sources = self.involves(server).then(|| self.sources_of(server));
         let holders = self.former.contains(server).then_some(self.home);
-        sources.into_iter().flatten().chain(holders.into_iter().flatten())
+        let leaver = self.lone_leaver().filter(|_| self.newcomer == Some(server));
+        sources.into_iter().flatten().chain(holders.into_iter().flatten()).chain(leaver)
     }
 
     /// Whether it is being copied to a server, or checked after that.

@@ -17,9 +17,13 @@ pub struct PartnerDisks {
     pub behind: Vec<ShardId>,
     /// Shards that only the server held, of which its partner now has more.
     pub better: Vec<ShardId>,
-    /// Shards that only it held and that take nothing from the partner: it is silent, or the server
-    /// still leads them.
+    /// Shards that only it held and that take nothing from other disks: their servers are all
+    /// silent, or the server still leads them.
     pub alone: Vec<ShardId>,
+    /// Shards that only it held, of whose other holders some answered and some did not.
+    pub partly_silent: Vec<ShardId>,
+    /// The newcomers and former holders of shards that only it held, if they did not answer.
+    pub silent_others: BTreeSet<ServerId>,
     /// The partners for shards that only it held, if they did not answer.
     pub silent: BTreeSet<ServerId>,
     /// Those that answered, and have nothing of such a shard, or an unknown part of it.
@@ -49,18 +53,29 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         if disk(partner, shard).is_some_and(|it| it.is_blank || it.position.is_none()) {
             found.incomplete.insert(partner);
         }
-        match (disk(partner, shard), own) {
-            (_, Some(own)) if matches!(own.duty, Duty::Serving | Duty::Starting) => {
+        match own.map(|it| it.duty) {
+            Some(Duty::Serving | Duty::Starting) => {
                 found.alone.push(shard);
+                continue;
             }
-            (_, Some(own)) if own.duty != Duty::Behind => {}
-            (None, _) => {
-                found.silent.insert(partner);
-                found.alone.push(shard);
-            }
-            (Some(theirs), _) if theirs.is_blank => {}
-            (Some(theirs), Some(own)) if has_more(theirs, own) => found.better.push(shard),
-            (Some(_), _) => {}
+            Some(Duty::Behind) | None => {}
+            Some(_) => continue,
+        }
+        let is_silent = |&id: &ServerId| match entry.involves(id) {
+            true => disk(id, shard).is_none(),
+            false => !census.present().any(|it| it.member.server == id),
+        };
+        let silent = Vec::from_iter(entry.sources_of(server).filter(is_silent));
+        if silent.len() == entry.sources_of(server).count() {
+            found.alone.push(shard);
+        } else if !silent.is_empty() {
+            found.partly_silent.push(shard);
+        }
+        for id in silent {
+            if id == partner { &mut found.silent } else { &mut found.silent_others }.insert(id);
+        }
+        if disk(partner, shard).zip(own).is_some_and(|(theirs, own)| has_more(theirs, own)) {
+            found.better.push(shard);
         }
     }
     found
@@ -68,5 +83,6 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
 
 /// Nothing says how much an incomplete copy lacks, so it beats only a blank one, and none beats it.
 fn has_more(theirs: &ShardStatus, own: &ShardStatus) -> bool {
-    own.is_blank || theirs.position.zip(own.position).is_some_and(|(theirs, own)| theirs > own)
+    let is_further = theirs.position.zip(own.position).is_some_and(|(theirs, own)| theirs > own);
+    !theirs.is_blank && (own.is_blank || is_further)
 }

@@ -36,7 +36,7 @@ const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 pub enum Interest {
     /// All of them, as a database node needs.
     Everything,
-    /// Those that a server stores.
+    /// Those that a server stores, or has left and is asked to list for a merge.
     Server(ServerId),
 }
 
@@ -45,7 +45,9 @@ impl Interest {
     pub fn covers(self, entry: &ShardEntry) -> bool {
         match self {
             Self::Everything => true,
-            Self::Server(server) => entry.involves(server),
+            Self::Server(server) => {
+                entry.involves(server) || entry.awaits_merge && entry.former.contains(server)
+            }
         }
     }
 }
