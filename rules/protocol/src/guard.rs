@@ -220,6 +220,8 @@ pub enum Guard {
     AttachedNeverReloaded,
     /// 52: a server tells a node of a deleted volume before it extends a lease.
     DeletionPrecedesLease,
+    /// 36: a primary serves an import's volume to no node that may know it to be finished.
+    ImportEndsAtServer,
     /// 40: a write is challenged if another connection has written its block since.
     ChallengeAfterWrite,
     /// 40: that includes a discard that changed nothing.

@@ -85,7 +85,9 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
     let is_behind = volumes.revision < request.volumes_revision;
     let failure = match volumes.by_id.get(&request.addr.volume()) {
         // The import may have finished, and a restore that goes by this server would undo that.
-        Some(volume) if volume.importing && is_behind => return Some(Reply::Busy),
+        Some(volume) if volume.importing && is_behind && Guard::ImportEndsAtServer.holds() => {
+            return Some(Reply::Busy);
+        }
         Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
         Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
         None => Failure::UnknownVolume,
