@@ -8,3 +8,6 @@ servers from those that the map still needs, and a drained one drops out of thos
 Test: `recover_waits_for_a_drained_server_that_keeps_the_shard`.
 
 Cost: if that server is gone for good, use `--save` and `onecopy write`.
+
+Still open, and not tried: a repair keeps the version, so one that lands between the command's last read and its conditional write is replaced. That needs a disk that
+starts to read the block in that moment, after every holder has said that it cannot. The cure is a write that the primary accepts only while the block is lost.
