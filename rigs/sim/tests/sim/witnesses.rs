@@ -123,7 +123,11 @@ fn a_busy_pair_that_goes_back_by_a_moment_serves_nothing_old_until_the_loss_is_a
         }
         sim.finish()
     };
-    needs(Guard::PairedCommitWitnessed, Fresh, || for_each_timing(40, scenario));
+    for_each_timing(40, scenario).unwrap();
+    // Whether the loss shows first as an old read depends on the timing.
+    let unguarded = Guard::PairedCommitWitnessed.without(|| for_each_timing(40, scenario));
+    let violation = unguarded.expect_err("no check missed the guard");
+    assert!([Fresh, Saved].contains(&violation.promise), "{violation}");
 }
 
 #[test]
