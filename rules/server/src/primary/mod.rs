@@ -118,9 +118,15 @@ impl Primary {
     pub fn new(
         cx: &mut Cx<'_>,
         entry: &ShardEntry,
-        previous_term: PreviousTerm,
+        mut previous_term: PreviousTerm,
         warm: Vec<(BlockAddr, u8)>,
     ) -> Self {
+        // An old primary that had a lease after it yielded may hold a write that this disk lacks.
+        // While it is the mirror, a failover would let that land.
+        let may_be_ahead = entry.mirror.is_some() && previous_term.leased_until > Time::ZERO;
+        if may_be_ahead && Guard::MirrorAheadStopsLoans.holds() {
+            previous_term.committed = None;
+        }
         let mirror = |member| Follower::new(member, Version::ZERO, SyncState::InSync);
         let inherited = cx.disk.state(entry.shard).position;
         let start = versions::first_of(entry, inherited);
