@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::thread;
 
 use onecopy_cluster::DataDir;
+use onecopy_os::durable;
 use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, PREFIX};
 use serde::Serialize;
@@ -172,7 +173,7 @@ impl Writer {
                     // Closed, the old file's space goes back to the reserve.
                     self.file = None;
                     self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
-                    let file = File::options().append(true).open(self.dir.path().join(NAME))?;
+                    let file = durable::open(&self.dir.path().join(NAME), File::options().append(true))?;
                     self.dir.check().map_err(io::Error::other)?;
                     (self.file, self.length) = (Some(file), bytes.len() as u64);
                 }
