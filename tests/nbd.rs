@@ -23,7 +23,7 @@ const ENOSPC: u64 = 28;
 
 fn start() -> (TestCluster, Gateway) {
     let cluster = TestCluster::start(2);
-    cluster.onecopy("volume create disk --size 64MiB").ok();
+    cluster.onecopy("volume create disk --size 64MiB --compression").ok();
     let gateway = Gateway::start(&cluster, "disk");
     (cluster, gateway)
 }

@@ -26,7 +26,7 @@ fn tiered_pair() -> (TestCluster, Volume) {
         disk_latency: Some(Duration::from_millis(5)),
         ..Spec::default()
     });
-    cluster.onecopy("volume create db --size 16MiB").ok();
+    cluster.onecopy("volume create db --size 16MiB --compression").ok();
     let volume = cluster.client(0).volume("db").unwrap();
     fill(&volume, ALL, 0, Placement::Uncached);
     cluster.settle();

@@ -29,13 +29,12 @@ pub struct Options {
     /// Fail unless the image has exactly this size. A pipe needs it, as it may end early
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
-    /// Never compress its blocks in storage RAM
-    #[arg(long)]
-    no_compression: bool,
+    #[command(flatten)]
+    compression: super::CompressionFlags,
 }
 
 pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<Copied> {
-    let Options { name, image, size, no_compression } = options;
+    let Options { name, image, size, compression } = options;
     let cannot_read = || format!("cannot read {image:?}");
     let mut source = Source::open(image).with_context(cannot_read)?;
     ensure!(
@@ -49,7 +48,7 @@ pub fn run(options: &Options, file: &ClusterFile, control: &Control) -> Result<C
 
     let blocks = source.length().or(*size).map(|bytes| bytes.div_ceil(BLOCK));
     let volume = control.begin_import(name, blocks.unwrap_or(BlockAddr::MAX_BLOCKS))?;
-    let volume = super::opt_out(control, volume, *no_compression)?;
+    let volume = compression.apply(control, volume)?;
     let data_blocks = fill(file, &volume, &mut source, first, blocks)
         .and_then(|copied| source.check_whole(*size).map(|()| copied))
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))

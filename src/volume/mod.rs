@@ -36,9 +36,8 @@ pub enum Command {
         /// Its size, rounded up to whole 8 KiB blocks
         #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
         blocks: u64,
-        /// Never compress its blocks in storage RAM
-        #[arg(long)]
-        no_compression: bool,
+        #[command(flatten)]
+        compression: CompressionFlags,
     },
     /// Show every volume
     List,
@@ -101,15 +100,29 @@ pub enum Command {
     },
 }
 
-/// Turns a new volume's compression off, if that was asked for.
-fn opt_out(control: &Control, volume: Volume, no_compression: bool) -> Result<Volume> {
-    if !no_compression {
-        return Ok(volume);
+#[derive(clap::Args)]
+pub struct CompressionFlags {
+    /// Let its blocks be compressed in storage RAM. The time that takes can reveal their contents
+    #[arg(long)]
+    compression: bool,
+    /// The default
+    #[arg(long, hide = true, conflicts_with = "compression")]
+    no_compression: bool,
+}
+
+impl CompressionFlags {
+    /// Turns a new volume's compression on, if that was asked for.
+    fn apply(&self, control: &Control, volume: Volume) -> Result<Volume> {
+        if !self.compression {
+            return Ok(volume);
+        }
+        let name = &volume.name;
+        anyhow::Context::with_context(control.set_compression(&volume, true), || {
+            format!(
+                "{name} was made without compression; run `onecopy volume compression {name} on`"
+            )
+        })
     }
-    let name = &volume.name;
-    anyhow::Context::with_context(control.set_compression(&volume, false), || {
-        format!("{name} was made with compression; run `onecopy volume compression {name} off`")
-    })
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
@@ -121,8 +134,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Import(options) => {
             return import::run(&options, &file, &control)?.print("imported", global);
         }
-        Command::Create { name, blocks, no_compression } => {
-            ("created", opt_out(&control, control.create_volume(&name, blocks)?, no_compression)?)
+        Command::Create { name, blocks, compression } => {
+            ("created", compression.apply(&control, control.create_volume(&name, blocks)?)?)
         }
         Command::Compression { name, on } => {
             ("changed", control.set_compression(&control.volume(&name)?, on)?)

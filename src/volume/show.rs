@@ -67,11 +67,11 @@ pub fn list(volumes: Volumes, global: &Global) -> Result<()> {
 }
 
 fn victim_cache(volume: &Volume) -> String {
-    let plain = if volume.compression { "" } else { ", uncompressed" };
+    let packed = if volume.compression { ", compressed" } else { "" };
     match (volume.victim_cache, volume.ram_limit) {
         (false, _) => "off".into(),
-        (true, None) => format!("on{plain}"),
-        (true, Some(limit)) => format!("on{plain}, up to {limit} of RAM"),
+        (true, None) => format!("on{packed}"),
+        (true, Some(limit)) => format!("on{packed}, up to {limit} of RAM"),
     }
 }
 

@@ -28,7 +28,9 @@ struct Setup {
 impl Setup {
     fn new() -> Self {
         let cluster = TestCluster::start(3);
-        let volume = Control::new(cluster.file()).create_volume(NAME, BLOCKS).unwrap().id;
+        let control = Control::new(cluster.file());
+        let made = control.create_volume(NAME, BLOCKS).unwrap();
+        let volume = control.set_compression(&made, true).unwrap().id;
         Self { cluster, volume }
     }
 

@@ -12,6 +12,6 @@ use common::TestCluster;
 /// Two servers, and the volume `data`.
 fn start() -> TestCluster {
     let cluster = TestCluster::start(2);
-    cluster.onecopy("volume create data --size 64MiB").ok();
+    cluster.onecopy("volume create data --size 64MiB --compression").ok();
     cluster
 }

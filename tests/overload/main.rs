@@ -29,7 +29,7 @@ fn open(file: &ClusterFile) -> Volume {
 /// Makes the volume, and gives `count` of its blocks whose primary is [`FIRST`].
 fn blocks_of_first(cluster: &TestCluster, count: usize) -> Vec<u64> {
     let control = Control::new(cluster.file());
-    control.create_volume("data", 1 << 20).unwrap();
+    control.set_compression(&control.create_volume("data", 1 << 20).unwrap(), true).unwrap();
     let (id, shards) = (open(cluster.file()).id(), control.map().unwrap().shards);
     let shard = |block| shards[BlockAddr::new(id, block).shard(shards.len()).0 as usize];
     (0..).filter(|&block| shard(block).home[0] == FIRST).take(count).collect()

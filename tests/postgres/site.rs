@@ -45,7 +45,7 @@ impl Site {
     pub fn new(volume_size: &str) -> Self {
         let (install, dir) = (BUILD.join("install"), TempDir::new().unwrap());
         let site = Self { cluster: TestCluster::start(3), dir };
-        site.cluster.onecopy(&format!("volume create pg --size {volume_size}")).ok();
+        site.cluster.onecopy(&format!("volume create pg --size {volume_size} --compression")).ok();
         site.copy(&install, "install");
         site.copy(site.cluster.file_path(), "cluster.toml");
         let access = Access { volumes: VOLUMES.map(String::from).into(), read_only: false };

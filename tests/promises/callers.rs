@@ -76,7 +76,7 @@ pub fn decode(register: Register, bytes: &[u8]) -> Outcome {
 
 /// Makes the volume, and gives the shard of each block that every caller uses.
 pub fn make_volume(cli: &Cli) -> Vec<u64> {
-    cli.ok(&format!("volume create {VOLUME} --size {}KiB", WHOLE.end * 8));
+    cli.ok(&format!("volume create {VOLUME} --size {}KiB --compression", WHOLE.end * 8));
     let shard = |block| cli.json(&format!("where {VOLUME} {block}"))["shard"].as_u64().unwrap();
     (0..BLOCKS / STRIPE).flat_map(|stripe| [shard(stripe * STRIPE); STRIPE as usize]).collect()
 }

@@ -115,7 +115,7 @@ impl Fault {
 }
 
 fn fill_disk(rig: &Rig, server: Process) {
-    rig.cli.ok("volume create flood --size 1TiB");
+    rig.cli.ok("volume create flood --size 1TiB --compression");
     let size = rig.path(server, "data").join("blocks").metadata().unwrap().len();
     rig.limit_files(server, Some(size));
     let (volume, bytes) = (open_with(&rig.cli.file, "flood", Options::default()), [1; BLOCK]);

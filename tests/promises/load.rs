@@ -59,7 +59,7 @@ impl Load {
 
     /// Adds a node that caches more blocks than an audit takes at a time.
     pub fn hoard(&mut self, cli: &Cli) {
-        cli.ok("volume create hoard --size 1GiB");
+        cli.ok("volume create hoard --size 1GiB --compression");
         let volume = open_with(&cli.file, "hoard", Options::default());
         let refill = move || volume.read_many(0..4096).map(drop);
         refill().unwrap();

@@ -35,7 +35,7 @@ fn status(file: &ClusterFile, server: ServerId) -> Result<ServerStatus, NetError
 
 /// Writes and reads enough blocks of a new volume to reach every server.
 fn assert_serves(cluster: &common::TestCluster, volume: &str) {
-    cluster.onecopy(&format!("volume create {volume} --size 64MiB")).ok();
+    cluster.onecopy(&format!("volume create {volume} --size 64MiB --compression")).ok();
     let volume = cluster.client(0).volume(volume).unwrap();
     for block in (0..512).step_by(16) {
         volume.write(block, &common::pattern(block, 0)).unwrap();

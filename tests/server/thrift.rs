@@ -24,7 +24,7 @@ fn ram_hits_and_evictions_allocate_nothing() {
     });
     eventually("it answers", || status(cluster.file(), FIRST).is_ok());
     cluster.settle();
-    cluster.onecopy("volume create cycled --size 64MiB").ok();
+    cluster.onecopy("volume create cycled --size 64MiB --compression").ok();
     let volume = cluster.client(1 << 20).volume("cycled").unwrap();
     for block in 0..BLOCKS {
         volume.write(block, &pattern(block, 0)).unwrap();

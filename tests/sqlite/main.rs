@@ -29,7 +29,7 @@ const ACCOUNTS: u64 = 5000;
 /// Accounts of 100 each, on several times as many pages as a pool holds.
 fn bank(setup: &str) -> (TestCluster, Shell) {
     let cluster = TestCluster::start(3);
-    cluster.onecopy("volume create db --size 1TiB").ok();
+    cluster.onecopy("volume create db --size 1TiB --compression").ok();
     let mut shell = Shell::open(cluster.file_path());
     let said = shell.run(&format!(
         "{setup} CREATE TABLE transfers (id INTEGER PRIMARY KEY);

@@ -66,10 +66,11 @@ fn compressed_blocks_are_hits_that_the_tools_see_and_that_a_failover_voids() {
 }
 
 #[test]
-fn a_volume_opts_out_later_or_at_its_creation() {
+fn a_volume_is_compressed_only_while_that_is_asked_for() {
     let cluster = cluster_of(2);
     let volume = cluster.client(0).volume("db").unwrap();
     fit_all(&cluster, &volume);
+    assert!(cluster.onecopy("volume list").ok().contains("on, compressed"));
     assert_eq!(cluster.onecopy("volume compression db off").json()["compression"], false);
     eventually("no block is compressed", || {
         (0..2).map(|server| report(&cluster, server)).all(|it| it.ram_blocks == it.ram_used)
@@ -77,9 +78,11 @@ fn a_volume_opts_out_later_or_at_its_creation() {
     assert_holds(&volume, 0);
 
     let expansions = cluster.total("expansions");
-    let made = cluster.onecopy("volume create secret --size 256MiB --no-compression").json();
+    let made = cluster.onecopy("volume create secret --size 256MiB").json();
     assert_eq!(made["compression"], false);
-    assert!(cluster.onecopy("volume list").ok().contains("on, uncompressed"));
+    let imported = cluster.onecopy("volume import copy - --size 8KiB").stdin(&page(0, 0));
+    imported.ok();
+    assert!(!cluster.onecopy("volume list").ok().contains("compressed"));
     let secret = cluster.client(0).volume("secret").unwrap();
     evict_all(&secret, 0);
     assert_holds(&secret, 0);

@@ -20,7 +20,7 @@ fn cluster_of(threads: u32) -> TestCluster {
     let threads = Some(Threads::Each(threads));
     let spec = Spec { servers: Some(2), ram: Some(16 << 20), threads, ..Spec::default() };
     let cluster = TestCluster::with(&spec);
-    cluster.onecopy("volume create db --size 256MiB").ok();
+    cluster.onecopy("volume create db --size 256MiB --compression").ok();
     cluster
 }
 

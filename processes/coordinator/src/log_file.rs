@@ -173,7 +173,8 @@ impl Writer {
                     // Closed, the old file's space goes back to the reserve.
                     self.file = None;
                     self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
-                    let file = durable::open(&self.dir.path().join(NAME), File::options().append(true))?;
+                    let file =
+                        durable::open(&self.dir.path().join(NAME), File::options().append(true))?;
                     self.dir.check().map_err(io::Error::other)?;
                     (self.file, self.length) = (Some(file), bytes.len() as u64);
                 }

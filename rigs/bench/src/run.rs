@@ -171,7 +171,9 @@ impl ScratchVolume {
             (Control::new(cluster), format!("{VOLUME_PREFIX}{:08x}", rand::random::<u32>()));
         let record =
             control.create_volume(&name, blocks).context("cannot make the benchmark's volume")?;
-        Ok(Self { control, record })
+        let made = Self { control, record };
+        made.control.set_compression(&made.record, true)?;
+        Ok(made)
     }
 }
 

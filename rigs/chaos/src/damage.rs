@@ -42,7 +42,8 @@ pub struct Damage {
 impl Damage {
     /// Makes and fills a volume of this many blocks, which nothing writes to afterwards.
     pub fn prepare(file: &ClusterFile, blocks: u64) -> Result<Self> {
-        let at_rest = Control::new(file).create_volume(AT_REST, blocks)?.id;
+        let control = Control::new(file);
+        let at_rest = control.set_compression(&control.create_volume(AT_REST, blocks)?, true)?.id;
         let volume = open(file, at_rest)?;
         for block in (0..blocks).step_by(BATCH) {
             let pages = Vec::from_iter((block..blocks).take(BATCH).map(|it| page(at_rest, it)));

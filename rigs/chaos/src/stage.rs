@@ -194,6 +194,7 @@ fn settle(cluster: &mut LocalCluster) -> Result<Role> {
 fn create_volume(cluster: &LocalCluster, dir: &Path, options: &LocalOptions) -> Result<Task> {
     let control = Control::new(cluster.file());
     let volume = control.create_volume(VOLUME, options.size()? / BLOCK_SIZE as u64)?;
+    control.set_compression(&volume, true)?;
     let subject = Subject { volume: volume.id, shards: control.map()?.shards.len() as u32 };
     Load::new(subject, volume.blocks)?;
     Ok(Task {

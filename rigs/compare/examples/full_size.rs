@@ -79,6 +79,7 @@ fn main() -> Result<()> {
 /// Returns `count` of the new volume's blocks, all led by the large server.
 fn create_volume(control: &Control, count: u64) -> Result<Vec<u64>> {
     let (volume, shards) = (control.create_volume("large", 4 * count)?, control.map()?.shards);
+    control.set_compression(&volume, true)?;
     let shard = |block| BlockAddr::new(volume.id, block).shard(shards.len()).0 as usize;
     Ok((0..).filter(|&block| shards[shard(block)].home[0] == LARGE).take(count as usize).collect())
 }

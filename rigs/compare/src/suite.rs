@@ -71,7 +71,7 @@ fn load(programs: &Programs, record: Record<'_>) -> Result<()> {
 fn onecopy(cluster: &Cluster, callers: usize, batch: usize) -> Result<Figures> {
     let file = ClusterFile::load(&cluster.file)?;
     let control = Control::new(&file);
-    let created = control.create_volume("laps", BLOCKS)?;
+    let created = control.set_compression(&control.create_volume("laps", BLOCKS)?, true)?;
     let cache = BLOCKS.div_ceil(callers as u64) * BLOCK_SIZE as u64;
     let open = |_| Client::connect(&file, Options { cache, ..Options::default() })?.volume("laps");
     let mut volumes = (0..callers).map(open).collect::<Result<Vec<_>, _>>()?;

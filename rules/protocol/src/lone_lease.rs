@@ -82,6 +82,7 @@ pub fn may_depose(action: &Action, primary: Member) -> bool {
         | Action::AcceptDiskLoss(server, _)
         | Action::PreferPartners(server, _) => server == primary.server,
         Action::CreateVolume { .. }
+        | Action::CreateCompressedVolume { .. }
         | Action::Volume { .. }
         | Action::Servers { .. }
         | Action::Revoke(_)

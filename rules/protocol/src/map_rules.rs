@@ -96,7 +96,9 @@ impl MapState {
     /// A number that rises whenever the part of the map that `action` concerns changes.
     pub fn basis(&self, action: &Action) -> u64 {
         match action {
-            Action::CreateVolume { .. } | Action::Volume { .. } => self.map.volumes.revision,
+            Action::CreateVolume { .. }
+            | Action::CreateCompressedVolume { .. }
+            | Action::Volume { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. }
             | Action::DeclareLostAndBar { server, .. }
             | Action::AcceptDiskLoss(server, _)
@@ -124,8 +126,11 @@ impl MapState {
             return Err(Refusal::Stale);
         }
         let outcome = match order.action {
-            Action::CreateVolume { ref name, blocks, importing } => {
-                let volume = volumes::create(&mut self.map.volumes, name, blocks, importing)?;
+            Action::CreateVolume { ref name, blocks, importing }
+            | Action::CreateCompressedVolume { ref name, blocks, importing } => {
+                let compression = matches!(order.action, Action::CreateCompressedVolume { .. });
+                let volume =
+                    volumes::create(&mut self.map.volumes, name, blocks, importing, compression)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }

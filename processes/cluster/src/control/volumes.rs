@@ -29,7 +29,7 @@ impl Control {
             .ok_or_else(|| Refusal::NoSuchVolume(name.to_owned()))?)
     }
 
-    /// Makes a volume, with the victim cache on.
+    /// Makes a volume, with the victim cache on and compression off.
     pub fn create_volume(&self, name: &str, blocks: u64) -> Result<Volume, ControlError> {
         self.create(name, blocks, false)
     }

@@ -102,7 +102,7 @@ fn volume(old: &old::Volume) -> Volume {
         name: old.name.clone(),
         blocks: old.blocks,
         victim_cache: old.victim_cache,
-        compression: true,
+        compression: false,
         ram_limit: old.ram_limit.map(Share),
         shrinking: old.shrinking,
         importing: false,

@@ -9,8 +9,8 @@ use super::{LossReport, NewServer, VolumeEdit, VolumeRef};
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
-    /// Makes a volume, with the victim cache on.
-    CreateVolume {
+    /// As [`Self::CreateVolume`], but with compression on. Stored logs hold it.
+    CreateCompressedVolume {
         /// What to call it.
         name: String,
         /// Its size.
@@ -65,6 +65,15 @@ pub enum Action {
         shards: Vec<ShardId>,
         /// The servers whose disks are lost too.
         holders: Vec<ServerId>,
+    },
+    /// Makes a volume, with the victim cache on and compression off.
+    CreateVolume {
+        /// What to call it.
+        name: String,
+        /// Its size.
+        blocks: u64,
+        /// Whether it stays closed until [`VolumeEdit::FinishImport`].
+        importing: bool,
     },
 }
 

@@ -101,6 +101,7 @@ pub(super) fn create(
     name: &str,
     blocks: u64,
     importing: bool,
+    compression: bool,
 ) -> Result<Volume, Refusal> {
     check_volume_name(name)?;
     check_size(blocks)?;
@@ -119,7 +120,7 @@ pub(super) fn create(
         name: name.to_owned(),
         blocks,
         victim_cache: true,
-        compression: true,
+        compression,
         ram_limit: None,
         shrinking: false,
         importing,
