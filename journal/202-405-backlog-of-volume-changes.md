@@ -9,7 +9,7 @@ latest mark of its primary was durable, and a run of marks starved it.
 **Fix.** The link merges updates into one slot, and never waits for the disk. Another thread takes the slot, syncs once, and passes it on (`start/map_feed.rs`).
 A durable write waits only for the marks that came before it (`lane/marks.rs`).
 
-**Test.** `changes_that_come_faster_than_a_server_makes_them_durable_form_no_queue`, which slows the syncs with `strace`.
+**Tests.** `a_write_waits_for_the_marks_before_it_and_for_no_later_one`, and `changes_that_come_faster_than_a_server_makes_them_durable_form_no_queue`, which slows the syncs with `strace`.
 
 **What lost.** A channel between the two threads, which would need a bound and would then block the link again.
 

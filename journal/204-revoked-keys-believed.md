@@ -8,11 +8,12 @@ believed it. `status` and `audit` took a revoked server for a healthy one.
 **Fix.** A coordinator lists its revocations before its welcome. Its set, its answers and its own list count only once a majority has answered and has
 not listed it (rule 36). The majority may be of the set that it names, if that has 3 or 5 members, so an old cluster file with one living member still works.
 A server reads `map.known` before it dials. The tools take the map's revocations with its servers, and so does `bench --listen`.
+Without coordinators they take the other servers' word, and `credential revoke` leaves `revoked.txt` among its host's credentials.
 
-**Tests.** `tests/security/impostor.rs`, and `the_tools_refuse_a_revoked_server`.
+**Tests.** `tests/security/impostor.rs`, `the_tools_refuse_a_revoked_server`, and `the_host_that_revoked_a_key_refuses_it_when_nobody_else_answers`.
 
 **What lost.** Believing every list of revocations: the revoked key would then revoke the true coordinators.
 
 **What remains.** A process with no memory cannot tell a majority of revoked keys from the true set. docs/security.md lists the cases.
 
-**Cost.** A new frame from coordinators. `status` asks the servers twice once anything has been revoked.
+**Cost.** A new frame from coordinators, a field in a server's status, and a file. `status` asks the servers twice once anything has been revoked.

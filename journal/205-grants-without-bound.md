@@ -6,7 +6,7 @@
 
 **Fix.** The nodes of one limited credential share an allowance in each shard: 131,072 grants, or half the server's RAM in blocks. Past it, a request is
 answered without a grant. Void grants count until they are swept, so reconnecting gains nothing. An attached engine keeps blocks without a grant, so it
-is still granted any that is written or in RAM.
+is still granted any that is written or in RAM. A shard's list of the nodes that have moved on to a term grew with every new id too, and now stops at 8,192.
 
 **Test.** `a_credentials_nodes_share_a_bounded_number_of_grants`.
 

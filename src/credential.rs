@@ -162,6 +162,9 @@ fn await_refusal(file: &ClusterFile, control: &Control, serial: Serial) -> Resul
     let map = control.map().with_context(|| {
         format!("{serial} is revoked, but some processes may still accept it; {again}")
     })?;
+    if let Err(cause) = file.list_revocations(&map.revoked) {
+        eprintln!("warning: cannot list the revocation in {:?}: {cause}", file.credentials);
+    }
     // Its own holder may be gone for good, as may any other that has no valid credential left.
     let issued = file.authority().and_then(|it| it.issued()).unwrap_or_default();
     let is_shut_out = |role: Role| {

@@ -28,7 +28,7 @@ const BLOCKS: Range<u64> = 0..512;
 /// A cluster with a volume `db`, written in round 0.
 fn filled(servers: u32) -> TestCluster {
     let mut cluster = TestCluster::start(servers);
-    cluster.onecopy("volume create db --size 8MiB").ok();
+    cluster.onecopy("volume create db --size 8MiB --compression").ok();
     common::fill(&cluster.client(0).volume("db").unwrap(), BLOCKS, 0, Placement::Uncached);
     cluster.settle();
     cluster

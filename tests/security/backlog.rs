@@ -18,10 +18,11 @@ fn changes_that_come_faster_than_a_server_makes_them_durable_form_no_queue() {
     let file = file_for(&cluster, &issue(&cluster, "node former --volumes db").0);
     cluster.kill(server(0));
     let data = cluster.data_dir(server(0)).canonicalize().unwrap();
-    // A change takes two syncs of this file, so one after another those below would take 400 s.
+    // A change takes a sync of one of these files at least, so in turn those below would take 200 s.
     let mut slowed = Command::new("strace");
     slowed.args("-D -f --seccomp-bpf -o /dev/null -e trace=fdatasync".split(' '));
     slowed.args(["-e", "inject=fdatasync:delay_exit=500000", "-P"]).arg(data.join("map.seen"));
+    slowed.arg("-P").arg(data.join("map.known"));
     slowed.args([BINARY, "server", "--id", "0", "--data"]).arg(&data);
     slowed.arg("--cluster").arg(cluster.file_path());
     slowed.stderr(std::fs::File::create(cluster.dir().join("slowed.log")).unwrap());

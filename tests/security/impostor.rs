@@ -16,7 +16,7 @@ use onecopy_wire::map::{MapUpdate, Volumes};
 
 use crate::cluster_with_volumes;
 use crate::common::{PATIENCE, TestCluster, eventually, server};
-use crate::revocation::serial_of;
+use crate::revocation::{revoke_elsewhere, serial_of};
 use crate::wire::Wire;
 
 const TRUE_ONES: [Role; 2] = [Role::Coordinator(0), Role::Coordinator(1)];
@@ -80,8 +80,7 @@ fn pretend(
 fn cluster_without_coordinator_2() -> TestCluster {
     let mut cluster = cluster_with_volumes();
     cluster.kill(Role::Coordinator(2));
-    let serial = serial_of(&cluster, Holder::Coordinator(2));
-    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Coordinator(2)));
     cluster
 }
 

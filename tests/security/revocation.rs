@@ -77,6 +77,12 @@ pub fn serial_of(cluster: &TestCluster, holder: Holder) -> Serial {
     issued.iter().rfind(|pass| pass.holder == holder).unwrap().serial
 }
 
+/// Revokes as on another host, which leaves no list among the cluster's credentials.
+pub fn revoke_elsewhere(cluster: &TestCluster, serial: Serial) {
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    fs::remove_file(cluster.file().credentials.join("revoked.txt")).unwrap();
+}
+
 fn is_refused(file: &ClusterFile, at: ServerId) -> bool {
     let greeting = Wire::greet(file, at, Caller::Admin).receive();
     matches!(greeting, Greeting::Refused(why) if why.contains("is revoked"))
@@ -168,17 +174,39 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
 
 #[test]
 fn the_tools_refuse_a_revoked_server() {
-    let cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start(3);
+    revoke_elsewhere(&cluster, serial_of(&cluster, Holder::Server(ServerId(2))));
+    assert_server_2_is_refused(&cluster);
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    assert_server_2_is_refused(&cluster);
+    (0..3).for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
+    (0..2).for_each(|id| cluster.kill(server(id)));
+    assert_server_2_is_refused(&cluster);
+}
+
+#[test]
+fn the_host_that_revoked_a_key_refuses_it_when_nobody_else_answers() {
+    let mut cluster = TestCluster::start(3);
     let serial = serial_of(&cluster, Holder::Server(ServerId(2)));
     cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    let others = cluster.processes().into_iter().filter(|&role| role != server(2));
+    others.for_each(|role| cluster.kill(role));
+    let status = onecopy_inspect::status(cluster.file());
+    assert!(status.servers[2].problem.as_ref().unwrap().contains("is revoked"));
+}
+
+#[track_caller]
+fn assert_server_2_is_refused(cluster: &TestCluster) {
     let status = || {
         let printed = cluster.onecopy("status --json").output().stdout;
         serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["servers"][2].take()
     };
     eventually("status names it", || status()["state"] == "mismatch");
-    let audit = cluster.onecopy("audit").output();
-    let said = [audit.stdout, audit.stderr].concat();
-    assert!(!audit.status.success() && String::from_utf8_lossy(&said).contains("is revoked"));
+    eventually("an audit names it", || {
+        let audit = cluster.onecopy("audit").output();
+        let said = [audit.stdout, audit.stderr].concat();
+        !audit.status.success() && String::from_utf8_lossy(&said).contains("is revoked")
+    });
 }
 
 #[test]

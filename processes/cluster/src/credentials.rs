@@ -1,11 +1,15 @@
 //! Where a cluster file's credentials are.
 
-use std::env;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::{env, fs, io};
 
 #[cfg(feature = "authority")]
 use onecopy_auth::Authority;
 use onecopy_auth::{Credential, CredentialError, Holder, TokenDigest};
+
+use onecopy_os::durable;
+use onecopy_wire::Serial;
 
 use crate::{ClusterFile, Role};
 
@@ -13,6 +17,8 @@ use crate::{ClusterFile, Role};
 pub const CREDENTIALS_DIR: &str = "credentials";
 /// Names the credential of a tool or a database node.
 const CREDENTIAL_VAR: &str = "ONECOPY_CREDENTIAL";
+/// Among the credentials, the serials that are known to be revoked, one to a line.
+const REVOKED_FILE: &str = "revoked.txt";
 
 impl From<Role> for Holder {
     fn from(role: Role) -> Self {
@@ -70,6 +76,7 @@ impl ClusterFile {
             (None, None) => self.credentials.join(Holder::first_admin().file_name()),
         };
         let credential = self.load_credential(&path)?;
+        credential.note_revoked(&self.listed_revocations());
         match credential.holder() {
             Holder::Admin(_) | Holder::Node(..) => Ok(credential),
             found => {
@@ -77,6 +84,24 @@ impl ClusterFile {
                 Err(CredentialError::OtherHolder { path, found, wanted })
             }
         }
+    }
+
+    /// Lists `revoked` among the credentials, so that the commands and nodes that use this directory
+    /// refuse them before any coordinator has answered.
+    pub fn list_revocations(&self, revoked: &BTreeSet<Serial>) -> io::Result<()> {
+        let lock = fs::File::open(&self.credentials)?;
+        lock.lock()?;
+        let all = self.listed_revocations();
+        let text = String::from_iter(all.union(revoked).map(|serial| format!("{serial}\n")));
+        durable::replace(&self.credentials.join(REVOKED_FILE), text.as_bytes(), 0o644)
+    }
+
+    /// The list only adds to what the coordinators say, so it may be missing or damaged.
+    fn listed_revocations(&self) -> BTreeSet<Serial> {
+        let text = fs::read(self.credentials.join(REVOKED_FILE)).unwrap_or_default();
+        let text = String::from_utf8_lossy(&text);
+        let words = text.split(|c: char| !c.is_ascii_hexdigit());
+        words.filter_map(|word| u64::from_str_radix(word, 16).ok().map(Serial)).collect()
     }
 
     fn load_credential(&self, path: &Path) -> Result<Credential, CredentialError> {

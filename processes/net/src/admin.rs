@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use onecopy_auth::{Credential, Holder};
+use onecopy_auth::{Credential, Holder, Pass};
 use onecopy_wire::frame::{self, Caller, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{Member, ServerId};
@@ -30,6 +30,11 @@ impl ServerClient {
         timeout: Duration,
     ) -> Result<Self, NetError> {
         Ok(Self { connection: dial(address, server, Caller::Admin, credential, timeout)?, timeout })
+    }
+
+    /// What the server has shown.
+    pub fn peer(&self) -> Pass {
+        self.connection.peer()
     }
 
     /// Sends a query and waits for its answer.

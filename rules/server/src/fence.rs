@@ -69,13 +69,16 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
+    /// A credential can make up ids without end. A node that is left out only makes a fence wait.
+    const MAX_NODES: usize = 8192;
+
     pub fn note(&mut self, node: NodeId, term: Term, seen: Version) {
         self.note_seen(seen);
         if term > self.term {
             self.term = term;
             self.nodes.clear();
         }
-        if term == self.term {
+        if term == self.term && self.nodes.len() < Self::MAX_NODES {
             self.nodes.insert(node);
         }
     }
@@ -111,5 +114,19 @@ impl Witnesses {
         let seen = self.highest_seen;
         let counts = Guard::BehindDiskRefuses.holds() && among.contains(&seen);
         (counts && seen > position).then_some(seen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_come_and_go_in_one_term_take_bounded_room() {
+        let mut witnesses = Witnesses::default();
+        (0..20_000).for_each(|id| witnesses.note(NodeId(id), Term(1), Version::ZERO));
+        assert_eq!(witnesses.nodes.len(), Witnesses::MAX_NODES);
+        witnesses.note(NodeId(1), Term(2), Version::ZERO);
+        assert!(witnesses.nodes.iter().eq([&NodeId(1)]));
     }
 }

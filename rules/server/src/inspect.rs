@@ -117,6 +117,7 @@ impl Server {
             refused_copy: None,
             files_gone: None,
             refused_map: None,
+            revoked: Vec::new(),
             cpu_micros: 0,
             work_micros: 0,
             device: String::new(),

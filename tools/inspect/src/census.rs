@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use onecopy_auth::{AuthError, Pass};
 use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_net::admin::ServerClient;
@@ -56,14 +57,17 @@ pub struct Census {
 
 impl Census {
     pub fn take(file: &ClusterFile, patience: Duration) -> Self {
-        let ask = |entry: &ServerEntry| match dial(file, entry, patience)?.ask(&Query::Status)? {
-            Answer::Status(status) => match status.refused_map {
-                Some(why) => Err(Silence::OtherHistory(why)),
-                None => Ok(*status),
-            },
-            other => Err(other.into()),
+        let ask = |entry: &ServerEntry| {
+            let mut client = dial(file, entry, patience)?;
+            match client.ask(&Query::Status)? {
+                Answer::Status(status) => match status.refused_map {
+                    Some(why) => Err(Silence::OtherHistory(why)),
+                    None => Ok((client.peer(), *status)),
+                },
+                other => Err(other.into()),
+            }
         };
-        let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
+        let answers = drop_revoked(parallel::map(&file.servers, |entry| (entry.id, ask(entry))));
         let mut map = file.initial_map().unwrap_or_default();
         // The file may have more or fewer servers than the cluster was formed with.
         if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
@@ -146,6 +150,20 @@ impl Census {
         let answered = |member| self.account(member, entry.shard).and(member).filter(has_files);
         Some([answered(entry.primary)?.server, answered(entry.mirror)?.server])
     }
+}
+
+type Answers<T> = Vec<(ServerId, Result<T, Silence>)>;
+
+/// The coordinators may not have answered, so the servers' word counts too. A revoked one can thus
+/// have the others named, but is not believed itself.
+fn drop_revoked(answers: Answers<(Pass, ServerStatus)>) -> Answers<ServerStatus> {
+    let statuses = answers.iter().flat_map(|(_, answer)| answer);
+    let revoked = BTreeSet::from_iter(statuses.flat_map(|(_, it)| it.revoked.iter().copied()));
+    let check = |(Pass { serial, holder, .. }, status)| match revoked.contains(&serial) {
+        true => Err(NetError::from(AuthError::Revoked { serial, holder }).into()),
+        false => Ok(status),
+    };
+    answers.into_iter().map(|(id, answer)| (id, answer.and_then(check))).collect()
 }
 
 /// Connects to a server as an administrator.

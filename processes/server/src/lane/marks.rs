@@ -33,6 +33,14 @@ pub struct Marks {
     foreign: BTreeMap<ServerLane, (Mark, Time)>,
 }
 
+impl Marks {
+    /// A write waits only for the marks that came before it, or a run of them would starve it.
+    fn release(&mut self, stored: Ticket, is_durable: impl Fn(Mark) -> bool) -> Option<Ticket> {
+        let (ticket, mark) = *self.held.get_or_insert((stored, self.awaited));
+        self.held.take_if(|_| is_durable(mark)).map(|_| ticket)
+    }
+}
+
 impl Lane {
     /// Call it before the server acts on `update`.
     pub(super) fn tell_partners_of(&mut self, update: &MapUpdate) {
@@ -42,12 +50,10 @@ impl Lane {
         }
     }
 
-    /// The next ticket that the machine may take as durable. A write waits only for the marks that
-    /// came before it, or a run of them would starve it.
+    /// The next ticket that the machine may take as durable.
     pub(super) fn next_durable(&mut self) -> Option<Ticket> {
         let stored = Some(self.machine.store.durable()).filter(|&it| it > self.durable)?;
-        let (ticket, mark) = *self.marks.held.get_or_insert((stored, self.marks.awaited));
-        self.marks.held.take_if(|_| self.process.lineage.is_durable(mark)).map(|_| ticket)
+        self.marks.release(stored, |mark| self.process.lineage.is_durable(mark))
     }
 
     /// Call it before anything else is sent on a new link.
@@ -84,5 +90,23 @@ impl Lane {
 
     fn tell_mark(&mut self, partner: ServerLane) {
         self.machine.net.to_peer(partner, &PeerMessage::Seen(self.process.map_link.mark()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_waits_for_the_marks_before_it_and_for_no_later_one() {
+        let mut marks = Marks::default();
+        let mut release = |awaited, stored, synced| {
+            marks.awaited.position = awaited;
+            marks.release(Ticket(stored), |mark| mark.position <= synced)
+        };
+        assert_eq!(release(1, 10, 0), None);
+        assert_eq!(release(2, 20, 1), Some(Ticket(10)));
+        assert_eq!(release(2, 20, 1), None);
+        assert_eq!(release(3, 30, 2), Some(Ticket(20)));
     }
 }

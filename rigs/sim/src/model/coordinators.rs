@@ -77,7 +77,7 @@ impl Coordinators {
         };
         for (id, &cached) in (1..).zip(&config.volumes) {
             let (name, blocks) = (format!("v{id}"), BlockAddr::MAX_BLOCKS);
-            coordinators.execute(Action::CreateVolume { name, blocks, importing: false });
+            coordinators.execute(Action::CreateCompressedVolume { name, blocks, importing: false });
             coordinators.execute(volume_action(id, VolumeEdit::VictimCache(cached)));
         }
         coordinators

@@ -240,6 +240,7 @@ impl World {
             refused_copy: None,
             files_gone: None,
             refused_map: None,
+            revoked: Vec::new(),
             cpu_micros: 0,
             work_micros: 0,
             device: "none".into(),
