@@ -174,19 +174,10 @@ very busy machine, where the old one also gave 2,800, so it shows only that the 
 
 ## Left open
 
-- A write that only the primary has, and that rots after its commit was sealed, is not undone, and `recover` offers the version before. The journal now
-  has the committed position, but up to 100 ms late. Undoing on that evidence would stretch, from 10 ms to over 100, the window in which a mirror that was set back
-  makes an acknowledged write vanish silently. A loss that is reported, and that an operator can mend, is the lesser harm.
-- The same needs only one crash: a mirror loses a write that the primary never stored, and takes over (10 of 20 timings). The primary's return shows that it did not
-  acknowledge the write, but not that the new term never did, nor showed it. An undo would need a durable note of each inherited write that has not yet been read back,
-  and no answer from it until then. Without that note nothing is safe. A failed read does not show that none succeeded before, as bytes rot and a fresh write is
-  read from memory. A retry is told of success from its receipt, with no read at all. And the new term's position has passed the write, so floors and
-  witnesses no longer tell whether anyone saw it. Reading the inherited writes at the takeover does not settle it either, since the dead primary
-  may have acknowledged them: the survivor would still have to hold the block and its receipt back, durably, until that disk returns.
+- What is left of unacknowledged writes on a bad disk is [in a file of its own](112-one-disk-spoils-an-unacknowledged-write.md).
 - A block that came up from the disk leaves flash with no read, if that was in the present scrub period. Reading it again would double the disk's reads.
 - After flash has lost part of its journal, a start drops its copies of the versions that the disk has, without reading those. Their slots may have been used again.
 - A compaction does not read its pages back. Each has two copies, and a store that loses both resyncs from its partner.
 - A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
-- An idle node with no frames does not notice that its server lost power, so it may report a version too late to stop an undo.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
 - A hole does not record the version of the bytes under it, so `recover` calls them older even if they are of a write that the shard dropped.

@@ -67,7 +67,7 @@ written. So the server leaves as it does at SIGTERM, refuses writes, and stays u
 partner that is merely away, since that one's disk is the better copy. A coordinator has its whole state in memory, and writes it
 beside the host's notes. Recovery already treats every disk as possibly old, so the next start can take that copy with no new rule.
 
-One weakness is left. A partner that comes back restarted is resynced like any other, so for that moment the map names only the server
+One weakness was left, and is [now closed](114-fileless-server-defers.md). A partner that comes back restarted is resynced like any other, so for that moment the map names only the server
 without files. If that one dies just then, the shard refuses to serve until `declare-lost --accept-data-loss`, although no write is
 missing. I let the simulator's storms delete files for 8,000 seeds: none broke a safety check, and seed 5005 ended in this refusal. The cure is for a
 restarted member to lead beside a running one whose disk is no further on.

@@ -22,7 +22,6 @@ A partner's torn write used to hide its whole block from the heir. The partner n
 
 Left open:
 
-- An heir that went on alone from an incomplete disk also gave up versions below its position. A later merge may bring those back.
 - A partner that was out of sync may hold a write that was never acknowledged. Nothing tells it from one that the heir lost, so it is taken.
 - A newcomer's or a former holder's newer blocks are not merged.
 

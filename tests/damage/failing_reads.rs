@@ -12,7 +12,7 @@ use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
 use serde_json::Value;
 
 use crate::common::{StopOnDrop, TestCluster, eventually, logs, pattern, server};
-use crate::{BLOCKS, add, assert_whole, filled, rot, start};
+use crate::{BLOCKS, add, assert_whole, filled, kill_coordinators, rot, staged, start};
 
 pub fn inject(cluster: &TestCluster, id: u32, fault: &str) {
     fs::write(cluster.data_dir(server(id)).join("fault"), fault).unwrap();
@@ -57,8 +57,9 @@ fn a_disk_that_fails_every_read_leads_nothing_until_it_is_well() {
     assert_whole(&cluster);
 }
 
-#[test]
-fn a_torn_write_that_only_the_primary_had_leaves_the_acknowledged_version() {
+/// Returns the dead servers, the primary first, and the dead coordinators. `None` if a commit of the
+/// store's own upkeep met the failing sync before the write did.
+fn tear_a_write() -> Option<(TestCluster, [u32; 2], Vec<Role>)> {
     let mut cluster = filled(2);
     cluster.allow_error("fsync failed");
     let map = Control::new(cluster.file()).map().unwrap();
@@ -69,9 +70,12 @@ fn a_torn_write_that_only_the_primary_had_leaves_the_acknowledged_version() {
     writer.read(7).unwrap();
 
     // The power fails: nobody takes over, the mirror stores nothing, and the commit is never sealed.
-    let coordinators = cluster.processes().into_iter().filter(|it| !matches!(it, Role::Server(_)));
-    let coordinators = Vec::from_iter(coordinators);
-    coordinators.iter().for_each(|&role| cluster.kill(role));
+    let coordinators = kill_coordinators(&mut cluster)?;
+    let path = cluster.data_dir(server(primary)).join("blocks");
+    eventually("the store rests", || {
+        let idle = fs::metadata(&path).unwrap().modified().unwrap().elapsed();
+        idle.is_ok_and(|idle| idle > Duration::from_millis(300))
+    });
     inject(&cluster, mirror, "hang");
     inject(&cluster, primary, "fail-sync");
     writer.write(7, &pattern(7, 1)).unwrap_err();
@@ -79,10 +83,15 @@ fn a_torn_write_that_only_the_primary_had_leaves_the_acknowledged_version() {
     eventually("the primary has ended", || !cluster.reap().is_empty());
     cluster.kill(server(mirror));
 
-    let disk = fs::read(cluster.data_dir(server(primary)).join("blocks")).unwrap();
-    let slot = disk.chunks(BLOCK_SIZE).position(|slot| slot == pattern(7, 1)).expect("it landed");
+    let slot = fs::read(path).unwrap().chunks(BLOCK_SIZE).position(|it| it == pattern(7, 1))?;
     inject(&cluster, primary, &format!("bad-slot {slot}"));
     inject(&cluster, mirror, "");
+    Some((cluster, [primary, mirror], coordinators))
+}
+
+#[test]
+fn a_torn_write_that_only_the_primary_had_leaves_the_acknowledged_version() {
+    let (mut cluster, [primary, mirror], coordinators) = staged(tear_a_write);
     coordinators.into_iter().for_each(|role| cluster.restart(role).unwrap());
     // The primary's first start seals the commit, and it stops again before the mirror is back.
     cluster.restart(server(primary)).unwrap();

@@ -219,6 +219,18 @@ fn a_server_that_was_replaced_meanwhile_still_supplies_them() {
     }
 }
 
+#[test]
+fn writes_that_one_disk_lost_and_the_other_never_stored_are_undone_when_both_restart() {
+    for flash_cache in TIERS {
+        let mut cluster = written_to_one_disk(flash_cache);
+        erase(&cluster, KEEPER, 1);
+        [KEEPER, HEIR].into_iter().for_each(|id| restart_in_lanes(&mut cluster, id, 2 + id));
+        await_repairs(&mut cluster);
+        cluster.kill(server(HEIR));
+        assert_whole(&cluster);
+    }
+}
+
 /// Here the writes take effect, as nothing shows that nobody was told of them.
 #[test]
 fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost() {

@@ -108,6 +108,11 @@ impl Replaced {
         places.find(|it| it.version == version && version != Version::ZERO && !it.is_barred())
     }
 
+    /// The places that are kept until a version commits, each with that version.
+    pub fn uncommitted(&self, shard: ShardId) -> impl Iterator<Item = (BlockAddr, Place, Version)> {
+        self.0.range(keys(shard, ALL)).filter_map(|(key, it)| Some((key.1, it.place, it.until?)))
+    }
+
     pub fn has_block(&self, shard: ShardId, addr: BlockAddr) -> bool {
         self.0.range(keys(shard, addr..=addr)).next().is_some()
     }

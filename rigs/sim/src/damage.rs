@@ -147,6 +147,8 @@ impl Sim {
 
     fn tear(&mut self, at: usize, most: usize) {
         let disk = &mut self.servers[at].disk;
+        // The store seals a commit before it reports it durable.
+        let is_sealed = disk.unsynced() == 0;
         disk.sync(disk.ticket_after(disk.unsynced()));
         let last = Vec::from_iter(disk.last_writes.iter().rev().take(most).copied());
         self.stop(Host::Server(at), false);
@@ -156,10 +158,10 @@ impl Sim {
             for (addr, version) in disk.harm_replaced(Harm::BadSector, |it| it == torn.version) {
                 self.note_harm(addr, version);
             }
-            // An undo leaves a hole at that version.
-            self.note_harm(torn.addr, torn.replaced);
         }
-        if !last.is_empty() {
+        if is_sealed {
+            self.servers[at].disk.unnoted = last;
+        } else if !last.is_empty() {
             self.servers[at].disk.torn = last;
         }
     }

@@ -6,15 +6,16 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::{LEASE, REDIAL};
 use onecopy_protocol::versions;
-use onecopy_wire::Member;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::peer::ReportedRole;
+use onecopy_wire::peer::{Record, ReportedRole};
+use onecopy_wire::{Member, Version};
 
-use crate::disk::Ticket;
+use crate::Server;
+use crate::disk::{ShardState, Ticket};
 use crate::fence::Witnesses;
 use crate::host::Cx;
 use crate::merge::Merge;
-use crate::{Server, torn};
+use crate::torn::{self, Unmirrored};
 
 /// How long a new shard waits for the server that should lead it.
 const FORMING_PATIENCE: Duration = Duration::from_secs(3);
@@ -26,6 +27,7 @@ pub(crate) struct Candidate {
     /// The last change that it made to the disk in order to lead.
     mark: Ticket,
     pub merge: Merge,
+    pub unmirrored: Unmirrored,
 }
 
 impl Candidate {
@@ -44,9 +46,7 @@ impl Candidate {
         if !has_turn(cx, entry, partner_reported_role) {
             return None;
         }
-        let state = cx.disk.state(entry.shard);
-        let position = state.position;
-        if state.is_ahead_of(entry) {
+        if cx.disk.state(entry.shard).is_ahead_of(entry) {
             return None;
         }
         if entry.awaits_merge && !self.merge.is_done() && Guard::HeirMergesPartner.holds() {
@@ -56,9 +56,10 @@ impl Candidate {
             }
             return None;
         }
-        if !state.complete && entry.loss_accepted_below == entry.start {
-            self.mark = cx.mark_complete(entry.shard);
+        if entry.loss_accepted_below == entry.start {
+            self.inherit(cx, entry);
         }
+        let position = cx.disk.state(entry.shard).position;
         // A wilder claim would become the floor, and use the shard's versions up.
         let possible = entry.loss_accepted_below..versions::past_loss(entry.start.max(position));
         let seen = witnesses.seen_past(position, possible);
@@ -69,17 +70,34 @@ impl Candidate {
         }
         if let Some(ReportedRole::Outside { position: Some(mirrored) }) = partner_reported_role
             && entry.mirror.is_some()
-            && let torn = torn::unacknowledged(cx, entry, mirrored, witnesses)
-            && !torn.is_empty()
         {
-            // A node that has seen one of them must first find out that its old link is dead.
-            if cx.now - cx.host.started <= LEASE + REDIAL {
-                return None;
+            let unreadable = self.unmirrored.unreadable(cx, entry, mirrored)?;
+            let torn = torn::unacknowledged(cx, entry, (unreadable, mirrored), witnesses);
+            if !torn.is_empty() {
+                // A node that has seen one of them must first find out that its old link is dead.
+                if cx.now - cx.host.started <= LEASE + REDIAL {
+                    return None;
+                }
+                self.mark = torn::undo(cx, entry, &torn);
             }
-            self.mark = torn::undo(cx, entry, &torn);
         }
         let change = Change::Members { primary: cx.host.me, mirror: None, position };
         (cx.is_durable(self.mark) && self.merge.is_durable(cx)).then_some(change)
+    }
+
+    /// After an accepted loss, this disk counts as complete whatever it lacks.
+    fn inherit(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
+        let &ShardState { position, term, complete, .. } = cx.disk.state(entry.shard);
+        if position != Version::ZERO {
+            cx.doubt_disk();
+        }
+        if !complete {
+            // The map gives up the versions past the position, and this disk may lack any.
+            let gives_up_all = !entry.awaits_merge && Guard::IncompleteHeirGivesUpAll.holds();
+            let position = if gives_up_all { Version::ZERO } else { position };
+            let mark = Record::Mark { position, term, complete: true, receipts: None };
+            self.mark = cx.stage(entry.shard, &mark);
+        }
     }
 }
 
@@ -105,6 +123,9 @@ fn has_turn(cx: &Cx<'_>, entry: &ShardEntry, partner_reported_role: Option<Repor
         let partner = entry.partner_of(cx.host.me.server);
         return cx.host.was_dialled || cx.host.live_partner(entry.shard, partner).is_some();
     };
+    if partner_reported_role == Some(ReportedRole::Deferring) {
+        return true;
+    }
     let has_restarted =
         cx.host.live_partner(entry.shard, other.server).is_some_and(|live| live != other);
     let Some(ReportedRole::Outside { position: theirs }) =

@@ -11,7 +11,7 @@ use onecopy_wire::peer::{DiskSpeed, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::disk::{ShardState, Ticket};
+use crate::disk::{Intact, ShardState, Ticket};
 use crate::failed_reads::FailedReads;
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
@@ -87,8 +87,7 @@ impl Device {
     /// The block has new bytes at the version that it had.
     fn note_repair(&mut self, addr: BlockAddr) {
         let is_overtaken = |load: &Load| {
-            load.addr == addr
-                && !matches!(load.purpose, Purpose::SupplyReplaced { .. } | Purpose::Probe)
+            load.addr == addr && !load.purpose.is_of_replaced() && load.purpose != Purpose::Probe
         };
         let loads = self.loads.iter().filter(|(_, (load, _))| is_overtaken(load));
         self.overtaken.extend(loads.map(|(&tag, _)| tag));
@@ -220,22 +219,22 @@ impl Cx<'_> {
         ticket
     }
 
-    /// As [`Self::apply`], unless the record has bytes that fail their checksum.
-    pub fn apply_if_intact(&mut self, shard: ShardId, record: &Record<'_>) -> Option<Ticket> {
-        Some(match *record {
-            Record::Write { addr, version, id, content: Some(content) } => {
-                let copy = self.disk.take_in(content)?;
-                self.apply(
-                    shard,
-                    &Record::Write { addr, version, id, content: Some(copy.content()) },
-                )
-            }
-            Record::Copy { addr, version, content: Some(content) } => {
-                let copy = self.disk.take_in(content)?;
-                self.apply(shard, &Record::Copy { addr, version, content: Some(copy.content()) })
-            }
-            _ => self.apply(shard, record),
-        })
+    /// As [`Self::apply`], unless the record has bytes that fail their checksum. Returns those too.
+    pub fn apply_if_intact(
+        &mut self,
+        shard: ShardId,
+        record: &Record<'_>,
+    ) -> Option<(Ticket, Option<Intact>)> {
+        let (Record::Write { content: Some(content), .. }
+        | Record::Copy { content: Some(content), .. }) = *record
+        else {
+            return Some((self.apply(shard, record), None));
+        };
+        let (copy, mut record) = (self.disk.take_in(content)?, record.clone());
+        if let Record::Write { content, .. } | Record::Copy { content, .. } = &mut record {
+            *content = Some(copy.content());
+        }
+        Some((self.apply(shard, &record), Some(copy.clone())))
     }
 
     /// Records that the disk holds all of a shard, up to its present position.
@@ -250,11 +249,9 @@ impl Cx<'_> {
 
     pub fn load(&mut self, shard: ShardId, load: Load) {
         let tag = self.note_load(load);
-        match load.purpose {
-            Purpose::SupplyReplaced { .. } => {
-                self.disk.read_replaced(shard, load.addr, load.version, tag)
-            }
-            _ => self.disk.read(shard, load.addr, tag),
+        match load.purpose.is_of_replaced() {
+            true => self.disk.read_replaced(shard, load.addr, load.version, tag),
+            false => self.disk.read(shard, load.addr, tag),
         }
     }
 

@@ -117,8 +117,7 @@ impl Condition {
     }
 }
 
-/// A write of the last commit before a crash, whose bytes could not be read when the store opened.
-/// Nothing shows that the commit ever finished.
+/// A write that a crash may have left unacknowledged, and that can be undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Torn {
     /// The block.
@@ -234,8 +233,13 @@ pub trait Disk {
     /// How many published blocks are in each condition. It is cheap: every heartbeat asks.
     fn damage(&self, shard: ShardId) -> Damage;
 
-    /// The shard's torn writes, as found when the store opened. They outlast further restarts.
+    /// The writes of an unsealed commit that the store could not read when it opened. It never
+    /// reported them durable. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
+
+    /// Each version that is kept, with the one whose commit ends that. Besides what a write
+    /// replaced, it may list for that write what was kept under a hole, or by a repair.
+    fn uncommitted(&self, shard: ShardId) -> Vec<Torn>;
 
     /// Whether the disk has shown damage, and has yet to be read in full.
     fn needs_rereading(&self) -> bool;

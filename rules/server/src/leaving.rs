@@ -11,7 +11,7 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::map::{Change, ShardEntry};
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::{Member, ServerId, ShardId, Time};
 
 use crate::host::{Cx, Host};
 use crate::primary::listing_time;
@@ -76,6 +76,17 @@ impl Cx<'_> {
             || matches!(change, Change::Floor(_))
             || self.host.is_fileless
                 && (!entry.has_in_sync(partner) || self.host.can_relieve(entry))
+    }
+
+    /// Throwing that partner out for a resync would leave only deleted files in sync meanwhile.
+    pub fn is_fileless_beside_restarted(&self, entry: &ShardEntry) -> bool {
+        let has_restarted = |member: Member| {
+            self.host.live_partner(entry.shard, member.server).is_some_and(|live| live != member)
+        };
+        self.host.is_fileless
+            && entry.in_sync().any(|it| it == self.host.me)
+            && entry.in_sync().any(|it| it != self.host.me && has_restarted(it))
+            && Guard::FilelessServerDefers.holds()
     }
 
     /// Whether this server leaves while `partner` stays.

@@ -1,13 +1,13 @@
 //! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::ServerId;
 use onecopy_wire::peer::{PeerMessage, Supply};
+use onecopy_wire::{Content, ServerId};
 
 use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
-use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
+use crate::repair::{Bytes, Ended, LoadFailure, Wanted, is_blind};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;
 use crate::supply::supply_of;
@@ -42,17 +42,29 @@ impl Shards {
                 shard.on_supply(cx, to, (addr, version), supply);
             }
         }
-        if let Some(shard) = self.of(addr)
-            && !matches!(purpose, Purpose::SupplyReplaced { .. })
-        {
-            shard.note_read(cx, load, loaded);
-            shard.on_loaded(cx, load, loaded);
+        let Some(shard) = self.of(addr) else { return };
+        if let (Purpose::Unmirrored { .. }, Role::Outside(candidate)) = (purpose, &mut shard.role) {
+            candidate.unmirrored.note_read((addr, version), loaded.content().is_some());
+            cx.host.review_due = true;
+        }
+        if purpose.is_of_replaced() {
+            return;
+        }
+        shard.note_read(cx, load, loaded);
+        match loaded.content().is_none().then(|| shard.inherited.find((addr, version))).flatten() {
+            Some(block) => {
+                let supply = Supply::Confirmed(Some(block.content()));
+                shard.on_supply(cx, shard.partner(), (addr, version), supply);
+                shard.on_loaded(cx, load, Loaded::Data(block.content()));
+            }
+            None => shard.on_loaded(cx, load, loaded),
         }
     }
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
         for shard in self.all() {
             shard.repairs.expire(cx, &shard.entry);
+            shard.inherited.read_back(cx, &shard.entry);
             shard.walk_owed(cx);
         }
         if cx.host.device.has_time() {
@@ -119,6 +131,7 @@ impl Shard {
         match (load.purpose, loaded.content()) {
             (Purpose::Supply { .. } | Purpose::SupplyReplaced { .. }, _) => {}
             (Purpose::Trial | Purpose::Probe | Purpose::ReadBack { .. }, _) => {}
+            (Purpose::Unmirrored { .. }, _) => {}
             (Purpose::Reread, _) => self.reread(cx),
             (Purpose::Retry, _) => {
                 let is_current = self.is_current(cx, wanted);
@@ -134,7 +147,7 @@ impl Shard {
                 }
                 self.walk_owed(cx);
             }
-            (_, Some(content)) if !self.needs_comparing(cx, load) => {
+            (_, Some(content)) if !self.needs_comparing(cx, load, content) => {
                 self.finish_load(cx, load, Ok(content));
             }
             (_, content) => {
@@ -148,12 +161,13 @@ impl Shard {
 
     /// Whether the bytes may be another page that passes the block's CRC, and someone could tell.
     /// The scrub makes its own comparison.
-    fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
+    fn needs_comparing(&self, cx: &Cx<'_>, load: Load, content: Option<Content<'_>>) -> bool {
         let (shard, mut sources) = (self.entry.shard, self.entry.sources_of(cx.host.me.server));
         cx.disk.damage(shard).unconfirmed > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))
-            && sources.any(|id| cx.host.live_partner(shard, id).is_some())
+            && (sources.any(|id| cx.host.live_partner(shard, id).is_some())
+                || content.is_some_and(is_blind))
             && Guard::UnconfirmedIsCompared.holds()
     }
 
@@ -178,6 +192,7 @@ impl Shard {
             | Purpose::Retry
             | Purpose::Trial
             | Purpose::Probe
+            | Purpose::Unmirrored { .. }
             | Purpose::Reread => {
                 unreachable!("no primary waits for these")
             }

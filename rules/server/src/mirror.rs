@@ -3,8 +3,11 @@
 //! It gives leases and acknowledges writes until it learns that it leads, even while it proposes
 //! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
 
+mod inherited;
+
 use std::collections::VecDeque;
 
+pub(crate) use inherited::Inherited;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::PAGE;
 use onecopy_wire::map::{Change, ShardEntry};
@@ -43,6 +46,7 @@ pub(crate) struct Mirror {
     /// `None` until a resync has compared every block.
     agrees_from: Option<Version>,
     previous_term: PreviousTerm,
+    pub inherited: Inherited,
     acks: VecDeque<(Ticket, Ack)>,
     /// The resync's copies that are being stored as repairs.
     reading_back: Vec<Wanted>,
@@ -65,6 +69,7 @@ impl Mirror {
             start: entry.start,
             agrees_from: Some(entry.start),
             previous_term,
+            inherited: Inherited::default(),
             acks: VecDeque::new(),
             reading_back: Vec::new(),
             durable: None,
@@ -126,7 +131,7 @@ impl Mirror {
             ReportedRole::Yielded => {
                 self.previous_term.note_yield(cx.disk.state(self.shard).position)
             }
-            ReportedRole::Following | ReportedRole::Outside { .. } => {}
+            ReportedRole::Following | ReportedRole::Outside { .. } | ReportedRole::Deferring => {}
         }
         false
     }
@@ -167,12 +172,13 @@ impl Mirror {
                 self.copy_as_repair(cx, (addr, version), content);
             }
             ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
-                Some(ticket) => self.acknowledge(ticket, Ack::Copy),
+                Some((ticket, _)) => self.acknowledge(ticket, Ack::Copy),
                 None => self.tell(cx, ToPrimary::Diverged),
             },
             ToMirror::SyncHole(addr, version) => {
                 self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
             }
+            ToMirror::Doubt => {}
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             // The primary copied no block that a write on the stream would replace.
             ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
@@ -253,6 +259,7 @@ impl Mirror {
 
     fn note_committed(&mut self, cx: &mut Cx<'_>, committed: Version) {
         self.previous_term.note_committed(committed);
+        self.inherited.note_committed(committed);
         self.release_replaced(cx, committed);
     }
 
@@ -284,9 +291,12 @@ impl Mirror {
             self.gap = Some(Gap::AwaitsRoom);
             return;
         }
-        let Some(ticket) = cx.apply_if_intact(self.shard, record) else {
+        let Some((ticket, block)) = cx.apply_if_intact(self.shard, record) else {
             return self.tell(cx, ToPrimary::Diverged);
         };
+        if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
+            self.inherited.add((*addr, version), block, ticket);
+        }
         self.gap = None;
         self.acknowledge(ticket, Ack::Position(version));
         assert_eq!(cx.disk.state(self.shard).position, version, "a record moves the position");

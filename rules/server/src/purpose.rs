@@ -37,6 +37,17 @@ pub(crate) enum Purpose {
     Probe,
     /// To find the damage that nobody has met, on a disk that has shown some.
     Reread,
+    /// Of a write that the other disk lacks, before this one leads.
+    Unmirrored {
+        is_replaced: bool,
+    },
+}
+
+impl Purpose {
+    /// Whether it reads a version that a write has replaced.
+    pub fn is_of_replaced(self) -> bool {
+        matches!(self, Self::SupplyReplaced { .. } | Self::Unmirrored { is_replaced: true })
+    }
 }
 
 /// A read of the disk.

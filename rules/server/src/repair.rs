@@ -3,11 +3,13 @@
 //! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
 //! are only the searches under way. A version names its bytes, so any copy of it will do.
 
+mod blind_crc;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub(crate) use blind_crc::is_blind;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
@@ -237,6 +239,11 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
+            Some(Some(own))
+                if condition.is_unconfirmed && search.awaits_partner(cx, entry, own) =>
+            {
+                Err(LoadFailure::NoAnswer)
+            }
             Some(content) => Ok(content),
             None if search.rounds < ROUNDS => {
                 search.ask(cx, entry, wanted);
@@ -303,6 +310,14 @@ impl Search {
         if self.asked.is_empty() {
             self.read_again(cx, entry, wanted);
         }
+    }
+
+    /// Whether this disk's unconfirmed bytes may be another page, and the partner has yet to say.
+    fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry, own: Content<'_>) -> bool {
+        let has_refused = self.refused.contains(&entry.partner_of(cx.host.me.server));
+        // A resync goes to a partner that lacks the version, or to the server that replaces it.
+        let is_copied = self.loads.iter().any(|it| matches!(it.purpose, Purpose::Resync(_)));
+        self.offered.is_none() && !has_refused && !is_copied && is_blind(own)
     }
 
     fn note_answer(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted, by: ServerId) {

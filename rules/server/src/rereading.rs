@@ -1,7 +1,8 @@
-//! Reads all of a disk on which several blocks have turned out damaged.
+//! Reads all of a disk on which several blocks have turned out damaged, or that was set back.
 //!
 //! Such damage seldom ends at the blocks that callers happened to read. Left to the scrub, the rest
-//! would have one copy for a week, while the disk counted as sound.
+//! would have one copy for a week, while the disk counted as sound. A backup that was copied
+//! while its server ran lists blocks that it lacks, and a resync compares only those lists.
 
 use onecopy_protocol::guard::Guard;
 
@@ -77,6 +78,17 @@ impl Rereading {
     }
 }
 
+impl Cx<'_> {
+    /// The disk may be a restored backup. One pass in this process is enough.
+    pub fn doubt_disk(&mut self) {
+        let rereading = &mut self.host.device.rereading;
+        if rereading.begun == 0 && !rereading.is_due() && Guard::OldDiskIsReread.holds() {
+            rereading.resume();
+            self.disk.set_needs_rereading(true);
+        }
+    }
+}
+
 impl Shards {
     pub(crate) fn reread(&mut self, cx: &mut Cx<'_>) {
         // Every lane takes part in a pass, and one speaks for all.
@@ -87,7 +99,7 @@ impl Shards {
                 return;
             }
             if is_first {
-                tracing::warn!("the disk has several damaged blocks; reading all the others");
+                tracing::warn!("some blocks are damaged or in doubt; reading all the others too");
             }
             rereading.begun += 1;
             cx.disk.set_needs_rereading(true);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
+use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
@@ -13,7 +13,7 @@ use crate::candidate::Candidate;
 use crate::cursor::Cursor;
 use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
-use crate::mirror::Mirror;
+use crate::mirror::{Inherited, Mirror};
 use crate::nodes::Caller;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
@@ -33,6 +33,8 @@ pub(crate) struct Shard {
     pub entry: ShardEntry,
     pub role: Role,
     pub repairs: Repairs,
+    /// From when it was the mirror, until it is in sync with a partner again.
+    pub inherited: Inherited,
     /// How far the disk has been read again, if that has not ended for this shard.
     pub unread: Option<Cursor>,
     me: ServerId,
@@ -40,6 +42,10 @@ pub(crate) struct Shard {
     witnesses: Witnesses,
     /// This process has been in sync with a partner, so its disk is no longer in doubt.
     pub was_paired: bool,
+    /// This process has neither led nor followed, so its disk is as it found it.
+    is_as_found: bool,
+    /// What the partner's disk held when it was last in sync, if this process saw that.
+    partner_held: Option<Version>,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
 }
@@ -50,11 +56,14 @@ impl Shard {
             entry,
             role: Role::Outside(Candidate::default()),
             repairs: Repairs::default(),
+            inherited: Inherited::default(),
             unread: None,
             me,
             reported_roles: ReportedRoles::new(),
             witnesses: Witnesses::default(),
             was_paired: false,
+            is_as_found: true,
+            partner_held: None,
             proposed: None,
         }
     }
@@ -85,12 +94,27 @@ impl Shard {
 
     pub fn reported_role(&self, cx: &Cx<'_>) -> ReportedRole {
         match &self.role {
+            _ if self.defers(cx) == Some(true) => ReportedRole::Deferring,
             Role::Primary(primary) => primary.reported_role(),
             Role::Mirror(_) => ReportedRole::Following,
             Role::Outside(_) => ReportedRole::Outside {
                 position: cx.disk.state(self.entry.shard).complete_position(),
             },
         }
+    }
+
+    /// Whether its files have gone, and it leaves the lead to a partner that has restarted with
+    /// every acknowledged write. `None` until that partner has told its position.
+    fn defers(&self, cx: &Cx<'_>) -> Option<bool> {
+        if !cx.is_fileless_beside_restarted(&self.entry) {
+            return Some(false);
+        }
+        let ReportedRole::Outside { position } = *self.reported_roles.get(&self.partner())? else {
+            return Some(false);
+        };
+        let mirrored = self.primary().and_then(Primary::mirrored);
+        let acknowledged = mirrored.unwrap_or(cx.disk.state(self.entry.shard).position);
+        Some(position >= Some(acknowledged.max(self.entry.floor)))
     }
 
     /// Whether a live primary has yet to bring this server in sync.
@@ -113,6 +137,10 @@ impl Shard {
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
         self.repairs.hurry();
+        self.is_as_found &= !entry.in_sync().any(|it| Some(it) == me);
+        if old.has_in_sync(old.partner_of(self.me)) {
+            self.partner_held = Some(entry.floor);
+        }
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
         }
@@ -133,6 +161,9 @@ impl Shard {
             }
             _ => self.change_role(cx, &old),
         }
+        if entry.primary != me || entry.mirror.is_some() {
+            self.inherited = Inherited::default();
+        }
         cx.resume(entry.shard);
     }
 
@@ -140,7 +171,11 @@ impl Shard {
         let (entry, me) = (&self.entry, Some(cx.host.me));
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
         let (previous_term, warm) = match old_role {
-            Role::Mirror(mirror) if old.mirror == me => mirror.into_previous_term(),
+            Role::Mirror(mut mirror) if old.mirror == me => {
+                self.inherited = std::mem::take(&mut mirror.inherited);
+                self.inherited.note_committed(entry.floor);
+                mirror.into_previous_term()
+            }
             Role::Primary(primary) => (primary.step_down(cx, entry), Vec::new()),
             // The first primary of a shard has nobody to wait out.
             _ if entry.term == Term(1) && entry.primary == me => {
@@ -172,7 +207,7 @@ impl Shard {
                 primary.review(cx, entry, &self.reported_roles, &mut self.witnesses)
             }
         }?;
-        if !cx.may_propose(&self.entry, change) {
+        if !cx.may_propose(&self.entry, change) || self.defers(cx) != Some(false) {
             return None;
         }
         // A primary paces its own reports, which must not hold up a failover.
@@ -206,6 +241,7 @@ impl Shard {
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
         if beat.entry.revision == self.entry.revision {
             self.reported_roles.insert(sender.server, beat.reported_role);
+            self.doubt_newcomer(cx, sender.server, beat.reported_role);
         }
         match &mut self.role {
             Role::Mirror(mirror)
@@ -219,6 +255,24 @@ impl Shard {
             }
             _ => false,
         }
+    }
+
+    /// Tells a server that is about to be resynced if its disk may have been set back.
+    fn doubt_newcomer(&self, cx: &mut Cx<'_>, peer: ServerId, role: ReportedRole) {
+        let ShardEntry { shard, term, .. } = self.entry;
+        let held = self.partner_held.filter(|_| peer == self.partner());
+        if let ReportedRole::Outside { position } = role
+            && self.primary().is_some()
+            && !self.entry.has_in_sync(peer)
+            && held.is_none_or(|held| position < Some(held))
+            && self.has_blocks(cx)
+        {
+            cx.tell_partner(shard, peer, &PeerMessage::ToMirror(shard, term, ToMirror::Doubt));
+        }
+    }
+
+    fn has_blocks(&self, cx: &Cx<'_>) -> bool {
+        cx.disk.digests(self.entry.shard).iter().any(|&digest| digest != 0)
     }
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
@@ -239,6 +293,12 @@ impl Shard {
         term: Term,
         message: ToMirror<'_>,
     ) {
+        if let ToMirror::Doubt = message
+            && std::mem::take(&mut self.is_as_found)
+            && self.has_blocks(cx)
+        {
+            cx.doubt_disk();
+        }
         if let ToMirror::SyncBegin { entry, .. } = message
             && entry.shard == self.entry.shard
         {
@@ -250,6 +310,7 @@ impl Shard {
                 return;
             }
             self.role = Role::Mirror(Mirror::new(&entry, sender.server, PreviousTerm::default()));
+            self.is_as_found = false;
         }
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)

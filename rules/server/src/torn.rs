@@ -1,4 +1,5 @@
-//! Undoes a write that a power cut tore, before its disk leads and the mirror is made equal to it.
+//! Undoes a write that only this disk has and cannot read, before it leads and the mirror is made
+//! equal to it. A power cut may have torn it, or the disk may have lost it.
 //!
 //! The block becomes a hole at the version that the write replaced, which the mirror or this
 //! disk then supplies.
@@ -8,25 +9,93 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::Version;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
+use onecopy_wire::{BlockAddr, Version};
 
 use crate::disk::{Ticket, Torn};
 use crate::fence::Witnesses;
 use crate::host::Cx;
+use crate::purpose::{Load, Purpose};
+use crate::repair::Wanted;
 
-/// The torn writes that nobody can have been told of, the last first. `mirrored` is the position of
-/// the complete disk of the other in-sync member.
+/// The reads of the writes that the other disk lacks, and whether each has succeeded.
+#[derive(Default)]
+pub(crate) struct Unmirrored(BTreeMap<Wanted, Option<bool>>);
+
+impl Unmirrored {
+    /// Those past `mirrored` that cannot be read, once all have been tried.
+    pub fn unreadable(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+        mirrored: Version,
+    ) -> Option<Vec<Torn>> {
+        let (mut unreadable, mut is_known) = (cx.disk.torn(entry.shard), true);
+        for write in unwitnessed(cx, entry).into_iter().filter(|it| it.version > mirrored) {
+            let wanted = (write.addr, write.version);
+            match *self.0.entry(wanted).or_insert_with(|| try_to_read(cx, entry, wanted)) {
+                Some(true) => {}
+                Some(false) => unreadable.push(write),
+                None => is_known = false,
+            }
+        }
+        is_known.then_some(unreadable)
+    }
+
+    pub fn note_read(&mut self, wanted: Wanted, is_readable: bool) {
+        self.0.entry(wanted).and_modify(|it| *it = Some(is_readable));
+    }
+}
+
+/// Returns the outcome, if that takes no read.
+fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> Option<bool> {
+    let is_replaced = cx.disk.version(entry.shard, addr) != version;
+    if is_replaced && cx.disk.replaced(entry.shard, addr, version).is_none() {
+        return Some(false);
+    }
+    let purpose = Purpose::Unmirrored { is_replaced };
+    cx.load(entry.shard, Load { addr, version, term: entry.term, purpose });
+    None
+}
+
+/// The writes that follow the floor without a gap, and that the disk has not seen commit. After a
+/// gap the pair may have acknowledged writes with no coordinator in reach.
+fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
+    let spares = Guard::UndoSparesAcknowledged.holds();
+    let floor = if spares { entry.floor } else { Version::ZERO };
+    let mut kept: BTreeMap<(Version, BlockAddr), Vec<Version>> = BTreeMap::new();
+    for Torn { addr, version, replaced } in cx.disk.uncommitted(entry.shard) {
+        if version > floor.max(replaced) && Guard::UnmirroredIsRead.holds() {
+            let before = kept.entry((version, addr)).or_default();
+            if replaced != Version::ZERO && !before.contains(&replaced) {
+                before.push(replaced);
+            }
+        }
+    }
+    let next = |(((version, addr), before), step): (((Version, _), Vec<_>), u64)| {
+        let replaced = match before[..] {
+            [] => Version::ZERO,
+            [replaced] => replaced,
+            // Nothing says which of them it replaced.
+            _ => return None,
+        };
+        let follows = version.0 - step == floor.0 || !spares;
+        follows.then_some(Torn { addr, version, replaced })
+    };
+    kept.into_iter().zip(1..).map_while(next).collect()
+}
+
+/// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is the
+/// position of the complete disk of the other in-sync member.
 pub(crate) fn unacknowledged(
     cx: &Cx<'_>,
     entry: &ShardEntry,
-    mirrored: Version,
+    (mut torn, mirrored): (Vec<Torn>, Version),
     witnesses: &Witnesses,
 ) -> Vec<Torn> {
     let known = entry.floor.max(witnesses.highest_seen());
     let is_whole = mirrored >= known || !Guard::UndoSparesAcknowledged.holds();
-    let mut torn = cx.disk.torn(entry.shard);
     torn.sort_by_key(|it| Reverse(it.version));
     let mut undone_to = BTreeMap::new();
     torn.retain(|it| {
@@ -54,7 +123,7 @@ pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Ticket
     }
     cx.stage(shard, &state.mark_with(meanwhile));
     for &Torn { addr, version, replaced } in torn {
-        tracing::warn!(block = ?addr, ?version, "undoing an unacknowledged write that a crash tore");
+        tracing::warn!(block = ?addr, ?version, "undoing an unacknowledged write that cannot be read");
         match replaced {
             Version::ZERO => {
                 cx.apply(shard, &Record::Copy { addr, version: replaced, content: None })

@@ -147,6 +147,9 @@ pub enum ReportedRole {
         /// How far its disk has got, if that holds a complete copy.
         position: Option<Version>,
     },
+    /// It is in sync, but its files have gone. Its restarted partner has every acknowledged write,
+    /// and should lead.
+    Deferring,
 }
 
 /// A change to a shard's disk, as it is mirrored and stored.
@@ -230,6 +233,8 @@ pub enum ToMirror<'a> {
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.
     Scrub(BlockAddr, Version, Sample),
+    /// Comes before a resync, if the primary cannot rule out that the disk was set back.
+    Doubt,
 }
 
 /// What a scrub read on the primary's disk.

@@ -18,7 +18,7 @@ pub struct Damage {
     pub lost_blocks: u64,
     /// The servers whose disks fail most reads.
     pub failing_disks: Vec<ServerId>,
-    /// The servers whose disks have shown damage, and have yet to be read in full.
+    /// The servers whose disks have shown damage or may be old, and have yet to be read in full.
     pub rereading: Vec<ServerId>,
     /// The shards that have any of these.
     pub shards: Vec<ShardId>,
@@ -105,7 +105,9 @@ pub(crate) fn rereading_warning(Status { damage, .. }: &Status) -> Option<Warnin
     let servers = name_some("server", &damage.rereading)?;
     Some(Warning {
         code: "disk-rereading",
-        cause: format!("{servers}: several blocks were damaged, so all the others are being read"),
+        cause: format!(
+            "{servers}: the disk has shown damage or may be old, so all of it is being read"
+        ),
         remedy: "wait, and stop no server; what it finds is repaired from the other copy",
     })
 }

@@ -36,6 +36,12 @@ impl Heads {
         (commit + 1..=commit + 1 + u64::from(in_flight)).all(|later| self.is_gone(later))
     }
 
+    /// Whether the last start may have been cut short while it filled the ring.
+    pub fn may_be_unsettled(&self) -> bool {
+        let reaches_newest = |it: &Head| self.newest().commit - it.commit <= it.in_flight.into();
+        self.all.iter().any(|it| it.in_flight > 1 && reaches_newest(it))
+    }
+
     /// The number of the first head that a start may write. If that tears, it must not be the last
     /// one that showed the newest to be the newest.
     pub fn next_commit(&self) -> u64 {

@@ -94,7 +94,7 @@ impl Recovered {
             pages: pages.found,
             catalog,
             has_lost: pages.lost > 0 || !is_sure,
-            damaged_heads: heads.damaged,
+            damaged_heads: if heads.may_be_unsettled() { 0 } else { heads.damaged },
         })
     }
 

@@ -68,6 +68,13 @@ impl Store {
         self.catalog.replaced.find(shard, addr, version).map(Place::condition)
     }
 
+    pub(crate) fn uncommitted(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (BlockAddr, Place, Version)> {
+        self.catalog.replaced.uncommitted(shard)
+    }
+
     pub(crate) fn read_replaced(
         &mut self,
         shard: ShardId,

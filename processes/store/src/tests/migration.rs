@@ -45,7 +45,7 @@ fn a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attemp
         let steps_of = |image| {
             let medium = Medium::of(image);
             medium.take_steps();
-            medium.open().unwrap();
+            assert_eq!(medium.open().unwrap().bookkeeping_repairs(), 0, "the disk is sound");
             assert!(is_refused_as_newer(&medium.image()));
             medium.take_steps()
         };

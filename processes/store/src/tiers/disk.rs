@@ -149,6 +149,15 @@ impl Disk for Tiers {
         }
     }
 
+    fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
+        let kept = self.flash.uncommitted(shard).map(|(addr, place, version)| {
+            let below = self.backing.as_ref().filter(|_| place.is_unwritten());
+            let replaced = below.map_or(place, |it| it.disk.place(shard, addr)).version;
+            Torn { addr, version, replaced }
+        });
+        kept.collect()
+    }
+
     fn needs_rereading(&self) -> bool {
         self.flash.needs_rereading()
     }

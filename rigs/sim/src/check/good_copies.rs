@@ -60,6 +60,11 @@ impl Sim {
     /// Judges the good copies that a server has just overwritten or freed.
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
+        for write in std::mem::take(&mut self.servers[at].disk.undone) {
+            if self.is_harmed(write.addr, write.version) {
+                self.harmed.touched.insert((write.addr, write.replaced));
+            }
+        }
         for (addr, version) in std::mem::take(&mut self.servers[at].disk.given_up) {
             let entry = self.map().locate(addr);
             let is_live = entry.primary.is_some_and(|it| {

@@ -53,9 +53,13 @@ pub struct SimDisk {
     pub last_writes: Vec<(ShardId, Torn)>,
     /// What the store reports as torn.
     pub torn: Vec<(ShardId, Torn)>,
+    /// Sealed writes whose commit it may have forgotten, as the power failed before it noted that.
+    pub unnoted: Vec<(ShardId, Torn)>,
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
     pub given_up: Vec<(BlockAddr, Version)>,
     pub failed_reads: Vec<(BlockAddr, Version)>,
+    /// Likewise, the versions that have given way to a hole at an earlier one.
+    pub undone: Vec<Torn>,
     /// For the faults to take: the latest sync's writes, and how many spare ones went astray.
     pub landings: Vec<Landing>,
     pub strays: usize,
@@ -169,11 +173,13 @@ impl SimDisk {
             durable.shard(shard).state.complete_position().is_some_and(|held| *version <= held)
         });
         let (full, unreliability, torn) = (self.full, self.unreliability, self.torn.clone());
+        let unnoted = std::mem::take(&mut self.unnoted);
         let failed_reads = std::mem::take(&mut self.failed_reads);
         let given_up = std::mem::take(&mut self.given_up);
         *self = Self {
             full,
             torn,
+            unnoted,
             unreliability,
             applied,
             given_up,
@@ -289,7 +295,10 @@ impl Disk for SimDisk {
     }
 
     fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
-        let cell = self.visible.shard(shard).cell(addr).hole_over(version);
+        let old = self.visible.shard(shard).cell(addr);
+        let undone = Torn { addr, version: old.version, replaced: version };
+        self.undone.extend((version < old.version).then_some(undone));
+        let cell = old.hole_over(version);
         self.stage_cell(shard, Record::Copy { addr, version, content: None }, Some((addr, cell)))
     }
 
@@ -395,6 +404,13 @@ impl Disk for SimDisk {
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         Vec::from_iter(self.torn.iter().filter(|it| it.0 == shard).map(|it| it.1))
+    }
+
+    fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
+        let kept = self.visible.shard(shard).replaced.iter().filter_map(|it| {
+            Some(Torn { addr: it.addr, version: it.until?, replaced: it.cell.version })
+        });
+        kept.chain(self.unnoted.iter().filter(|it| it.0 == shard).map(|it| it.1)).collect()
     }
 
     fn needs_rereading(&self) -> bool {

@@ -87,7 +87,7 @@ pub struct Replaced {
     pub addr: BlockAddr,
     pub cell: Cell,
     /// The version whose commit ends it. `None` while the block is a hole.
-    until: Option<Version>,
+    pub until: Option<Version>,
 }
 
 /// One shard on the medium.

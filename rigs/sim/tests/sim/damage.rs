@@ -2,13 +2,14 @@
 
 mod read_back;
 mod replaced;
+mod unacknowledged;
 mod unconfirmed;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::node::OpId;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
-use onecopy_sim::{Config, Done, Host, Load, Op, Plan, Promise, Sim, Verdict, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Load, Op, Plan, Promise, Sim, Verdict, ensure, ms};
 use onecopy_wire::block::STRIPE_BLOCKS;
 use onecopy_wire::inspect::{Answer, Damage as Counts, Duty, Query};
 use onecopy_wire::session::{Failure, Placement};
@@ -91,6 +92,44 @@ fn a_disk_that_has_shown_damage_is_whole_again_before_its_mirror_rots() {
         blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
         sim.finish()
     });
+}
+
+/// A backup that was copied piece by piece lists blocks that it lacks.
+#[test]
+fn a_disk_that_was_set_back_is_read_in_full_before_it_counts_as_sound() {
+    let other_faults: [&[Fault]; 3] = [&[], &[PowerCut(S0), Start(S0)], &[Crash(S0), Start(S0)]];
+    for (old, faults) in [0, 1].into_iter().flat_map(|old| other_faults.map(|it| (old, it))) {
+        needs(Guard::OldDiskIsReread, Promise::Saved, || {
+            let mut sim = filled(config())?;
+            sim.inject(&[BackUp(old)])?;
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[OldDisk(old), Wear(old, Rot(50))])?;
+            sim.run_for(ms(if faults.contains(&Crash(S0)) { 3000 } else { 0 }))?;
+            sim.inject(faults)?;
+            sim.repair()?;
+            sim.await_health()?;
+            sim.run_to(|sim| !sim.status(old).unwrap().is_rereading && damage(sim, old).owed == 0)?;
+            sim.run_for(ms(100))?;
+            let is_whole = blocks().all(|addr| sim.good_holders(addr) == [0, 1]);
+            ensure(is_whole, Promise::Saved, || "a block has one copy".into())
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_has_only_lost_its_power_is_not_read_in_full() -> Verdict {
+    for_each_timing(20, |config| {
+        let cuts = [&[PowerCut(S0)][..], &[PowerCut(S1)], &[PowerCut(S0), PowerCut(S1)]];
+        let cuts = cuts[config.seed as usize % 3];
+        let mut sim = busy(config, Load::default())?;
+        sim.excuse(&OUTAGE);
+        sim.inject(cuts)?;
+        sim.run_for(ms(2000))?;
+        sim.repair()?;
+        let rereads = |sim: &mut Sim| (0..2).any(|at| sim.status(at).unwrap().is_rereading);
+        assert!(!sim.run_until(ms(3000), rereads)?);
+        sim.finish()
+    })
 }
 
 #[test]

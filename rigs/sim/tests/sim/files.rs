@@ -1,9 +1,11 @@
 //! A running server whose files are deleted.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_sim::Fault::{Crash, EmptyDisk, Start, Unlink};
-use onecopy_sim::{Config, Host, Load, Sim, Verdict, ms};
+use onecopy_sim::Fault::{BackUp, Crash, EmptyDisk, OldDisk, PowerCut, Start, Unlink};
+use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
+use onecopy_wire::session::{Failure, Placement};
 
+use crate::guards::needs;
 use crate::script::*;
 
 fn await_exit(sim: &mut Sim, server: usize) -> Verdict<bool> {
@@ -66,5 +68,48 @@ fn spares_an_absent_partner() -> Verdict<bool> {
 fn no_write_comes_to_rest_on_deleted_files_alone() -> Verdict {
     assert!(spares_an_absent_partner()?);
     assert!(!Guard::FilelessServerEvacuates.without(spares_an_absent_partner)?);
+    Ok(())
+}
+
+#[test]
+fn a_shard_needs_no_operator_if_a_fileless_server_dies_as_its_partner_returns() {
+    // The primary may have writes under way that its partner never stored.
+    for (fileless, is_writing) in [(0, false), (0, true), (1, false)] {
+        let [doomed, partner] = [fileless, 1 - fileless].map(Host::Server);
+        let scenario = |config: Config| {
+            let steps = config.seed * 3;
+            let mut sim = Sim::healthy(config)?;
+            sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            if is_writing {
+                sim.inject(&[PowerCut(partner)])?;
+                sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+                sim.run_for(ms(20))?;
+            }
+            sim.inject(&[Unlink(fileless), Crash(partner)])?;
+            sim.run_for(ms(3000))?;
+            sim.inject(&[Start(partner)])?;
+            sim.run_steps(steps)?;
+            sim.inject(&[Crash(doomed)])?;
+            sim.repair()?;
+            sim.run_for(ms(20_000))?;
+            let done = sim.perform(1, BLOCK, Op::Scan)?;
+            ensure(matches!(done, Done::Read(..)), Promise::Saved, || format!("it gives {done:?}"))
+        };
+        needs(Guard::FilelessServerDefers, Promise::Saved, || for_each_timing(40, scenario));
+    }
+}
+
+#[test]
+fn a_fileless_server_does_not_defer_to_a_partner_that_was_set_back() -> Verdict {
+    for fileless in [0, 1] {
+        let (mut sim, partner) = (Sim::healthy(config())?, 1 - fileless);
+        sim.inject(&[BackUp(partner), Crash(Host::Coordinators)])?;
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(Host::Node(0)), Unlink(fileless), OldDisk(partner)])?;
+        sim.inject(&[Start(Host::Coordinators), Start(Host::Server(partner))])?;
+        assert!(await_exit(&mut sim, fileless)?);
+        assert_eq!(sim.read(1, BLOCK)?.0, version);
+    }
     Ok(())
 }

@@ -5,7 +5,7 @@ use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::*;
 use onecopy_sim::Wear::{LoseIndex, Tear};
-use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::Version;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::{Failure, Placement};
@@ -96,11 +96,35 @@ fn a_merge_brings_back_no_write_that_an_earlier_loss_gave_up() {
 }
 
 #[test]
+fn a_second_loss_brings_back_nothing_that_an_incomplete_heir_went_on_without() {
+    needs(Guard::IncompleteHeirGivesUpAll, Once, || {
+        for_each_timing(5, |config| {
+            let mut sim = Sim::healthy(config)?;
+            sim.excuse(&[Failure::DiskBehind]);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[Crash(S1)])?;
+            for partner in [None, Some(Start(S1))] {
+                sim.write(0, block(1), Placement::Uncached)?;
+                sim.inject(&[Wear(0, LoseIndex(100)), Start(S0)])?;
+                sim.inject(partner.as_slice())?;
+                sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+                sim.run_for(LEASE * 2)?;
+                sim.inject(&[AcceptDiskLoss(0)])?;
+                sim.run_to(|sim| sim.duty(0) == Duty::Serving)?;
+                let (version, _) = sim.read(2, BLOCK)?;
+                ensure(version == Version::ZERO, Fresh, || format!("zeros became {version:?}"))?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
 fn the_heir_takes_the_version_under_its_partners_torn_write() -> Verdict {
     let mut sim = Sim::healthy(config())?;
     sim.excuse(&[Failure::DiskBehind]);
     let version = sim.write(0, BLOCK, Placement::Uncached)?;
-    sim.inject(&[Cut(S0, S1)])?;
+    sim.inject(&[Cut(S0, S1), StallSyncs(0)])?;
     sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
     sim.run_for(ms(20))?;
     sim.inject(&[Crash(Host::Node(0)), Wear(0, Tear)])?;

@@ -14,7 +14,7 @@ fn is_stopped(server: usize) -> impl FnMut(&mut Sim) -> bool {
 #[test]
 fn a_drained_primary_or_mirror_is_replaced_with_two_copies_throughout() -> Verdict {
     for (drained, stayer) in [(0, S1), (1, S0)] {
-        let mut sim = busy(config_with_spare(), Load::default())?;
+        let mut sim = busy(with_near_witness(config_with_spare()), Load::default())?;
         sim.inject(&[Drain(drained)])?;
         sim.keep_mirrors_for(ms(3000))?;
         assert_eq!(sim.in_sync(), [stayer, S2]);

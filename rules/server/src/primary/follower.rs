@@ -86,6 +86,12 @@ impl Primary {
         })
     }
 
+    /// No write past this has committed, as the in-sync mirror has not stored it.
+    pub fn mirrored(&self) -> Option<Version> {
+        let mirror = self.followers.iter().find(|it| it.is_in_sync())?;
+        Some(mirror.durable.max(self.inherited))
+    }
+
     /// The entry has a new revision in the same term, which ends every resync.
     pub fn on_entry(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         self.may_relieve = true;

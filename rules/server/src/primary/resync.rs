@@ -139,6 +139,7 @@ impl Primary {
     /// Takes as many steps as the window and the budget allow.
     fn pump_resync(&mut self, cx: &mut Cx<'_>, attempt: u64) {
         let (shard, term, partner) = (self.shard, self.term, self.partner);
+        let committed = self.log.committed();
         while let Some(resync) = self.resync(attempt).filter(|it| it.awaited.is_none()) {
             let to = resync.progress.server;
             if resync.is_compared() {
@@ -146,7 +147,8 @@ impl Primary {
                 assert_eq!(regions_done, regions, "every region that differed is done");
                 if resync.in_flight == 0 && resync.is_relief {
                     self.dismiss_follower(cx, to);
-                } else if resync.in_flight == 0 {
+                } else if resync.in_flight == 0 && resync.began_at <= committed {
+                    // Until then the newcomer could take a copy for a write that it may undo.
                     resync.awaited = Some(Awaited::Completion);
                     self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
                 }

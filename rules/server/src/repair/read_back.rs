@@ -7,7 +7,7 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, Content, ShardId};
 
 use super::Wanted;
-use crate::disk::{Flaw, Loaded};
+use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
 
@@ -74,9 +74,14 @@ impl Cx<'_> {
     ) {
         let doubt =
             if is_confirmed { "" } else { " from a copy that only its old CRC vouches for" };
-        tracing::warn!(block = ?addr, "repaired a damaged block{doubt}");
+        // A hole is no fault of this disk: it stands for an undone write, or for another's damage.
+        if self.disk.condition(shard, addr).flaw.is_some_and(|it| it.cause == Cause::Missing) {
+            tracing::info!(block = ?addr, "fetched a missing block{doubt}");
+        } else {
+            tracing::warn!(block = ?addr, "repaired a damaged block{doubt}");
+            self.host.counters.repairs += 1;
+        }
         self.apply(shard, &Record::Copy { addr, version, content });
-        self.host.counters.repairs += 1;
     }
 
     /// Whether a resync's copy would free bytes of its own version, which this disk has or has kept.

@@ -24,6 +24,7 @@ impl SimDisk {
     /// It is as prompt as a store may be, which is the hardest on the server.
     pub(super) fn release(&mut self, shard: ShardId, versions: RangeInclusive<Version>) {
         self.committed.insert(shard, *versions.end());
+        self.unnoted.retain(|(of, it)| *of != shard || !versions.contains(&it.version));
         if self.visible.shard_mut(shard).release(&versions).is_empty() {
             return;
         }

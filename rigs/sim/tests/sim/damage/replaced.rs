@@ -43,6 +43,15 @@ pub fn finish_at(mut sim: Sim, version: Version) -> Verdict {
 }
 
 #[test]
+fn a_write_that_a_failover_undoes_counts_as_no_repair() -> Verdict {
+    let (mut sim, version, _) = after_a_takeover(config())?;
+    sim.inject(&[Crash(WRITER)])?;
+    resync(&mut sim)?;
+    assert_eq!([sim.counters(1).resync_copies, sim.counters(0).repairs], [1, 0]);
+    finish_at(sim, version)
+}
+
+#[test]
 fn the_old_primary_supplies_the_version_that_its_write_replaced() {
     for wear in [Rot(100), BadSectors(100)] {
         needs(Guard::ReplacedIsSupplied, Promise::Progress, || {

@@ -68,6 +68,54 @@ fn a_read_that_comes_before_the_pass_gets_no_wrong_page() {
 }
 
 #[test]
+fn a_wrong_page_is_not_served_while_the_mirror_is_away() {
+    needs(Guard::BlindCrcAwaitsPartner, Promise::Fresh, || {
+        for_each_timing(5, |mut config| {
+            config.server.resync_blocks_per_s = 10;
+            let mut sim = with_wrong_pages(config, 0)?;
+            sim.excuse(&[Failure::Corrupt, Failure::Unavailable]);
+            migrate(&mut sim, &[0, 1])?;
+            sim.run_to(|sim| sim.in_sync() == [S0, S1] && sim.duty(0) == Duty::Serving)?;
+            sim.inject(&[Crash(S1)])?;
+            let reads = blocks().map(|addr| sim.call(1, addr, Op::Scan));
+            let reads = reads.collect::<Verdict<Vec<_>>>()?;
+            reads.into_iter().try_for_each(|read| sim.wait(read).map(drop))
+        })
+    });
+}
+
+#[test]
+fn only_pages_that_end_in_their_own_crc_wait_and_only_until_the_mirror_is_replaced() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.excuse(&[Failure::Unavailable]);
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.inject(&[Wear(0, Migrate), Start(S0)])?;
+    let reads = blocks().map(|addr| sim.call(1, addr, Op::Scan)).collect::<Verdict<Vec<_>>>()?;
+    let reads = reads.into_iter().map(|read| sim.wait(read)).collect::<Verdict<Vec<_>>>()?;
+    assert_eq!(reads.iter().filter(|it| matches!(it, Done::Read(..))).count() as u64, BLOCKS / 2);
+    sim.inject(&[EmptyDisk(1), Start(S1)])?;
+    sim.await_health()?;
+    blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
+    sim.finish()
+}
+
+/// Both disks are bad. Neither can tell this from a rotten copy beside a right one, which is repaired.
+#[test]
+#[should_panic(expected = "Saved")]
+fn a_wrong_page_does_not_repair_a_rotten_copy() {
+    let scenario = || {
+        let mut sim = with_wrong_pages(config(), 0)?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.inject(&[Wear(1, Rot(100))])?;
+        migrate(&mut sim, &[0, 1])?;
+        sim.run_for(ms(20_000))?;
+        blocks().try_for_each(|addr| scan(&mut sim, addr).map(drop))
+    };
+    scenario().unwrap();
+}
+
+#[test]
 fn a_confirmed_copy_replaces_an_unconfirmed_one_that_differs() -> Verdict {
     for liar in [0, 1] {
         let mut sim = with_wrong_pages(config(), liar)?;
