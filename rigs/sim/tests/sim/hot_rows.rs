@@ -210,3 +210,18 @@ fn updates_and_conditional_writes_starve_each_other_nowhere() {
         assert!(sim.now() - began < ms(2000), "turns have run out: {:?}", sim.now() - began);
     }
 }
+
+/// The node asks for its next turn before it hears that the slow update has lost.
+#[test]
+fn a_slow_update_gets_a_longer_turn_though_quick_ones_keep_asking_first() -> Verdict {
+    let mut sim = calm(with_near_witness(config()))?;
+    let slow = sim.call(0, BLOCK, update(TURN + ms(50), Ending::Write))?;
+    let quick = sim.call(0, BLOCK, QUICK)?;
+    for _ in 0..80 {
+        sim.call(0, BLOCK, QUICK)?;
+        sim.call(1, BLOCK, update(ms(60), Ending::Write))?;
+        sim.run_for(ms(100))?;
+    }
+    assert!(matches!([sim.wait(slow)?, sim.wait(quick)?], [Done::Written(_), Done::Written(_)]));
+    Ok(())
+}

@@ -81,6 +81,10 @@ struct Line<P> {
     waiting: VecDeque<Updater>,
     /// The primary may have given the node the turn.
     has_turn: bool,
+    /// For how long it was asked for.
+    asked: Duration,
+    /// What a caller needed who ran in a shorter turn. It may come back only after the next request.
+    needed: Duration,
     /// The last update that was called before the first write that waits for the batch.
     last_before_write: Option<u64>,
     /// Until then a caller of this node who has lost a conditional write may go first.
@@ -225,7 +229,8 @@ impl<F: Frames + ?Sized> Node<F> {
             let step = batch.map_or(Step::Preparing, Step::Running);
             let (waiting, has_turn, last_before_write) = Default::default();
             let yields_until = if is_raced { io.now + TURN } else { Time::ZERO };
-            Line { step, waiting, has_turn, last_before_write, yields_until }
+            let (asked, needed) = (TURN, TURN);
+            Line { step, waiting, has_turn, asked, needed, last_before_write, yields_until }
         });
         // The end of a batch is the likeliest to lose, so one that has lost goes first.
         let has_lost = last_try.is_some();
@@ -297,7 +302,12 @@ impl<F: Frames + ?Sized> Node<F> {
             match &mut line.step {
                 Step::Asking(_) | Step::Running(Batch { running: Some(_), .. }) => return,
                 Step::Running(batch) => match batch.start_next(io, &mut line.waiting) {
-                    Some(until) => self.deadlines.note_row(until),
+                    Some(until) => {
+                        if until - io.now > line.asked {
+                            line.needed = line.needed.max(until - io.now);
+                        }
+                        self.deadlines.note_row(until);
+                    }
                     None => line.step = Step::Closing,
                 },
                 Step::Preparing if line.waiting.is_empty() => self.close_batch(io, addr),
@@ -318,12 +328,14 @@ impl<F: Frames + ?Sized> Node<F> {
 
     fn ask_for_turn(&mut self, io: &mut Io<'_, F>, addr: BlockAddr) {
         let Some(server) = self.reach_primary(io, self.shard_of(addr)) else { return };
-        let length = self.updates.0[&addr].waiting.iter().map(|it| it.length).max();
-        let millis = length.unwrap_or(TURN).as_millis() as u16;
+        let line = &self.updates.0[&addr];
+        let length = line.waiting.iter().map(|it| it.length).fold(line.needed, Duration::max);
+        let millis = length.as_millis() as u16;
         self.link(server).hurry_next_request();
         let request = self.send_request(io, server, addr, Action::Turn { millis }, 0);
         let line = self.updates.0.get_mut(&addr).expect("it is preparing");
         (line.step, line.has_turn, line.yields_until) = (Step::Asking(request), true, Time::ZERO);
+        (line.asked, line.needed) = (length, TURN);
     }
 
     /// Lets other nodes, and this one's other writes, go on.
