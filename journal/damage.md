@@ -175,9 +175,5 @@ very busy machine, where the old one also gave 2,800, so it shows only that the 
 ## Left open
 
 - What is left of unacknowledged writes on a bad disk is [in a file of its own](112-one-disk-spoils-an-unacknowledged-write.md).
-- A block that came up from the disk leaves flash with no read, if that was in the present scrub period. Reading it again would double the disk's reads.
-- After flash has lost part of its journal, a start drops its copies of the versions that the disk has, without reading those. Their slots may have been used again.
-- A compaction does not read its pages back. Each has two copies, and a store that loses both resyncs from its partner.
-- A backup that is copied over a busy server's store can escape the watch, as eight commits replace every head. It then counts as damage.
 - An unconfirmed copy that is rotten, or on a bad sector, is repaired from the other unconfirmed copy, with nothing to compare. The log says so.
 - A hole does not record the version of the bytes under it, so `recover` calls them older even if they are of a write that the shard dropped.
