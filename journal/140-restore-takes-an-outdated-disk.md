@@ -14,7 +14,8 @@ The shards of a missing server are named as well.
 **Tests.** `an_outdated_mirror_takes_the_newer_blocks_of_a_disk_that_lost_a_page`, `two_disks_that_each_lost_a_page_are_merged`,
 `a_plan_names_a_disk_that_was_set_back_beside_a_later_incomplete_one` and `a_plan_names_the_shards_of_a_lone_disk_that_was_replaced_and_has_run`.
 `tests/history/random_restores.rs` checks restores against a model, on real processes: random failovers, cold starts, new servers and changes to volumes,
-and then each disk whole, damaged, emptied, set back or left out.
+and then each disk whole, damaged, emptied, set back or left out. The model at first believed a disk's index, and seed 133 failed on a block that a lost page
+had left listed in a reused slot. It now reads the bytes too.
 
 **Cost.** A shard that merges waits for its other holders. A crash during a resync can make the plan ask for `--accept-data-loss`, for a write
 that only the newcomer had and nobody was told of.

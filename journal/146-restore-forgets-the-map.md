@@ -9,7 +9,9 @@ exported with exit 0. A revoked administrator deleted a volume.
 of each part and all revocations, and leaves a shrink or an import unfinished. It guesses only if a disk has seen a later map than the backup's and has no such file,
 and then names the risk and needs `--accept-data-loss`.
 
-That would close an import whose end only the coordinators knew of. So a primary turns away a node with a later list of volumes while it takes the volume
+Blocks past a volume's end count as cut off, unless a server is missing and a mirror holds blocks past the size that it knew.
+
+Going by the servers would close an import whose end only the coordinators knew of. So a primary turns away a node with a later list of volumes while it takes the volume
 for unfinished, and `volume import` reads a block before it reports success.
 
 **Tests.** `an_import_is_neither_used_nor_reported_done_until_a_server_knows_that_it_is`,

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 
 use onecopy_client::{Client, Options};
-use onecopy_cluster::{Control, HostNotes};
+use onecopy_cluster::{Control, CoordinatorState, HostNotes};
+use onecopy_inspect::status;
 use onecopy_launch::{LocalCluster, Role, Spec};
 
-use crate::common::{BINARY, TestCluster, assert_holds, scratch, server};
+use crate::common::{BINARY, TestCluster, assert_holds, eventually, scratch, server};
 use crate::{
     COORDINATORS, copy, expect, expect_exit, expect_warning, filled, kill_all, supervise,
     swap_disk, write,
@@ -156,7 +157,11 @@ fn a_wrong_history_goes_with_the_directory_that_is_moved_aside() {
         assert!(notes.read("map").is_none());
         assert!(aside.join(if is_rescued { "map.rescued" } else { "map.log" }).exists());
         fs::remove_dir_all(&aside).unwrap();
-        supervise(&mut cluster);
+        cluster.restart(role).unwrap();
+        eventually("it follows", || {
+            let state = status(cluster.file()).coordinators[2].state;
+            matches!(state, CoordinatorState::Follower | CoordinatorState::Leader)
+        });
     }
 }
 

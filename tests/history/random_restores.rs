@@ -9,7 +9,7 @@ use std::{env, fs};
 use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_server_rules::disk::Disk;
-use onecopy_store::{Target, TierOptions, Tiers, damage};
+use onecopy_store::{Target, TierOptions, Tiers, damage, find_damage};
 use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use rand::prelude::*;
 
@@ -168,12 +168,14 @@ impl Run {
     fn note_held(&self, dir: &Path, shards: usize, held: &mut BTreeMap<BlockAddr, usize>) {
         let spare = scratch();
         copy(dir, spare.path());
-        let store = Tiers::open(spare.path(), TierOptions::default()).unwrap();
+        let open = || Tiers::open(spare.path(), TierOptions::default()).unwrap();
+        open().close().unwrap();
+        let (damaged, store) = (find_damage(spare.path()).unwrap().blocks, open());
         for (&addr, writes) in &self.writes {
             let shard = addr.shard(shards);
             let version = Some(store.version(shard, addr));
             if let Some(at) = writes.iter().position(|it| it.0 == version)
-                && store.condition(shard, addr).flaw.is_none()
+                && !damaged.contains(&addr)
             {
                 held.entry(addr).and_modify(|it| *it = at.max(*it)).or_insert(at);
             }
@@ -228,11 +230,7 @@ fn check(seed: u64) {
     }
     assert!(map.revoked.is_superset(&run.revoked));
     let listed = map.volumes.by_id.values().map(|it| (it.name.clone(), (it.id, it.blocks)));
-    let grown = findings["grown"].as_array().unwrap();
-    for ((name, found), wanted) in BTreeMap::from_iter(listed).into_iter().zip(&run.volumes) {
-        assert_eq!((&name, found.0), (wanted.0, wanted.1.0));
-        assert!(found.1 == wanted.1.1 || grown.contains(&name.as_str().into()) && !is_whole);
-    }
+    assert_eq!(BTreeMap::from_iter(listed), run.volumes);
     for (name, &(id, size)) in &run.volumes {
         let volume = run.cluster.client(0).volume(name).unwrap();
         for (&addr, writes) in run.writes.range(BlockAddr::new(id, 0)..BlockAddr::new(id, size)) {

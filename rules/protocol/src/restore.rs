@@ -115,7 +115,7 @@ pub fn rebuild(
         copies.rehome(entry, &map.servers);
         copies.begin_term(entry);
     }
-    volumes::name(&mut map.volumes, &ends, last_proven, findings);
+    volumes::name(&mut map.volumes, &ends, surveys, last_proven, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
     let generations = map.shards.iter().map(|it| it.generation);

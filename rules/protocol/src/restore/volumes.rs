@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use onecopy_wire::VolumeId;
 use onecopy_wire::map::{Volume, Volumes};
 
-use super::Findings;
+use super::{Findings, Survey};
 
 /// Servers erase a volume whose id the map has passed and does not list, so each gets a name.
 pub(super) fn name(
     volumes: &mut Volumes,
     ends: &BTreeMap<VolumeId, u64>,
+    surveys: &[Survey],
     last_proven: VolumeId,
     findings: &mut Findings,
 ) {
@@ -24,7 +25,9 @@ pub(super) fn name(
                     continue;
                 }
                 // No primary takes a write past the size that it knows, so a shrink cut them off.
-                if is_current && (volume.shrinking || findings.missing.is_empty()) {
+                let may_have_grown =
+                    !findings.missing.is_empty() && surveys.iter().any(|it| has_outgrown(it, id));
+                if is_current && (volume.shrinking || !may_have_grown) {
                     volume.shrinking = true;
                 } else {
                     (volume.blocks, volume.shrinking) = (blocks, false);
@@ -45,6 +48,14 @@ pub(super) fn name(
         findings.importing.extend(volume.importing.then(|| volume.name.clone()));
         findings.shrinking.extend(volume.shrinking.then(|| volume.name.clone()));
     }
+}
+
+/// Whether the disk has mirrored writes past the size that its own server knew.
+fn has_outgrown(survey: &Survey, id: VolumeId) -> bool {
+    let known = survey.known.volumes.as_ref().and_then(|it| it.by_id.get(&id));
+    let mut ends =
+        survey.shards.values().filter(|it| it.complete).filter_map(|it| it.ends.get(&id));
+    known.is_some_and(|volume| !volume.shrinking && ends.any(|&end| end > volume.blocks))
 }
 
 fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
