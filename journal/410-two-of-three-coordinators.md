@@ -17,7 +17,7 @@ of the others, and a start with none voting from all. So a deposit that is still
 `one_that_stopped_in_good_order_makes_a_majority_again_on_any_disk` runs it in the coordinators' simulator, with old and empty disks and through storms. Without `DepositServesOnce`
 an acknowledged volume is lost. `one_that_stops_in_good_order_gives_a_lone_leader_its_majority_back` runs real processes.
 
-A stop takes up to 0.5 s longer if too few peers answer, and a keeper holds one more copy of the map. Coordinators have three new requests.
+A stop takes up to 2 s longer if peers are silent, and a keeper holds one more copy of the map. Coordinators have three new requests.
 
 After a crash, or once a keeper has restarted, it still needs a leader or everybody. That cannot be mended. A coordinator that crashed may have helped the dead one to commit an entry
 that the third never saw. If its disk was then set back, the two that run look exactly as they would if nothing had been committed.

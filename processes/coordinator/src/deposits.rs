@@ -6,7 +6,6 @@
 //! majority to have one. So a deposit counts only if each keeper has heard from no process between.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -16,13 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::consensus::Vote;
+use crate::consensus::{PATIENCE, Vote};
 use crate::image::Image;
 use crate::node::Node;
 use crate::peers::{Peer, Request, Sender};
-
-/// How long a coordinator that stops looks for keepers.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Deposit {

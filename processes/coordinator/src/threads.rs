@@ -20,7 +20,8 @@ use crate::{Error, deposits, leading, listener, recovery};
 
 /// What lasts from one generation to the next.
 pub struct Threads {
-    socket: TcpListener,
+    /// None once the process stops.
+    socket: Option<TcpListener>,
     open_files: u64,
     /// Apart from `handshakes`, so that a crowd there does not keep the next caller waiting.
     accepts: Runtime,
@@ -38,7 +39,7 @@ impl Threads {
         let interrupt = listen(SignalKind::interrupt())?;
         let terminate = listen(SignalKind::terminate())?;
         Ok(Self {
-            socket,
+            socket: Some(socket),
             open_files,
             accepts,
             handshakes,
@@ -51,7 +52,8 @@ impl Threads {
     /// Runs one generation. Returns what the next starts from, or nothing after SIGINT or SIGTERM,
     /// or once the directory has gone.
     pub fn serve(&mut self, node: Node, directory: &Directory) -> Result<Option<Image>, Error> {
-        let (node, socket) = (Arc::new(node), self.socket.try_clone()?);
+        let socket = self.socket.as_ref().expect("no generation follows a stop").try_clone()?;
+        let node = Arc::new(node);
         let raft = Builder::new_current_thread().enable_all().build()?;
         let callers = thread("callers")?;
         let runtimes = [&self.handshakes, &raft, &callers];
@@ -86,6 +88,8 @@ impl Threads {
         // run on this thread, so none of them touches the store after this.
         [callers, raft].into_iter().for_each(Runtime::shutdown_background);
         if is_stopping && matches!(ended, Ok(None)) {
+            // Others that are stopping too must not wait for an answer here.
+            self.socket = None;
             self.block_on(deposits::leave(&node));
             directory.note_stopped(voted_to(&node));
         }
