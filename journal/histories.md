@@ -38,7 +38,7 @@ That left a hole, which I saw only when I thought of hosts that lose power a mom
 its disk is mounted first, the two empty directories copy that map and go on, and the later disks are then shut out as another
 history. Refusing to start from a minority of disks would close it, but recovery from one good disk is promised, and nobody can tell a
 lost disk from an unmounted one. So the notes also hold the last commit, and a majority of empty directories takes no map that lacks it.
-A note is synced four times a second, so a power cut can still hide a commit. Then an operator must choose, but nothing is erased.
+A power cut could still hide a commit from a note, which was [mended later](160-coordinators-notes-and-recovery.md).
 
 ## Copies
 
