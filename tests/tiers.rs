@@ -40,6 +40,18 @@ fn counter(cluster: &TestCluster, id: usize, name: &str) -> u64 {
 #[test]
 fn hot_blocks_come_up_to_flash_on_the_primary_and_on_its_mirror() {
     let (mut cluster, volume) = tiered_pair();
+    let is_off_flash = |id, block| {
+        let target = Target::Block(BlockAddr::new(volume.id(), block));
+        !offsets_of(cluster.data_dir(server(id)), target).is_ok_and(|found| !found.is_empty())
+    };
+    // A write that commits late misses its round, and a block that never left flash gives no hint.
+    eventually("the hot blocks have all left flash", || {
+        let have_left = HOT.into_iter().all(|it| is_off_flash(0, it) && is_off_flash(1, it));
+        if !have_left {
+            fill(&volume, HOT.end..ALL.end, 0, Placement::Uncached);
+        }
+        have_left
+    });
     let mut disk_reads = 0;
     eventually("the hot blocks are all on flash", || {
         assert_holds(&volume, HOT, 0);
@@ -48,10 +60,7 @@ fn hot_blocks_come_up_to_flash_on_the_primary_and_on_its_mirror() {
     });
     assert!(disk_reads >= HOT.end, "they began on the disk");
 
-    let is_cold = |&block: &u64| {
-        let target = Target::Block(BlockAddr::new(volume.id(), block));
-        !offsets_of(cluster.data_dir(server(1)), target).is_ok_and(|found| !found.is_empty())
-    };
+    let is_cold = |&block: &u64| is_off_flash(1, block);
     eventually("the hints are followed", || (HOT.filter(is_cold).count() as u64) < HOT.end / 16);
     cluster.settle();
     let before = counter(&cluster, 1, "disk_reads");

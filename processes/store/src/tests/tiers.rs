@@ -67,6 +67,21 @@ fn a_read_falls_through_to_the_disk_once_and_then_finds_flash() {
 }
 
 #[test]
+fn a_hint_is_followed_even_if_flash_fills_while_its_block_is_read() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 200);
+    rig.tiers.favour(block(1).shard(SHARDS), block(1));
+    rig.poll(FLASH);
+    for number in 1000..1000 + FLASH_BLOCKS as u64 {
+        rig.stage(Change::Write(block(number), (Version(number), Some(number))));
+        rig.publish_oldest();
+    }
+    rig.poll(DISK);
+    rig.settle();
+    assert_eq!(rig.timed_read(1), FLASH);
+}
+
+#[test]
 fn flash_keeps_to_its_limit_and_keeps_the_blocks_in_use() {
     let dir = directory();
     let mut rig = Rig::filled(dir.path(), 1);

@@ -103,6 +103,10 @@ impl Backing {
             Some(resident) => !above.is_unwritten() && resident.unpublished == 0,
             None => !above.is_unwritten() || self.occupancy() < self.capacity,
         };
+        // A caller's next miss tries again, but a hint comes only once.
+        if tag.is_none() && !is_wanted && !self.residents.contains_key(&addr) {
+            self.favour(shard, addr);
+        }
         if let Some(filling @ Filling::Bytes(..)) = read.filling()
             && is_wanted
             && place.flaw.is_none()
