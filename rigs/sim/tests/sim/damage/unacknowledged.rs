@@ -82,16 +82,15 @@ fn no_block_is_lost_when_one_disk_loses_writes_under_load_and_the_power_fails() 
 
 /// The mirror is set back past the last `count` writes, and the primary cannot read the last. The
 /// writer lives, has no frame, and has not noticed the power cut.
-fn spoil_an_acknowledged_write(config: Config, count: usize, faults: &[Fault]) -> Verdict {
+fn spoil_an_acknowledged_write(config: Config, count: u64, faults: &[Fault]) -> Verdict {
     let mut sim = Sim::healthy(config)?;
     sim.excuse(&[Failure::Corrupt, Failure::DiskBehind, Failure::Unavailable]);
-    let mut version = sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
     sim.run_for(ms(200))?;
     sim.inject(&[BackUp(1)])?;
     sim.inject(faults)?;
-    for _ in 0..count {
-        version = sim.write(0, BLOCK, Placement::Uncached)?;
-    }
+    (1..count).try_for_each(|other| sim.write(0, block(other), Placement::Uncached).map(drop))?;
+    let version = sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Wear(0, Tear), OldDisk(1), Start(S0), Start(S1)])?;
     sim.repair()?;
     sim.run_for(ms(10_000))?;
@@ -106,8 +105,10 @@ fn an_acknowledged_write_is_not_undone_though_its_writer_is_idle() -> Verdict {
 }
 
 #[test]
-fn nor_is_one_of_a_pair_that_has_been_going_on_without_coordinators() -> Verdict {
-    for_each_timing(20, |it| spoil_an_acknowledged_write(it, 2, &[Crash(Host::Coordinators)]))
+fn nor_is_one_of_a_pair_that_has_been_going_on_without_coordinators() {
+    needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
+        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 2, &[Crash(Host::Coordinators)]))
+    });
 }
 
 /// Both disks have lost it, and nothing on either shows that the pair had no witness.
