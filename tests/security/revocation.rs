@@ -9,9 +9,9 @@ use std::{io, thread};
 use onecopy_auth::Holder;
 use onecopy_cluster::{Address, ClusterFile, Control, Role};
 use onecopy_net::admin::ServerClient;
-use onecopy_wire::frame::{Caller, Greeting};
+use onecopy_wire::frame::{Caller, Greeting, PartnerHello};
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::{Serial, ServerId};
+use onecopy_wire::{Incarnation, Member, Serial, ServerId};
 
 use crate::common::{PATIENCE, TestCluster, eventually, server};
 use crate::wire::{Wire, node};
@@ -170,6 +170,46 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
     forger.send(&(0x7e_u8, vec![admin]));
     forger.expect_dismissal("malformed");
     cluster.onecopy("status --wait 90s").ok();
+}
+
+#[test]
+fn a_servers_key_cannot_lock_the_operator_out() {
+    let mut cluster = cluster_with_volumes();
+    let issued = cluster.file().authority().unwrap().issued().unwrap();
+    let others = issued.iter().filter(|pass| pass.holder != Holder::Server(ServerId(0)));
+    cluster.kill(server(0));
+    let member = Member { server: ServerId(0), incarnation: Incarnation(1) };
+    let mut link = None;
+    eventually("server 1 takes it for its partner", || {
+        let caller = Caller::Server(PartnerHello::of(member));
+        let wire = link.insert(Wire::greet(cluster.file(), ServerId(1), caller));
+        matches!(wire.receive(), Greeting::Welcome(_))
+    });
+    let mut liar = link.unwrap();
+    liar.send(&(0x7e_u8, Vec::from_iter(others.map(|pass| pass.serial))));
+    // The link ends only after the frame before has been read.
+    liar.send(&0x7d_u8);
+    liar.last_body();
+    eventually("the operator is let in", || !is_refused(cluster.file(), ServerId(1)));
+
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    cluster.restart(server(1)).unwrap();
+    cluster.settle();
+}
+
+#[test]
+fn the_tools_believe_the_coordinators_over_a_server_that_calls_another_revoked() {
+    let cluster = cluster_with_volumes();
+    let (first, admin) = (&cluster.file().servers[0], cluster.file().client_credential().unwrap());
+    // Its partner's calls are refused from then on, but the map has no such revocation.
+    let lie = Query::Revoke(serial_of(&cluster, Holder::Server(ServerId(1))));
+    let tool = ServerClient::connect(first.address.as_str(), first.id, &admin, PATIENCE);
+    tool.unwrap().ask(&lie).unwrap();
+    eventually("status hears both", || {
+        let status = onecopy_inspect::status(cluster.file());
+        status.servers.iter().all(|it| it.problem.is_none())
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_os::durable;
@@ -17,6 +17,7 @@ use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use crate::revocations::Revocations;
 use crate::tls::Settings;
 use crate::{AuthError, CredentialError, Holder, Pass};
 
@@ -46,7 +47,7 @@ struct Shared {
     cluster: ClusterId,
     encryption: Encryption,
     settings: RwLock<Settings>,
-    revoked: RwLock<BTreeSet<Serial>>,
+    revoked: RwLock<Revocations>,
     epoch: RwLock<Option<Epoch>>,
 }
 
@@ -100,12 +101,23 @@ impl Credential {
 
     /// Takes these credentials as revoked from now on.
     pub fn note_revoked(&self, serials: &BTreeSet<Serial>) {
-        self.0.revoked.write().extend(serials);
+        self.0.revoked.write().certain.extend(serials);
     }
 
-    /// Every revocation that it has heard of, if that is more than `known` of them. None is ever forgotten.
+    /// A server calls these credentials revoked. Its word counts while no leader is heard, and
+    /// until its own credential is revoked. Against a coordinator it needs another server's too.
+    pub fn note_hearsay(&self, teller: &Pass, serials: BTreeSet<Serial>) {
+        self.0.revoked.write().note_hearsay(teller, serials);
+    }
+
+    /// The leading coordinator has just spoken, and so has told of every revocation.
+    pub fn note_leader_heard(&self) {
+        self.0.revoked.write().leader_heard = Some(Instant::now());
+    }
+
+    /// Every revocation that it is sure of, if that is more than `known` of them. None is ever forgotten.
     pub fn revoked_beyond(&self, known: usize) -> Option<BTreeSet<Serial>> {
-        let revoked = self.0.revoked.read();
+        let revoked = &self.0.revoked.read().certain;
         (revoked.len() > known).then(|| revoked.clone())
     }
 
@@ -122,7 +134,7 @@ impl Credential {
 
     /// Whether a pass that was shown in a handshake still holds.
     pub fn check(&self, pass: &Pass) -> Result<(), AuthError> {
-        if self.0.revoked.read().contains(&pass.serial) {
+        if self.0.revoked.read().covers(pass) {
             return Err(AuthError::Revoked { serial: pass.serial, holder: pass.holder.clone() });
         }
         if pass.has_expired() { Err(AuthError::Expired) } else { Ok(()) }

@@ -15,6 +15,7 @@ mod pass;
 mod provider;
 #[cfg(feature = "authority")]
 mod register;
+mod revocations;
 mod stream;
 mod tls;
 mod token;

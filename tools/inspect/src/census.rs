@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onecopy_auth::{AuthError, Pass};
-use onecopy_cluster::{ClusterFile, ServerEntry};
+use onecopy_cluster::{ClusterFile, Control, ServerEntry};
 use onecopy_net::NetError;
 use onecopy_net::admin::ServerClient;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus, ShardStatus};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
-use onecopy_wire::{Member, NodeId, ServerId, ShardId};
+use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId};
 
 use crate::damage::is_sound;
 use crate::findings::Cache;
@@ -67,7 +67,9 @@ impl Census {
                 other => Err(other.into()),
             }
         };
-        let answers = drop_revoked(parallel::map(&file.servers, |entry| (entry.id, ask(entry))));
+        let answers = parallel::map(&file.servers, |entry| (entry.id, ask(entry)));
+        let from_map = || Some(Control::new(file).with_timeout(patience).map().ok()?.revoked);
+        let answers = drop_revoked(answers, from_map);
         let mut map = file.initial_map().unwrap_or_default();
         // The file may have more or fewer servers than the cluster was formed with.
         if let Some(status) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
@@ -154,11 +156,16 @@ impl Census {
 
 type Answers<T> = Vec<(ServerId, Result<T, Silence>)>;
 
-/// The coordinators may not have answered, so the servers' word counts too. A revoked one can thus
-/// have the others named, but is not believed itself.
-fn drop_revoked(answers: Answers<(Pass, ServerStatus)>) -> Answers<ServerStatus> {
+/// If a server calls another revoked, the map decides. Without one their word counts, so a revoked
+/// server can have the others named, but is not believed itself.
+fn drop_revoked(
+    answers: Answers<(Pass, ServerStatus)>,
+    from_map: impl FnOnce() -> Option<BTreeSet<Serial>>,
+) -> Answers<ServerStatus> {
     let statuses = answers.iter().flat_map(|(_, answer)| answer);
-    let revoked = BTreeSet::from_iter(statuses.flat_map(|(_, it)| it.revoked.iter().copied()));
+    let told = BTreeSet::from_iter(statuses.clone().flat_map(|(_, it)| &it.revoked).copied());
+    let is_any_accused = statuses.clone().any(|(pass, _)| told.contains(&pass.serial));
+    let revoked = is_any_accused.then(from_map).flatten().unwrap_or(told);
     let check = |(Pass { serial, holder, .. }, status)| match revoked.contains(&serial) {
         true => Err(NetError::from(AuthError::Revoked { serial, holder }).into()),
         false => Ok(status),

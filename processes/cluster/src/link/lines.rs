@@ -124,7 +124,11 @@ impl Shared {
                 ToLink::SetBack => return Err(self.refuse(|| ControlError::SetBack)),
                 ToLink::OtherHistory => return Err(self.refuse(|| ControlError::OtherHistory)),
             }
-            self.state.lock().release_proposals(&line);
+            let mut state = self.state.lock();
+            if state.leader().is_some_and(|leader| Arc::ptr_eq(leader, &line)) {
+                self.credential.note_leader_heard();
+                state.release_proposals(&line);
+            }
         }
         Ok(())
     }

@@ -223,15 +223,13 @@ impl State {
         reign.map(|_| line)
     }
 
-    /// Sends the held proposals, if `heard` is the leader's connection.
-    fn release_proposals(&mut self, heard: &Arc<Connection>) {
-        if self.leader().is_some_and(|leader| Arc::ptr_eq(leader, heard)) {
-            self.leader_heard = clock::now();
-            let held = std::mem::take(&mut self.held).into_values();
-            let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
-            for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
-                heard.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
-            }
+    /// Sends the held proposals to the leader, which has just been heard.
+    fn release_proposals(&mut self, leader: &Connection) {
+        self.leader_heard = clock::now();
+        let held = std::mem::take(&mut self.held).into_values();
+        let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
+        for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
+            leader.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
         }
     }
 }

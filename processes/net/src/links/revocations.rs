@@ -39,12 +39,12 @@ impl<T: Copy> Links<T> {
     }
 }
 
-/// Says whether `body` held revocations instead of a message. Only a server is believed.
+/// Says whether `body` held revocations instead of a message. Only a server is heard.
 pub(super) fn take(body: &[u8], from: Option<&Pass>, own: &Credential) -> Result<bool, NetError> {
     match (body, from) {
         ([REVOCATIONS, serials @ ..], Some(pass @ Pass { holder: Holder::Server(_), .. })) => {
             own.check(pass)?;
-            own.note_revoked(&frame::decode(serials)?);
+            own.note_hearsay(pass, frame::decode(serials)?);
             Ok(true)
         }
         _ => Ok(false),

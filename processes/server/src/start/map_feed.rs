@@ -20,7 +20,7 @@ use crate::lineage::Lineage;
 
 /// With this many updates unread, later ones are merged.
 const MAX_UPDATES: usize = 256;
-/// How soon a revocation that came from a partner or a tool goes to the disk.
+/// How soon a revocation that came from a tool or a follower goes to the disk.
 const REVOCATION_CHECK: Duration = Duration::from_millis(100);
 
 pub fn follow_map(

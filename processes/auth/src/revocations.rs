@@ -1,0 +1,94 @@
+//! Which credentials a process refuses.
+//!
+//! The word of the coordinators and of administrators stands for good. A server's is only hearsay,
+//! which is neither stored nor passed on, or one stolen server's key could lock the operator out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use onecopy_wire::{Serial, ServerId};
+
+use crate::{Holder, Pass};
+
+/// A leader speaks every second, and tells of a revocation before anything else.
+const LEADER_SILENCE: Duration = Duration::from_secs(3);
+/// The most serials kept on the word of one credential.
+const MAX_HEARSAY: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct Revocations {
+    pub certain: BTreeSet<Serial>,
+    /// By the credential that said so, its server and what it called revoked.
+    hearsay: BTreeMap<Serial, (ServerId, BTreeSet<Serial>)>,
+    pub leader_heard: Option<Instant>,
+}
+
+impl Revocations {
+    pub fn note_hearsay(&mut self, teller: &Pass, serials: BTreeSet<Serial>) {
+        let Holder::Server(server) = teller.holder else { return };
+        let (_, told) = self.hearsay.entry(teller.serial).or_insert((server, BTreeSet::new()));
+        told.extend(serials.into_iter().take(MAX_HEARSAY - told.len()));
+    }
+
+    pub fn covers(&self, pass: &Pass) -> bool {
+        if self.certain.contains(&pass.serial) {
+            return true;
+        }
+        let mut accusers = self
+            .hearsay
+            .iter()
+            .filter(|(teller, (_, told))| {
+                told.contains(&pass.serial) && !self.certain.contains(teller)
+            })
+            .map(|(_, &(server, _))| server);
+        let Some(first) = accusers.next() else { return false };
+        match pass.holder {
+            // Only they can set a lie right, and the leader that is heard may be the revoked one.
+            Holder::Coordinator(_) => accusers.any(|other| other != first),
+            _ => self.leader_heard.is_none_or(|at| at.elapsed() > LEADER_SILENCE),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::ClusterId;
+
+    use super::*;
+
+    fn pass(holder: Holder) -> Pass {
+        Pass::new(ClusterId(1), holder, None)
+    }
+
+    #[test]
+    fn a_servers_word_counts_while_no_leader_is_heard_and_until_its_own_key_is_revoked() {
+        let (teller, admin) = (pass(Holder::Server(ServerId(0))), pass(Holder::first_admin()));
+        let mut known = Revocations::default();
+        known.note_hearsay(&teller, [admin.serial].into());
+        assert!(known.covers(&admin));
+        known.leader_heard = Some(Instant::now() + Duration::from_secs(3600));
+        assert!(!known.covers(&admin));
+        known.leader_heard = None;
+        known.certain.insert(teller.serial);
+        assert!(!known.covers(&admin));
+    }
+
+    #[test]
+    fn it_takes_the_word_of_two_servers_to_refuse_a_coordinator() {
+        let (mut known, coordinator) = (Revocations::default(), pass(Holder::Coordinator(0)));
+        for (server, is_refused) in [(0, false), (0, false), (1, true)] {
+            let teller = pass(Holder::Server(ServerId(server)));
+            known.note_hearsay(&teller, [coordinator.serial].into());
+            assert_eq!(known.covers(&coordinator), is_refused);
+        }
+    }
+
+    #[test]
+    fn hearsay_takes_bounded_room() {
+        let (mut known, teller) = (Revocations::default(), pass(Holder::Server(ServerId(0))));
+        for part in [0..50_000, 50_000..100_000] {
+            known.note_hearsay(&teller, part.map(Serial).collect());
+        }
+        assert_eq!(known.hearsay[&teller.serial].1.len(), MAX_HEARSAY);
+    }
+}
