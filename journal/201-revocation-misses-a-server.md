@@ -13,4 +13,9 @@ Servers pass revocations to partners and nodes, and any coordinator to its calle
 **What lost.** Counting a refused connection as a stopped server: a firewall answers in the same way.
 
 **Cost.** The command fails while a server or a coordinator is down, though the revocation stands. The wire has a new frame, query and call.
-A server's word on revocations is believed for good, so a stolen server's key that is not yet revoked can revoke others.
+A server's word takes up to 3 s to count, and goes only one step: to its partners and nodes.
+
+**Tried against it.** The first fix believed a server's word for good. One frame under a stolen server's key made its partner refuse the administrator and
+every coordinator, and store that. Such word is now hearsay (`auth/src/revocations.rs`), and `a_servers_key_cannot_lock_the_operator_out` shows it.
+The stolen key can still have callers refused at a server that hears no leader. Two such keys can have the coordinators refused, until a restart.
+Revocations signed by an administrator would be exact, but the map has no place for a signature.

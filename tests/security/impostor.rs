@@ -1,4 +1,4 @@
-//! A revoked coordinator's key answers at that coordinator's address.
+//! A revoked key answers at its coordinator's or its server's address.
 
 use std::fs;
 use std::net::{TcpListener, TcpStream};
@@ -10,8 +10,11 @@ use std::time::Duration;
 use onecopy_auth::{Credential, Holder, Stream};
 use onecopy_cluster::messages::{Answer, Hello, Purpose, Reply, ToLink, Welcome};
 use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, Interest, MapLink, Role, VoterSet};
+use onecopy_net::admin::ServerClient;
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::frame::{decode, framed};
+use onecopy_wire::ServerId;
+use onecopy_wire::frame::{Greeting, decode, framed};
+use onecopy_wire::inspect::{self, Query};
 use onecopy_wire::map::{MapUpdate, Volumes};
 
 use crate::cluster_with_volumes;
@@ -125,4 +128,34 @@ fn a_server_that_restarts_says_no_hello_to_a_revoked_key() {
     });
     TRUE_ONES.into_iter().for_each(|role| cluster.thaw(role).unwrap());
     cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
+}
+
+// A known issue: nothing that this command can reach knows of the revocation.
+#[test]
+#[should_panic(expected = "it believes the revoked key")]
+fn a_command_that_reaches_only_a_revoked_server_refuses_it() {
+    let mut cluster = cluster_with_volumes();
+    let (mut file, id) = (cluster.file().clone(), ServerId(0));
+    let (admin, key) = (file.client_credential().unwrap(), file.credential_of(server(0)).unwrap());
+    let tool = ServerClient::connect(file.servers[0].address.as_str(), id, &admin, PATIENCE);
+    let answer = tool.unwrap().ask(&Query::Status).unwrap();
+    let inspect::Answer::Status(status) = &answer else { panic!("{answer:?}") };
+    let script = [framed(&Greeting::Welcome(status.member)), framed(&answer)];
+    revoke_elsewhere(&cluster, key.serial());
+    cluster.processes().into_iter().for_each(|role| cluster.kill(role));
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    file.servers[0].address = listener.local_addr().unwrap().into();
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut wire = Wire::new(Stream::accept(socket, &key).unwrap());
+            let _ = script
+                .iter()
+                .try_for_each(|it| wire.next_body().and_then(|_| wire.stream.send(it)));
+        }
+    });
+    eventually("status hears it", || {
+        let problem = onecopy_inspect::status(&file).servers.remove(0).problem;
+        problem.expect("it believes the revoked key").contains("is revoked")
+    });
 }
