@@ -7,7 +7,7 @@ use onecopy_client::{Client, Placement, Source};
 use onecopy_cluster::Control;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Notice, Reason, ToServer};
-use onecopy_wire::{Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
+use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
 use crate::raw_node::RawNode;
@@ -109,8 +109,9 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
 }
 
-#[test]
-fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
+/// Has a node that may write only `db` claim a later version than a restarted server's disk has.
+/// Gives the cluster, and the blocks of `db` and `other` that are in that shard.
+fn after_a_writers_false_claim() -> (TestCluster, [u64; 2]) {
     let mut cluster = cluster_with_volumes();
     let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
     let shards = || Control::new(&file).map().unwrap().shards;
@@ -119,13 +120,34 @@ fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
     fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
     let before = shards();
     cluster.restart(server(0)).unwrap();
-    let reader = cluster.client(0).volume("db").unwrap();
-    assert_holds(&reader, 0..1, 0);
+    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..1, 0);
 
     let mut witness = RawNode::connect(&file, "db");
     let ShardEntry { shard, term, .. } = *witness.map.locate(witness.addr);
     let seen = Version(before[shard.0 as usize].start.0 + 1_000_000);
     witness.wire.send(&ToServer::Witness { shard, term, seen });
     witness.sync();
-    assert!(reader.read(0).unwrap_err().to_string().contains("missing acknowledged writes"));
+    let blocks = ["db", "other"].map(|name| {
+        let volume = witness.map.volumes.named(name).unwrap().id;
+        let is_in_shard = |&it: &u64| witness.map.locate(BlockAddr::new(volume, it)).shard == shard;
+        (0..1024).find(is_in_shard).unwrap()
+    });
+    (cluster, blocks)
+}
+
+#[test]
+fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
+    let (cluster, [block, _]) = after_a_writers_false_claim();
+    let error = cluster.client(0).volume("db").unwrap().read(block).unwrap_err();
+    assert!(error.to_string().contains("missing acknowledged writes"));
+}
+
+// A known issue: the shard refuses every volume.
+#[test]
+#[should_panic(expected = "missing acknowledged writes")]
+fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
+    let (cluster, [_, block]) = after_a_writers_false_claim();
+    if let Err(error) = cluster.client(0).volume("other").unwrap().read(block) {
+        panic!("{error}");
+    }
 }
