@@ -9,5 +9,10 @@ Test: `recover_waits_for_a_drained_server_that_keeps_the_shard`.
 
 Cost: if that server is gone for good, use `--save` and `onecopy write`.
 
-Still open, and not tried: a repair keeps the version, so one that lands between the command's last read and its conditional write is replaced. That needs a disk that
-starts to read the block in that moment, after every holder has said that it cannot. The cure is a write that the primary accepts only while the block is lost.
+## A repair between the read and the write
+
+A repair keeps the version, so one that landed after the command's last read was replaced by its conditional write. The condition is now "at this
+version, and lost", which the primary checks as it orders the write. A block stops being lost as soon as any holder supplies it, since readers get those bytes before the repair is stored.
+The condition travels as the version's complement, so neither the messages nor the library's options change.
+
+Test: `a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired`. It makes that write through the library, as nothing can hold the command in that moment.

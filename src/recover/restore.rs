@@ -61,14 +61,15 @@ pub fn run(
     Ok(())
 }
 
-/// Says whether it wrote. A repair keeps the version, so only a read shows that one has come.
+/// Says whether it wrote. The read makes every holder try the block once more.
 fn write_if_lost(volume: &Volume, lost: &Lost, bytes: &Block) -> Result<bool> {
     match volume.scan(lost.block) {
         Err(Error::Failed { cause: Failure::Corrupt, .. }) => {}
         Err(error) => return Err(error.into()),
         Ok(_) => return Ok(false),
     }
-    let options = WriteOptions { placement: Placement::Uncached, if_version: Some(lost.version) };
+    let if_version = Some(lost.version.while_lost());
+    let options = WriteOptions { placement: Placement::Uncached, if_version };
     match volume.write_with(lost.block, bytes, options) {
         Ok(_) => Ok(true),
         Err(Error::Conflict { .. }) => Ok(false),

@@ -192,6 +192,10 @@ impl Repairs {
             Supply::Disputed | Supply::Nothing => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
+            // Readers get these bytes before the repair is stored, so `recover` must stop now.
+            if let Some(flaw) = condition.flaw.filter(|it| it.is_lost && is_current) {
+                cx.disk.set_flaw(entry.shard, addr, Some(Flaw { is_lost: false, ..flaw }));
+            }
             // A repair frees the kept version, which may be the only copy.
             let is_elsewhere =
                 sender != cx.host.me.server || !Guard::HoleFilledFromElsewhere.holds();

@@ -17,6 +17,13 @@ pub const LONGEST_TURN: Duration = Duration::from_secs(1);
 impl Version {
     /// No block ever has it.
     pub const UNKNOWN: Self = Self(u64::MAX);
+
+    /// As a write's condition: the block has this version, and is lost. A repair keeps the version,
+    /// so that alone would let an older copy replace the repaired bytes.
+    #[must_use]
+    pub const fn while_lost(self) -> Self {
+        Self(!self.0)
+    }
 }
 
 /// The node's previous write of the block, which was unanswered when this request was sent. It is

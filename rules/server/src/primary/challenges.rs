@@ -70,7 +70,7 @@ impl Primary {
         let is_behind = self.held.has(addr) && Guard::HeldWriteKeepsPlace.holds();
         let arrival = cx.host.nodes.advance_time();
         // A conflict changes nothing, so it is not late and overtakes nobody.
-        if !is_behind && write.if_version.is_some_and(|it| it != self.last_version(cx, addr)) {
+        if !is_behind && self.fails_condition(cx, addr, write.if_version) {
             return Some(arrival);
         }
         let mut rival = self.arrivals.last_rival(sender.conn, addr);

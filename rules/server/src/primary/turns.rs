@@ -107,7 +107,7 @@ impl Primary {
             return false;
         }
         let is_taken = turn.is_some();
-        let has_lost = write.if_version.is_some_and(|it| it != self.last_version(cx, addr));
+        let has_lost = self.fails_condition(cx, addr, write.if_version);
         match kind {
             WriteKind::Update => self.tell_last_version(cx, caller),
             WriteKind::Plain if has_lost => return false,
@@ -185,7 +185,7 @@ impl Primary {
                 return;
             };
             let last = self.last_version(cx, addr);
-            let has_lost = matches!(want, Want::Write(Some(expected), _) if expected != last);
+            let has_lost = matches!(want, Want::Write(it, _) if self.fails_condition(cx, addr, it));
             // A held write would spoil the turn, and a loser can read only what has committed.
             if self.held.has(addr) || has_lost && !self.transits.writes(addr).is_empty() {
                 return;

@@ -98,7 +98,7 @@ impl Primary {
         }
         let arrival = held.or_else(|| self.screen_write(cx, caller, request, write))?;
         let last = self.last_version(cx, addr);
-        if write.if_version.is_some_and(|expected| expected != last) {
+        if self.fails_condition(cx, addr, write.if_version) {
             self.tell_last_version(cx, caller);
             return None;
         }
@@ -150,6 +150,23 @@ impl Primary {
         self.log.push(pending);
         self.recall(cx, addr, Demand::Drop);
         None
+    }
+
+    /// Whether a write with this condition would meet a conflict now.
+    pub(super) fn fails_condition(
+        &self,
+        cx: &Cx<'_>,
+        addr: BlockAddr,
+        if_version: Option<Version>,
+    ) -> bool {
+        let is_lost = || {
+            self.transits.writes(addr).is_empty()
+                && cx.disk.condition(self.shard, addr).flaw.is_some_and(|it| it.is_lost)
+        };
+        if_version.is_some_and(|expected| {
+            let last = self.last_version(cx, addr);
+            expected != last && !(expected == last.while_lost() && is_lost())
+        })
     }
 
     /// That of the block's last ordered write, committed or not.
