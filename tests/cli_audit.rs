@@ -62,3 +62,40 @@ fn a_frozen_database_node_is_named_and_a_dead_one_is_forgotten() {
     common::eventually("its lease ends", || cluster.onecopy("audit").output().status.success());
     assert_eq!(cluster.onecopy("where db 0").json()["copies"], serde_json::json!([]));
 }
+
+#[test]
+fn two_disks_with_other_bytes_for_one_version_are_caught() {
+    use onecopy_client::Placement;
+    use onecopy_server_rules::disk::Disk;
+    use onecopy_store::{TierOptions, Tiers};
+    use onecopy_wire::peer::Record;
+    use onecopy_wire::{BlockAddr, Content};
+
+    const BLOCKS: u64 = 1500;
+    let mut cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1GiB").ok();
+    let volume = cluster.client(0).volume("db").unwrap();
+    // All in one shard, so that its listing has several pages.
+    let (addr, shards) = (|block| BlockAddr::new(volume.id(), block), 16);
+    let shard = addr(0).shard(shards);
+    let blocks = (0..).filter(|&it| addr(it).shard(shards) == shard).take(BLOCKS as usize);
+    let (blocks, bytes) = (Vec::from_iter(blocks), common::pattern(0, 0));
+    volume.write_many(blocks.iter().map(|&it| (it, &bytes[..])), Placement::Uncached).unwrap();
+    cluster.onecopy("audit").ok();
+
+    let mut unscrubbed = cluster.file().clone();
+    unscrubbed.scrub_period = std::time::Duration::ZERO;
+    unscrubbed.save(cluster.file_path()).unwrap();
+    (0..2).for_each(|id| cluster.terminate(common::server(id)).unwrap());
+    let last = blocks.iter().map(|&it| addr(it)).max_by_key(|it| (it.region(), *it)).unwrap();
+    let mut disk =
+        Tiers::open(cluster.data_dir(common::server(1)), TierOptions::default()).unwrap();
+    let (version, other) = (disk.version(shard, last), common::pattern(0, 1));
+    let content = Some(Content::of(other[..].try_into().unwrap()));
+    let ticket = disk.stage(shard, &Record::Copy { addr: last, version, content });
+    disk.publish(ticket);
+    disk.close().unwrap();
+    cluster.start_all().unwrap();
+    cluster.settle();
+    assert_eq!(failed_audit(&cluster, "found damage")["diverged"], 1);
+}

@@ -114,6 +114,7 @@ fn a_node_may_only_list_its_own_volumes_and_keeps_no_administrator_out() {
     for query in [
         Query::Status,
         Query::Digests(shard),
+        Query::Checksums(shard, Default::default()),
         Query::Ram(Scope::Page(0)),
         Query::Directory(Scope::Page(0)),
         Query::Frames(NodeId(1), Scope::Page(0)),

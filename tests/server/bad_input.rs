@@ -103,6 +103,8 @@ fn well_formed_nonsense_is_answered_or_ignored() {
         Query::Directory(Scope::Page(u64::MAX)),
         Query::Versions(vec![addr]),
         Query::Digests(shard),
+        Query::Checksums(shard, (u16::MAX, addr)),
+        Query::Checksums(shard, (0, addr)),
         Query::PastEnd { shard, volume: VolumeId(1), volumes_revision: 0 },
         Query::PastEnd { shard: ShardId(0), volume: VolumeId(u32::MAX), volumes_revision: 0 },
     ];

@@ -36,7 +36,9 @@ impl Server {
                 let heard = self.host.partners.with(server).map(|(_, it)| it.heard).max();
                 Answer::LastHeard(heard.filter(|&at| at > Time::ZERO).map(|at| io.now - at))
             }
-            Query::Kept(..) => Answer::Unavailable("only the store has a block's bytes".into()),
+            Query::Kept(..) | Query::Checksums(..) => {
+                Answer::Unavailable("only the store has a block's bytes".into())
+            }
             Query::Directory(ref scope) => {
                 let (mut rows, next) = self.directory_page(scope);
                 let row =

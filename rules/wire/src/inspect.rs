@@ -73,6 +73,9 @@ pub enum Query {
     Revoke(Serial),
     /// Where the server would look for each of the others. Answered by [`Answer::Addresses`].
     Addresses,
+    /// A page of a shard's blocks, from a region and an address in it on. Only an administrator may
+    /// ask. Answered by [`Answer::Checksums`].
+    Checksums(ShardId, (u16, BlockAddr)),
 }
 
 /// The most rows in a page.
@@ -130,6 +133,17 @@ pub enum Answer {
     Revoked,
     /// See [`Query::Addresses`]. It may list servers that have been drained.
     Addresses(Vec<(ServerId, String)>),
+    /// See [`Query::Checksums`].
+    Checksums(ChecksumPage),
+}
+
+/// What one disk's index says of the bytes of up to [`PAGE`] blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChecksumPage {
+    /// Those that are neither discarded, owed nor unconfirmed.
+    pub rows: Vec<(BlockAddr, Version, Checksum)>,
+    /// Where the next page starts.
+    pub next: Option<(u16, BlockAddr)>,
 }
 
 /// A block of which a server has no copy that it can read.

@@ -89,6 +89,7 @@ impl Auditor<'_> {
         let shards = self.scanner.census.map.shards.iter().map(|entry| entry.shard).collect();
         let scan = self.scanner.read(&Plan { shards, ..Plan::default() });
         self.trial.admit(scan.suspicions(&scan), self.began.elapsed());
+        self.trial.proved.extend(self.scanner.compare_contents(scan.digests.keys().copied()));
         scan.digests.len() as u64
     }
 

@@ -80,7 +80,7 @@ pub enum Suspicion {
     Unlisted(CopyId, ServerId),
     /// A cache's count is not what it holds.
     Count(Cache, Count),
-    /// Two disks differ. Writes that reach both leave the difference as it is.
+    /// Two disks differ. Writes that reach both leave the difference of their digests as it is.
     Diverged { shard: ShardId, region: usize, difference: u64 },
 }
 

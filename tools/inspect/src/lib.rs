@@ -8,6 +8,7 @@
 mod allowance;
 mod audit;
 mod census;
+mod contents;
 mod damage;
 mod deletion;
 mod discovery;

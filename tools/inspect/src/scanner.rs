@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use crate::allowance::Allowances;
 use crate::census::{Census, Silence, dial};
-use crate::findings::{Cache, Count, DirectoryPage, Scan};
+use crate::contents::{Missed, differing_regions};
+use crate::findings::{Cache, Count, DirectoryPage, Scan, Suspicion};
 use crate::parallel;
 use crate::plan::{Plan, Reach};
 use crate::words::name_some;
@@ -105,6 +106,33 @@ impl<'a> Scanner<'a> {
             Ok(known)
         });
         answers.into_values().flatten().collect()
+    }
+
+    /// Finds where the two disks of these shards have other bytes for the same version.
+    pub fn compare_contents(&mut self, shards: impl Iterator<Item = ShardId>) -> Vec<Suspicion> {
+        let mut by_pair = BTreeMap::<[ServerId; 2], Vec<ShardId>>::new();
+        for shard in shards {
+            if let Some(pair) = self.census.pair(&self.census.map.shards[shard.0 as usize]) {
+                by_pair.entry(pair).or_default().push(shard);
+            }
+        }
+        let results = parallel::map(&Vec::from_iter(by_pair), |&([one, other], ref shards)| {
+            let dial = |id| self.dial(id).map(|link| (id, link)).map_err(|why| (id, why));
+            let (mut links, mut found) = ([dial(one)?, dial(other)?], Vec::new());
+            for &shard in shards {
+                let diverged = |region| Suspicion::Diverged { shard, region, difference: 0 };
+                found.extend(differing_regions(&mut links, shard)?.into_iter().map(diverged));
+            }
+            Ok::<_, Missed>(found)
+        });
+        let mut found = Vec::new();
+        for result in results {
+            match result {
+                Ok(more) => found.extend(more),
+                Err((id, why)) => drop(self.missed.insert(Cache::Ram(id), why.to_string())),
+            }
+        }
+        found
     }
 
     /// Who did not answer. A database node that has left since then is not missed. Nor is one

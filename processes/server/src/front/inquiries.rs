@@ -58,6 +58,7 @@ impl Front {
             | Query::PastEnd { shard, .. }
             | Query::Stored { shard, .. }
             | Query::Owed { shard, .. }
+            | Query::Checksums(shard, _)
             | Query::Kept(shard, _) => {
                 let lane = self.process.table.lane_of(shard).0.into();
                 lane..lane + 1
@@ -139,6 +140,9 @@ impl Front {
             // A server's credential may ask for a status, but opens no other server's blocks.
             Query::Kept(..) if !may_inspect() => {
                 Err("only an administrator may read kept bytes".into())
+            }
+            Query::Checksums(..) if !may_inspect() => {
+                Err("only an administrator may read checksums".into())
             }
             Query::Revoke(_) if !may_inspect() => Err("only an administrator may revoke".into()),
             _ => Ok(()),

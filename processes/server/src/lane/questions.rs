@@ -24,6 +24,10 @@ impl Lane {
                 (node, ToNode::LastHeard(number, server))
             }
             Query::Kept(shard, addr) => return machine.store.read_kept(shard, addr, number),
+            Query::Checksums(shard, from) => {
+                let page = machine.store.checksums(shard, from);
+                return self.to_front.answer(number, Answer::Checksums(page));
+            }
             Query::Revoke(_) => {
                 machine.net.links.dismiss_revoked();
                 return self.to_front.answer(number, Answer::Revoked);

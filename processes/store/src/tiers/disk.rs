@@ -12,7 +12,7 @@ use crate::format::Place;
 use crate::store::Amendment;
 
 impl Tiers {
-    fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
+    pub(super) fn place(&self, shard: ShardId, addr: BlockAddr) -> Place {
         match &self.backing {
             Some(backing) => backing.view(&self.flash).place(shard, addr),
             None => self.flash.place(shard, addr),

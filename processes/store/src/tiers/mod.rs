@@ -4,6 +4,7 @@
 //! decides what is durable. A block on flash shadows the disk's, and leaves only once the disk has it.
 
 mod backing;
+mod checksums;
 mod demotion;
 mod disk;
 mod pace;

@@ -1,0 +1,34 @@
+//! Lists the checksums in the index, so that an audit can compare two disks without reading them.
+
+use onecopy_server_rules::disk::Disk;
+use onecopy_wire::block::REGIONS;
+use onecopy_wire::inspect::{ChecksumPage, PAGE};
+use onecopy_wire::{BlockAddr, Checksum, ShardId};
+
+use super::Tiers;
+use crate::format::Sum;
+
+impl Tiers {
+    /// A page of a shard's blocks, from a region and an address in it on.
+    pub fn checksums(&self, shard: ShardId, (first, mut from): (u16, BlockAddr)) -> ChecksumPage {
+        let (mut page, mut room) = (ChecksumPage::default(), PAGE);
+        for region in first..REGIONS as u16 {
+            let mut blocks = self.list(shard, region.into(), from, room + 1);
+            page.next = blocks.get(room).map(|it| (region, it.addr));
+            blocks.truncate(room);
+            room -= blocks.len();
+            page.rows.extend(blocks.iter().filter_map(|block| {
+                let place = self.place(shard, block.addr);
+                match place.location().filter(|_| place.flaw.is_none())?.sum {
+                    Sum::Checksum(sum) => Some((block.addr, block.version, Checksum(sum))),
+                    Sum::Crc(_) => None,
+                }
+            }));
+            if page.next.is_some() {
+                break;
+            }
+            from = BlockAddr(0);
+        }
+        page
+    }
+}
