@@ -1,6 +1,7 @@
 //! A host as an operator types it: `HOST[:PORT][=DOMAIN]`.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
@@ -11,6 +12,10 @@ pub const COORDINATOR_PORT: u16 = 7300;
 /// What the first column of a table of hosts is called.
 const HEADINGS: [&str; 9] =
     ["host", "hosts", "hostname", "name", "server", "servers", "address", "ip", "node"];
+/// How else a title or a row of headings ends.
+const TITLES: [&str; 6] = ["cluster", "domain", "inventory", "list", "machines", "nodes"];
+const LOOKS_LIKE_A_HEADING: &str =
+    "this looks like a heading; put # before it, or if it is a host, add its port";
 /// With the label that follows it, each of these is one domain, as in "rack 1".
 const PLACES: [&str; 4] = ["rack", "row", "room", "zone"];
 
@@ -60,9 +65,34 @@ pub fn list(text: &str) -> Result<Vec<Host>> {
     let mut hosts = Vec::new();
     for (number, line) in (1..).zip(text.split(['\r', '\n'])) {
         let context = || format!("line {number}, {:?}", line.trim());
-        hosts.extend(host_on(line).with_context(context)?);
+        let Some(host) = host_on(line).with_context(context)? else { continue };
+        check_order(&host, &hosts).with_context(context)?;
+        hosts.push(host);
     }
     Ok(hosts)
+}
+
+/// Fails if a title or swapped columns show, which would make hosts of other words.
+fn check_order(host: &Host, earlier: &[Host]) -> Result<()> {
+    let Some(domain) = host.domain.as_deref().filter(|_| host.port.is_none()) else {
+        return Ok(());
+    };
+    ensure!(
+        !(earlier.is_empty() && (HEADINGS.contains(&domain) || TITLES.contains(&domain))),
+        "{LOOKS_LIKE_A_HEADING}"
+    );
+    let is_place = |word: &str| matches!(&words_and_numbers(word)[..], [place, _] if PLACES.contains(&place.as_str()));
+    let is_address = |word: &str| word.parse::<IpAddr>().is_ok() || word.parse::<Address>().is_ok();
+    let has_moved = earlier.iter().any(|it| it.name == host.name && it.domain != host.domain);
+    let is_swapped = is_place(&host.name) && !is_place(domain)
+        || is_address(domain) && !is_address(&host.name) && !host.name.contains('.');
+    ensure!(
+        !has_moved && !is_swapped,
+        "the columns look swapped, or one host is in two domains; write the host first, \
+         or if {:?} is one, add its port",
+        host.name
+    );
+    Ok(())
 }
 
 /// A further column must not become part of the domain, which would split one rack in two.
@@ -71,7 +101,7 @@ fn host_on(line: &str) -> Result<Option<Host>> {
     match columns(&line)?[..] {
         [] => Ok(None),
         [heading, ..] if HEADINGS.contains(&heading) => {
-            bail!("this looks like a heading; put # before it, or if it is a host, add its port")
+            bail!(LOOKS_LIKE_A_HEADING)
         }
         [address] => Host::new(address, "").map(Some),
         [address, domain] => Host::new(address, domain).map(Some),

@@ -77,8 +77,15 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
 }
 
 fn parse_all(arguments: &[String]) -> Result<Vec<Host>> {
-    let lines = arguments.iter().flat_map(|it| it.lines());
-    lines.filter(|it| !it.trim().is_empty()).map(str::parse).collect()
+    let mut hosts = Vec::new();
+    for argument in arguments.iter().map(|it| it.trim()).filter(|it| !it.is_empty()) {
+        // Several lines are a pasted list, whose further columns must not pass for the domain.
+        match argument.contains('\n') {
+            true => hosts.extend(host::list(argument)?),
+            false => hosts.push(argument.parse()?),
+        }
+    }
+    Ok(hosts)
 }
 
 fn plan(servers: &[Host], mut coordinators: Vec<Host>) -> Result<ClusterFile> {

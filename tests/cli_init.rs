@@ -59,11 +59,18 @@ fn a_list_never_splits_a_rack() {
         ("a rack 1 ssd\nb rack 1 hdd\nc rack 2 ssd", "remove the other columns"),
         ("a rack1\nb Rack-01\nc rack2", "look like one"),
         ("Host,Rack\na,1\nb,1\nc,2", "a heading"),
+        ("Storage servers\na r1\nb r1\nc r2", "a heading"),
+        ("Machine,Domain\na,r1\nb,r1\nc,r2", "a heading"),
+        ("r1 a\nr2 b\nr3 c\nr1 d", "line 4"),
+        ("rack1 a\nrack2 b\nrack3 c", "look swapped"),
+        ("east,10.0.0.1\nwest,10.0.0.2\nnorth,10.0.0.3", "look swapped"),
         ("a \"r1\nb r1\nc r2", "not closed"),
     ] {
         init(text).fails(cause);
         assert!(!path.exists(), "{text}");
     }
+    let pasted = "a rack1 ssd\nb rack1 hdd\nc rack2 ssd";
+    Onecopy::new("init").arg(pasted).cluster(&path).fails("remove the other columns");
     init("\"a\",\"US east #1\",\nb;'us east #1' # new\n,,\nc r1-11\nd r11-1").ok();
     let file = ClusterFile::load(&path).unwrap();
     let domains = Vec::from_iter(file.servers.iter().flat_map(|entry| entry.domain.as_deref()));
