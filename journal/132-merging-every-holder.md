@@ -18,5 +18,18 @@ Tests: the four `an_accepted_loss_` tests of `tests/tools/answers.rs`.
 
 Cost: a new order in the coordinators' log, `GiveUpHolders`, and one more link during such a move.
 
-Left open: holders that a full list has left out are not asked. `declare-lost --accept-data-loss` merges nothing, as it says. To keep a newcomer's blocks,
+`declare-lost --accept-data-loss` merges nothing, as it says. To keep a newcomer's blocks,
 start the lost server on an empty directory and use `accept-loss`.
+
+## Tried against it
+
+| what | what happened |
+|---|---|
+| One source dies after the order, then another, and `--force` is repeated | The heir waits, and gives up only those that are silent then. `a_merge_outlasts_its_sources_and_a_repeated_force_gives_up_only_the_silent` |
+| A silent holder returns while the question waits | By reading, it was given up all the same. The command now looks again after the answer. No test shows that. |
+| The list of former holders has overflowed | Those left out were erased unread, with no word. The heir has no link to them, so the command now says so and needs `--force`. `no_command_gives_up_a_holder_that_a_full_list_left_out` |
+| A loss with every holder silent, a pairing, and a second loss | The newcomer brought back blocks that had been read as zeros, as the pairing cleared the entry's given-up range. It now lasts while there is a newcomer or a former holder. Each source applies it, unless its own disk was made equal after that loss. `a_second_loss_brings_back_nothing_that_a_newcomer_kept_from_the_first` |
+
+Still open: a holder that is given up while others are merged leaves no trace in the entry. If it is given the shard again before it has freed its old blocks, and a second loss is
+accepted before its resync ends, its writes come back. One range cannot tell its versions from those that were merged, so the cure is a list of such holders in the stored map.
+`a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up` shows it, as an expected failure.

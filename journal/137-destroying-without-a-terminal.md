@@ -10,6 +10,6 @@ that another has overtaken cannot turn into a shrink.
 The other commands were read for the same fault. `volume detach --take-over` stays as it is: the flag is the consent, and no saved write goes.
 
 Tests: `without_a_terminal_only_a_yes_destroys_data` and `a_growth_that_another_has_overtaken_shrinks_nothing`. The question about a
-block device has no test, as making one needs root.
+block device has `without_a_terminal_only_a_yes_overwrites_a_device`, which needs root.
 
 Cost: scripts that delete or shrink must add `--yes`.

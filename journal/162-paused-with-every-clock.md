@@ -17,3 +17,6 @@ The same holds for a paused primary and its RAM. A clone's case is the second ru
 the hypervisor would mark a restored snapshot, but no plain pause, and only on some machines.
 
 What can be seen is already used: [a jump of the wall clock](clock-rates.md) ends every lease, and a clone's [first dial](cloned-processes.md) is refused.
+
+**Tried against it.** The two runs are alike in all that the node can read, so the argument holds for any rule that answers a hit with no message and lets a write pass a silent holder.
+A writer that first has the hypervisor power the holder off is the first choice with outside help. A clone defeats even that choice, as the original answers for it.

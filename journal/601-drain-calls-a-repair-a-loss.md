@@ -13,3 +13,6 @@ kept shards nor the damaged copies have become fewer for 30 s. The protocol and 
 **Test.** `a_drain_waits_for_a_holder_whose_reads_fail_for_a_while` holds the cluster in that state, and fails every time without the fix.
 
 **Cost.** Beside a disk that never recovers, the command fails 30 s later than it did.
+
+**Tried against it.** Once a full list of former holders had left the server out, the command said to erase a directory that the shard still kept.
+It now waits for every shard that the server may have. `no_command_gives_up_a_holder_that_a_full_list_left_out` shows it.

@@ -141,7 +141,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     let (file, server) = (global.cluster_file_with_keepers()?, ServerId(options.server));
     let control = Control::new(&file);
     let report = control.at_risk(server)?;
-    let disks = partner_disks(&file, &control.map()?, server);
+    let mut disks = partner_disks(&file, &control.map()?, server);
     let fate =
         "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
     let stakes = at_risk(&report, fate);
@@ -159,16 +159,15 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
          server {server}, stop the partner, run `onecopy declare-lost` for it, start it again, \
          and repeat this"
     );
-    let silent = Vec::from_iter(disks.silent.union(&disks.silent_others).copied());
-    if let Some(names) = name_some("server", &silent) {
-        ensure!(
-            options.force,
-            "{names} may have a better copy, which this would erase, and does not answer; \
-             start it first, or add --force if its disk is lost too"
-        );
-    }
+    check_merges_all(&disks, options.force)?;
     options.agree(&stakes, &format!("Is there no newer disk for server {server}?"))?;
+    if !options.yes {
+        // A holder may have come back while the question waited, and must not be given up.
+        disks = partner_disks(&file, &control.map()?, server);
+        check_merges_all(&disks, options.force)?;
+    }
     if !disks.partly_silent.is_empty() {
+        let silent = disks.silent.union(&disks.silent_others).copied().collect();
         control.give_up_holders(server, disks.partly_silent, silent)?;
     }
     let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
@@ -180,6 +179,25 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     );
     report.at_risk.extend(theirs);
     print(global, &report, true, &text)
+}
+
+fn check_merges_all(disks: &PartnerDisks, is_forced: bool) -> Result<()> {
+    if is_forced {
+        return Ok(());
+    }
+    if let Some(names) = name_some("server", disks.silent.union(&disks.silent_others)) {
+        bail!(
+            "{names} may have a better copy, which this would erase, and does not answer; \
+             start it first, or add --force if its disk is lost too"
+        );
+    }
+    if let Some(shards) = name_some("shard", &disks.overflowed) {
+        bail!(
+            "more servers have left {shards} than the map can list, and this would erase their \
+             copies unread; copy the servers' directories first, and add --force"
+        );
+    }
+    Ok(())
 }
 
 impl Options {

@@ -159,7 +159,7 @@ fn await_release(
     loop {
         let map = control.map()?;
         if ids.iter().all(|&id| map.has_retired(id)) {
-            let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.former.contains(id)));
+            let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.may_be_on(id)));
             let kept = Vec::from_iter(kept.map(|entry| entry.shard));
             let Some(shards) = name_some("shard", &kept) else { return Ok(None) };
             let damage = onecopy_inspect::status(file).damage;

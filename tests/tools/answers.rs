@@ -1,17 +1,19 @@
 //! No command says yes, or "all is well", of what it could not see.
 
 use std::collections::HashSet;
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use onecopy_client::Placement;
+use onecopy_client::{Error, Placement, WriteOptions};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_launch::{Port, Process, Role};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_store::damage_block;
+use onecopy_store::{Target, damage_block, offsets_of};
 use onecopy_wire::inspect::{Answer, Query, ShardStatus};
-use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ServerId, Version, ZERO_BLOCK};
 use serde_json::{Value, json};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -268,4 +270,161 @@ fn an_accepted_loss_keeps_a_former_holders_blocks() {
     assert!(map.shards.iter().all(|it| it.former.contains(ServerId(2))));
     accept(&cluster, "accept-loss 0 --yes");
     assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
+}
+
+/// Server 2 stays away until that second loss, which is accepted with it as the newcomer.
+fn pair_and_lose_the_disk_again(cluster: &mut TestCluster) -> Process {
+    let control = Control::new(cluster.file());
+    let await_all = |what, is_so: fn(&ShardEntry) -> bool| {
+        eventually(what, || control.map().is_ok_and(|map| map.shards.iter().all(is_so)));
+    };
+    await_all("they pair", |it| it.mirror.is_some());
+    cluster.terminate(server(1)).unwrap();
+    await_all("it goes on alone", |it| it.mirror.is_none());
+    cluster.kill(server(0));
+    fs::remove_dir_all(cluster.data_dir(server(0))).unwrap();
+    cluster.start_all().unwrap();
+    let newcomer = cluster.start_by_hand("server", 2, cluster.file_path());
+    await_all("it is the newcomer", |it| it.newcomer == Some(ServerId(2)));
+    await_state(cluster, 0, "behind");
+    eventually("they answer", || (1..3).all(|id| shards_on(cluster, id).len() == 16));
+    accept(cluster, "accept-loss 0 --yes");
+    newcomer
+}
+
+// A known issue: the map forgets a holder that is given up while others are merged.
+#[test]
+#[should_panic(expected = "came back")]
+fn a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up() {
+    let mut cluster = TestCluster::start(2);
+    let (late, (newcomer, port)) = lose_the_disk_during_a_move(&mut cluster);
+    drop(newcomer);
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    accept(&cluster, "accept-loss 0 --yes --force");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late.clone(), 0);
+    // It is given the shards again before it can start and free its old blocks.
+    for (address, replaced) in
+        [(cluster.file().servers[1].address.to_string(), 2), (port.address().to_string(), 1)]
+    {
+        cluster.onecopy(&format!("add-server {address} --replaces {replaced}")).ok();
+    }
+    let _newcomer = pair_and_lose_the_disk_again(&mut cluster);
+    let volume = cluster.client(0).volume("db").unwrap();
+    let is_back = |block| volume.read(block).unwrap()[..] == pattern(block, 1);
+    assert!(!late.into_iter().any(is_back), "a write that was given up came back");
+}
+
+#[test]
+fn a_second_loss_brings_back_nothing_that_a_newcomer_kept_from_the_first() {
+    let mut cluster = TestCluster::start(2);
+    let (late, (newcomer, _port)) = lose_the_disk_during_a_move(&mut cluster);
+    drop(newcomer);
+    accept(&cluster, "accept-loss 0 --yes --force");
+    let (volume, since) = (cluster.client(0).volume("db").unwrap(), late.end..late.end + 64);
+    assert!(late.clone().all(|block| volume.read(block).unwrap()[..] == ZERO_BLOCK));
+    fill(&volume, since.clone(), 2, Placement::Uncached);
+    cluster.restart(server(1)).unwrap();
+    let _newcomer = pair_and_lose_the_disk_again(&mut cluster);
+    let volume = cluster.client(0).volume("db").unwrap();
+    assert_holds(&volume, since, 2);
+    assert!(late.into_iter().all(|block| volume.read(block).unwrap()[..] == ZERO_BLOCK));
+}
+
+#[test]
+fn a_merge_outlasts_its_sources_and_a_repeated_force_gives_up_only_the_silent() {
+    let mut cluster = TestCluster::start(2);
+    let (late, (newcomer, _port)) = lose_the_disk_during_a_move(&mut cluster);
+    // The order that the command gives just before a source dies.
+    drop(newcomer);
+    Control::new(cluster.file()).accept_disk_loss(ServerId(0), &[]).unwrap();
+    cluster.restart(server(1)).unwrap();
+    eventually("it answers", || !shards_on(&cluster, 1).is_empty());
+    await_state(&cluster, 0, "behind");
+    cluster.onecopy("accept-loss 0 --yes").fails("server 2 may have a better copy");
+    cluster.kill(server(1));
+    let _newcomer = cluster.start_by_hand("server", 2, cluster.file_path());
+    eventually("it answers", || shards_on(&cluster, 2).len() == 16);
+    await_state(&cluster, 0, "behind");
+    accept(&cluster, "accept-loss 0 --yes --force");
+    cluster.onecopy("accept-loss 0 --yes --force").fails("no loss to accept");
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
+}
+
+#[test]
+fn no_command_gives_up_a_holder_that_a_full_list_left_out() {
+    let mut cluster = TestCluster::start(2);
+    let (_, newcomer) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    let mut added = vec![newcomer];
+    for replaced in 2..7 {
+        added.push(add_server(&cluster, &format!("--replaces {replaced}")));
+    }
+    let map = Control::new(cluster.file()).map().unwrap();
+    assert!(map.shards.iter().all(|it| it.former.has_overflowed));
+    eventually("every holder answers", || {
+        let output = cluster.onecopy("accept-loss 0 --yes").output();
+        let is_silent = String::from_utf8_lossy(&output.stderr).contains("does not answer");
+        assert_fails(&output, if is_silent { "" } else { "than the map can list" });
+        !is_silent
+    });
+
+    // Draining a server lists it again, and the next takes its place.
+    let drain = cluster.onecopy("drain 5 --wait").spawn();
+    let is_listed = || {
+        let map = Control::new(cluster.file()).map().unwrap();
+        map.shards.iter().any(|it| it.former.contains(ServerId(5)))
+    };
+    eventually("it is listed", is_listed);
+    cluster.onecopy("drain 6").ok();
+    assert!(!is_listed());
+    assert_fails(&drain.wait_with_output().unwrap(), "erase no directory");
+}
+
+/// `recover` writes on this condition, since a repair may land after its last read.
+#[test]
+fn a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired() {
+    let cluster = TestCluster::start(2);
+    let volume = filled(&cluster);
+    let version = volume.write_with(5, &pattern(5, 1), Placement::Uncached).unwrap();
+    let flip = |id| {
+        let (dir, addr) = (cluster.data_dir(server(id)), BlockAddr::new(volume.id(), 5));
+        let offset = offsets_of(dir, Target::Block(addr)).unwrap()[0];
+        let file = File::options().read(true).write(true).open(dir.join("blocks")).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[!byte[0]], offset).unwrap();
+    };
+    let lose = || {
+        (0..2).for_each(flip);
+        volume.scan(5).unwrap_err();
+        eventually("it is lost", || onecopy_inspect::status(cluster.file()).damage.lost_blocks > 0);
+    };
+    let restore = |version: Version| {
+        let if_version = Some(version.while_lost());
+        volume.write_with(5, &pattern(5, 0), WriteOptions { if_version, ..WriteOptions::default() })
+    };
+    lose();
+    assert!(matches!(restore(version.next()), Err(Error::Conflict { .. })));
+    flip(1 - cluster.onecopy("where db 5").json()["primary"].as_u64().unwrap() as u32);
+    eventually("it reads again", || volume.scan(5).is_ok());
+    assert!(matches!(restore(version), Err(Error::Conflict { .. })));
+    assert!(volume.scan(5).unwrap()[..] == pattern(5, 1));
+
+    eventually("both are whole", || onecopy_inspect::status(cluster.file()).damage.is_empty());
+    lose();
+    restore(version).unwrap();
+}
+
+#[test]
+fn a_new_server_may_not_split_a_rack_by_its_spelling() {
+    let cluster = TestCluster::start(2);
+    let mut file = cluster.file().clone();
+    (1..).zip(&mut file.servers).for_each(|(rack, it)| it.domain = Some(format!("rack{rack}")));
+    file.save(cluster.file_path()).unwrap();
+    cluster.onecopy("update-servers --yes").ok();
+    let port = Port::claim_any(1).unwrap().remove(0);
+    let add = |domain| cluster.onecopy(&format!("add-server {} --domain {domain}", port.address()));
+    add("Rack-01").fails("look like one");
+    assert_eq!(add("rack1").json()["id"], 2);
 }

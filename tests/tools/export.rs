@@ -240,3 +240,19 @@ fn a_file_is_durable_before_it_has_its_name_and_before_the_command_says_so() {
         ["write", "sync", "write", "sync", "sync name", "report"]
     );
 }
+
+#[test]
+fn without_a_terminal_only_a_yes_overwrites_a_device() {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1MiB").ok();
+    // No driver has the number zero, so nothing can be written. Only root may make the node.
+    let device = cluster.dir().join("device");
+    match mknodat(CWD, &device, FileType::BlockDevice, Mode::RWXU, 0) {
+        Err(rustix::io::Errno::PERM) => return,
+        made => made.unwrap(),
+    }
+    cluster.onecopy("volume export db").arg(&device).fails("repeat the command with --yes");
+    cluster.onecopy("volume export db --yes").arg(&device).fails("cannot open");
+}

@@ -158,3 +158,15 @@ fn a_stream_needs_its_size_and_a_file_does_not() {
     assert!(export.stdout == image);
     assert!(String::from_utf8_lossy(&export.stderr).contains("pass --size 819200"));
 }
+
+// A known issue: a raw image has no end mark, so only `--size` can tell.
+#[test]
+#[should_panic(expected = "a cut file was imported")]
+fn a_file_that_was_cut_at_a_blocks_end_makes_no_volume() {
+    let cluster = TestCluster::start(2);
+    let cut = cluster.dir().join("cut");
+    fs::write(&cut, &image(0..100, 0)[..60 * BLOCK_SIZE]).unwrap();
+    cluster.onecopy("volume import db --size 819200").arg(&cut).fails("--size says");
+    let import = cluster.onecopy("volume import db").arg(&cut).output();
+    assert!(!import.status.success(), "a cut file was imported");
+}

@@ -19,7 +19,7 @@ use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal};
 use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
-use self::members::{admits, set_members};
+use self::members::{admits, forget_given_up, set_members};
 pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
@@ -73,6 +73,7 @@ impl MapState {
             (Change::Checked { is_whole }, Some(entry)) => {
                 let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
                 entry.former = if is_whole { Former::default() } else { checked };
+                forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
             }

@@ -122,7 +122,6 @@ fn is_wanted(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr, version: Version)
     addr.shard(cx.host.shard_count) == entry.shard
         && cx.disk.version(entry.shard, addr) < version
         && version < entry.start
-        && !(entry.given_up.contains(version) && Guard::GivenUpStaysLost.holds())
         && !is_deleted(&cx.host.volumes, addr)
 }
 
@@ -134,7 +133,11 @@ pub(crate) fn list(cx: &mut Cx<'_>, entry: &ShardEntry, heir: ServerId, at: Curs
         && !cx.disk.state(shard).is_ahead_of(entry);
     let page = if has_news { after.take_in_region(cx, shard, PAGE) } else { Vec::new() };
     let torn = cx.disk.torn(shard);
-    let blocks = page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it));
+    // A disk that was made equal to the heir of that loss has only what the shard went on with.
+    let may_hold_given_up = cx.disk.state(shard).complete_position() < Some(entry.given_up.below)
+        && Guard::GivenUpStaysLost.holds();
+    let blocks = (page.into_iter().filter_map(|it| last_landed(cx, entry, &torn, it)))
+        .filter(|&(_, version, _)| !(may_hold_given_up && entry.given_up.contains(version)));
     let listing = MergeListing {
         region: at.region as u16,
         from: at.from,

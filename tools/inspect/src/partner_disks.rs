@@ -22,6 +22,8 @@ pub struct PartnerDisks {
     pub alone: Vec<ShardId>,
     /// Shards that only it held, of whose other holders some answered and some did not.
     pub partly_silent: Vec<ShardId>,
+    /// Shards that only it held, and that have former holders which no merge asks.
+    pub overflowed: Vec<ShardId>,
     /// The newcomers and former holders of shards that only it held, if they did not answer.
     pub silent_others: BTreeSet<ServerId>,
     /// The partners for shards that only it held, if they did not answer.
@@ -61,6 +63,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             Some(Duty::Behind) | None => {}
             Some(_) => continue,
         }
+        found.overflowed.extend(entry.former.has_overflowed.then_some(shard));
         let is_silent = |&id: &ServerId| match entry.involves(id) {
             true => disk(id, shard).is_none(),
             false => !census.present().any(|it| it.member.server == id),

@@ -40,14 +40,19 @@ pub(super) fn set_members(
     entry.revision += 1;
     entry.primary = Some(primary);
     entry.mirror = mirror;
-    if mirror.is_some() {
-        entry.given_up = GivenUp::default();
-    }
+    forget_given_up(entry);
     entry.unprotected_since = match mirror {
         Some(_) => None,
         None => entry.unprotected_since.or(Some(unix_seconds)),
     };
     assert_stays_valid(&old, entry);
+}
+
+/// Forgets which writes were given up, once no disk that a merge would ask can hold them.
+pub(super) fn forget_given_up(entry: &mut ShardEntry) {
+    if entry.mirror.is_some() && entry.newcomer.is_none() && entry.former.is_empty() {
+        entry.given_up = GivenUp::default();
+    }
 }
 
 /// Checks a change of an entry's servers. One that was stored wrong must not stop every coordinator.
