@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::Fresh;
-use onecopy_sim::{Fault, Host, Op, Sim, Verdict, ms};
+use onecopy_sim::{Done, Fault, Host, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::session::Placement;
 
@@ -96,4 +96,20 @@ fn a_pause_with_the_clock_standing_still_ends_its_lease() {
         assert_eq!(sim.result(read), None);
         sim.finish()
     });
+}
+
+// A known issue: a whole pair needs no coordinator, so nothing tells it of its end.
+#[test]
+#[should_panic(expected = "a pair that was declared lost acknowledges a write")]
+fn a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_lost() {
+    let mut sim = Sim::healthy(config()).unwrap();
+    sim.excuse(&OUTAGE);
+    sim.write(0, BLOCK, Placement::Uncached).unwrap();
+    sim.inject(&apart(&[S0, S1, N0], &OUTSIDE)).unwrap();
+    sim.inject(&[WriteOffUnseen(0), WriteOffUnseen(1)]).unwrap();
+    sim.run_for(ms(2000)).unwrap();
+    let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap();
+    sim.run_for(ms(5000)).unwrap();
+    let is_saved = matches!(sim.result(write), Some(Done::Written(_)));
+    assert!(!is_saved, "a pair that was declared lost acknowledges a write");
 }
