@@ -48,7 +48,7 @@ struct Account {
 }
 
 impl Deposits {
-    /// Call it for every request of a peer, before it is answered.
+    /// Call it for every request on the way to a vote, before it is answered.
     pub fn note(&self, sender: Sender) {
         let mut accounts = self.0.lock();
         let Account { run, changes, deposit } = accounts.entry(sender.id).or_default();

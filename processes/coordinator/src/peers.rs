@@ -101,8 +101,11 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 
 /// Until recovery has ended, Raft's requests are all rejected.
 pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Response, Ended> {
-    node.deposits.note(sender);
     let generation = sender.generation;
+    // One that has yet to learn of this set cannot vote in it, and comes back under another run.
+    if generation == node.voter_set.generation && !matches!(request, Request::Image) {
+        node.deposits.note(sender);
+    }
     node.is_outdated.fetch_or(generation > node.voter_set.generation, Relaxed);
     let is_foreign = generation != node.voter_set.generation && Guard::RequestsNameSet.holds();
     if is_foreign && !matches!(request, Request::Progress(_)) {

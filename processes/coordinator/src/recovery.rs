@@ -156,9 +156,14 @@ impl Recovery<'_> {
             let leaders = heard().filter(|(_, progress)| progress.leading);
             let newest = leaders.max_by_key(|(_, progress)| *progress.vote.leader_id());
             let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
-            // They forget the process before this one, and no later election waits for a dial back.
+            // The process before this one may only be frozen, so a majority must turn from it.
             let reached = self.peers.iter_mut().zip(&answers).filter(|(_, answer)| answer.is_ok());
-            join_all(reached.map(|(peer, _)| peer.ask::<()>(Request::Vet))).await;
+            let vetted = join_all(reached.map(|(peer, _)| fetch::<()>(peer, Request::Vet))).await;
+            if vetted.iter().flatten().count() <= own.voters.len() / 2
+                && Guard::MajorityVetsSuccessor.holds()
+            {
+                vetted.into_iter().collect::<Result<(), _>>()?;
+            }
             let image = fetch(&mut self.peers[leader], Request::ConfirmedImage).await?;
             return check_descent(self.node, &image).map(|()| image);
         }

@@ -187,3 +187,44 @@ impl RaftLogStorage<Types> for Store {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+
+    use super::*;
+
+    fn at(index: u64) -> LogId {
+        LogId { index, ..Ledger::origin() }
+    }
+
+    /// It has acknowledged the entries 1 to 4.
+    fn store() -> Store {
+        let (writer, mut changes) = mpsc::channel::<(Change, Done)>(1);
+        tokio::spawn(async move {
+            while let Some((_, done)) = changes.recv().await {
+                done(Ok(()));
+            }
+        });
+        let store = Store::new(Found::Nothing, &[0, 1, 2].into(), writer).unwrap();
+        let entries =
+            (1..=4).map(|index| Entry { log_id: at(index), payload: EntryPayload::Blank });
+        store.image().edit(Edit::Append(entries.collect()));
+        assert!(store.whole_after(at(1)).is_some());
+        store
+    }
+
+    #[tokio::test]
+    async fn the_log_is_not_whole_until_the_snapshot_that_replaces_its_entries_is_applied() {
+        for purged in [2, 4, 9] {
+            let mut store = store();
+            store.purge(at(purged)).await.unwrap();
+            assert!(store.whole_after(at(1)).is_none());
+            assert!(store.whole_after(at(purged)).is_some());
+        }
+        let mut store = store();
+        store.truncate_after(Some(at(1))).await.unwrap();
+        assert!(store.whole_after(at(1)).is_none());
+        assert!(store.whole_after(at(9)).is_some());
+    }
+}

@@ -130,6 +130,8 @@ pub enum Guard {
     EmptyMajorityWaits,
     /// 35: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
+    /// 35: a restarted one votes only once a majority has found it at that address.
+    MajorityVetsSuccessor,
     /// 36: a caller believes a leader only in an epoch that a majority of the addresses has shown.
     LeaderOfShownEpoch,
     /// 36: a caller believes a coordinator only if a majority has not listed it as revoked.

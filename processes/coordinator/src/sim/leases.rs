@@ -2,8 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use onecopy_cluster::messages::{Answer, Call, Mark};
 use onecopy_protocol::lone_lease::{LeaseRequest, LoneTerm, Promises};
 use onecopy_protocol::map_rules::{Action, Order};
@@ -164,6 +166,35 @@ pub async fn storm() {
             write_off(primary).await;
         }
     }
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
+
+/// A term ends while a follower is cut off, for so long that it catches up from a snapshot.
+pub async fn snapshot() {
+    with(|world| world.pace.1 = 0.0);
+    start(3).await;
+    let holders = Holders::default();
+    keep_asking(&holders);
+    let primary = add_holder(&holders).await.borrow().primary;
+    sleep(SETTLING).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let [behind, other] = [1, 2].map(|step| (leader.id + step) % 3);
+    with(|it| it.cuts.extend([leader.id, other].map(|id| [(id, behind), (behind, id)]).concat()));
+    write_off(primary).await;
+    let barriers = (0..1500).map(|_| {
+        let leader = Arc::clone(&leader);
+        let owner = Owner::Generation(leader.id);
+        scheduler::spawn(owner, async move { leader.commit(Command::Barrier).await })
+    });
+    join_all(barriers).await;
+    sleep(SETTLING).await;
+    with(|world| world.pace.1 = 0.1);
+    with(|world| world.cuts.clear());
+    machine::crash(other);
+    add_holder(&holders).await;
+    sleep(SETTLING).await;
+    let node = with(|world| world.machines[&behind].node.clone()).expect("it runs");
+    assert!(node.machine.store.image().snapshot.position() > 1000);
     with(|world| _ = world.verdict.get_or_insert(Ok(())));
 }
 

@@ -267,6 +267,35 @@ fn one_that_stopped_in_good_order_makes_a_majority_again_on_any_disk() {
 }
 
 #[test]
+fn one_that_stopped_in_good_order_makes_a_majority_again_after_the_set_has_changed() {
+    always(restarts::bare_majority_of_later_set);
+}
+
+// A known issue: nothing tells its disk from one that was set back, so it waits for the dead one.
+#[test]
+#[should_panic(expected = "no progress")]
+fn one_that_crashed_makes_a_majority_again_on_its_own_disk() {
+    play(restarts::crash_in_bare_majority, 0, None).unwrap();
+}
+
+#[test]
+fn stops_and_restarts_that_race_lose_nothing() {
+    always(restarts::racing_stops);
+}
+
+#[test]
+fn a_replacement_votes_only_once_a_majority_refuses_the_process_before_it() {
+    always(restarts::replaced_while_frozen);
+}
+
+// A known issue: a peer takes back any process that it finds at the address.
+#[test]
+#[should_panic(expected = "lost")]
+fn a_replaced_process_that_gets_its_address_back_does_not_vote() {
+    play(restarts::address_goes_back, 0, None).unwrap();
+}
+
+#[test]
 fn a_set_that_has_ended_does_not_start_again_on_old_disks() {
     always(restarts::ended_set);
 }
@@ -282,6 +311,7 @@ fn recovery_covers_every_vote_and_entry_that_may_have_been_promised() {
 #[cfg(debug_assertions)]
 fn each_guard_of_a_restart_is_missed_when_it_is_off() {
     needs(Guard::DepositServesOnce, "lost", restarts::second_successor);
+    needs(Guard::MajorityVetsSuccessor, "lost", restarts::replaced_while_frozen);
     needs(Guard::EndedSetStaysEnded, "lost", restarts::ended_set);
     needs(Guard::ImageFollowsCommit, "electable", restarts::forgotten_vote);
     needs(Guard::RecoveryKeepsHighestVote, "votes again", restarts::highest_vote);
@@ -292,6 +322,7 @@ fn each_guard_of_a_restart_is_missed_when_it_is_off() {
 fn no_majority_leases_a_term_that_has_ended() {
     always(leases::storm);
     always(leases::old_copy);
+    always(leases::snapshot);
 }
 
 #[test]

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use super::faults::Fault;
 use super::histories::{SETTLING, pass, prove_whole};
+use super::machine::Machine;
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
@@ -58,7 +60,21 @@ fn expect(holds: bool, otherwise: &str) {
 
 /// As many as may be are dead. Each of the rest is restarted in turn, on its own, an old or no disk.
 pub async fn bare_majority() {
-    let ids = calm(any_size()).await;
+    restart_bare_majority(calm(any_size()).await).await;
+}
+
+/// The same in a later set, which a process on an empty disk must first learn of.
+pub async fn bare_majority_of_later_set() {
+    calm(any_size()).await;
+    while !operators::change_coordinators().await {}
+    let (mut ids, file) =
+        with(|world| (Vec::from_iter(world.members().clone()), world.file_of(world.members())));
+    ids.iter().for_each(|&id| with(|world| world.machine(id).file = file.clone()));
+    with(|world| ids.shuffle(&mut world.rng));
+    restart_bare_majority(ids).await;
+}
+
+async fn restart_bare_majority(ids: Vec<u32>) {
     let (dead, living) = ids.split_at(ids.len() / 2);
     dead.iter().copied().for_each(machine::crash);
     for &id in living {
@@ -70,6 +86,55 @@ pub async fn bare_majority() {
         restart_on(id, disks[0].take());
         prove_whole().await;
     }
+    pass();
+}
+
+/// One of three is dead, and another crashes and comes back on its own disk.
+pub async fn crash_in_bare_majority() {
+    let [id, dead, _] = calm(3).await[..] else { unreachable!() };
+    machine::crash(dead);
+    prove_whole().await;
+    restart_on(id, disk(id));
+    prove_whole().await;
+    pass();
+}
+
+/// A frozen coordinator is replaced at its address, but one peer still finds the old host there.
+pub async fn replaced_while_frozen() {
+    wake_replaced(false).await;
+}
+
+/// Every peer finds the replacement, until that fails and the address leads to the old host again.
+pub async fn address_goes_back() {
+    wake_replaced(true).await;
+}
+
+/// The replacement helps to commit what one peer misses. Then the old process wakes, reaches only
+/// that peer, and is restarted in good order.
+async fn wake_replaced(all_find_it: bool) {
+    let ids = calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let followers = Vec::from_iter(ids.into_iter().filter(|&id| id != leader));
+    let ([id, keeper], replacement) = ([followers[0], followers[1]], 3);
+    with(|world| {
+        world.machine(id).frozen = true;
+        let machine = Machine { plays: Some(id), ..Machine::new(world.machines[&id].file.clone()) };
+        world.machines.insert(replacement, machine);
+        world.routes.insert((leader, id), replacement);
+        world.routes.extend(all_find_it.then_some(((keeper, id), replacement)));
+        world.may_part = true;
+    });
+    machine::start(replacement);
+    sleep(SETTLING * 3).await;
+    [leader, replacement].into_iter().for_each(|other| cut(keeper, other));
+    let _ = timeout(HEALING, operators::create_volume()).await;
+    [leader, replacement].into_iter().for_each(machine::crash);
+    with(|world| world.routes.clear());
+    with(|world| world.machine(id).frozen = false);
+    sleep(SETTLING).await;
+    machine::stop(id).await;
+    machine::start(id);
+    let _ = timeout(HEALING, operators::list_volumes()).await;
     pass();
 }
 
@@ -111,6 +176,35 @@ pub async fn orderly_storm() {
         machine::start(id);
         sleep(with(|world| world.any_span(Duration::from_secs(6)))).await;
     }
+    with(|world| world.pace.1 = 0.0);
+    prove_whole().await;
+    pass();
+}
+
+/// Stops, crashes and restarts on any disk race each other among five, whose keepers vary.
+pub async fn racing_stops() {
+    start(5).await;
+    repeat(Duration::from_secs(1), operators::create_volume);
+    repeat(Duration::from_secs(1), operators::list_volumes);
+    let cycle = async || {
+        for _ in 0..8 {
+            let id = with(|world| world.rng.random_range(0..5));
+            if with(|world| world.machine(id).node.is_none()) {
+                continue;
+            }
+            if with(|world| world.rng.random_bool(0.8)) {
+                machine::stop(id).await;
+            }
+            machine::crash(id);
+            with(|world| world.set_disk_back(id, Fault::OldDisk));
+            sleep(with(|world| world.any_span(Duration::from_secs(8)))).await;
+            machine::start(id);
+            sleep(with(|world| world.any_span(Duration::from_secs(8)))).await;
+        }
+    };
+    let cycles = [(); 3].map(|()| scheduler::spawn(Owner::Harness, cycle()));
+    faults::storm().await;
+    join_all(cycles).await;
     with(|world| world.pace.1 = 0.0);
     prove_whole().await;
     pass();
