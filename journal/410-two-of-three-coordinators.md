@@ -21,3 +21,18 @@ A stop takes up to 2 s longer if peers are silent, and a keeper holds one more c
 
 After a crash, or once a keeper has restarted, it still needs a leader or everybody. That cannot be mended. A coordinator that crashed may have helped the dead one to commit an entry
 that the third never saw. If its disk was then set back, the two that run look exactly as they would if nothing had been committed.
+`one_that_crashed_makes_a_majority_again_on_its_own_disk` shows it, and is expected to fail.
+
+## Tried against it
+
+Stops, crashes and old disks that race among five coordinators lost nothing (`stops_and_restarts_that_race_lose_nothing`). Two scripts broke it.
+
+- **After a change of the set, an empty disk got no deposit.** The process learns of the set under one run and recovers under another, so its keepers counted two
+  processes. They now count only requests within their own set. `one_that_stopped_in_good_order_makes_a_majority_again_after_the_set_has_changed` shows it.
+- **A process that had been replaced lost a volume.** It was frozen, and one peer still found it at the address. The replacement voted without that peer's dial back.
+  The old process woke, left its outdated state with that peer, and the two made a majority. Now a majority must have found the new process
+  (`a_replacement_votes_only_once_a_majority_refuses_the_process_before_it`). The cost: one of three waits until both others can dial it.
+
+If the address later leads back to the old process, its peers take it back, and it votes on what it has in memory. That needs no deposit, and is open:
+`a_replaced_process_that_gets_its_address_back_does_not_vote` is expected to fail. No fix has been tried. Peers could refuse a run that they have seen replaced, but a late answer
+could then shut the new one out, so a refused process must also recover again.
