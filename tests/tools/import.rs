@@ -107,7 +107,12 @@ fn a_pipe_from_a_killed_export_makes_no_volume() {
         eventually("it has begun", || cluster.onecopy("volume list").ok().contains("copy"));
         send_signal(&export, signal);
         export.wait().unwrap();
-        assert_fails(&import.wait_with_output().unwrap(), "--size says");
+        let output = import.wait_with_output().unwrap();
+        assert_fails(&output, "--size says");
+        // Saved to a file, it is refused only for this length.
+        let said = String::from_utf8(output.stderr).unwrap();
+        let length = said.split("the image has ").nth(1).and_then(|it| it.split(' ').next());
+        assert_eq!(length.unwrap().parse::<u64>().unwrap() % 4096, 4095);
         assert!(!cluster.onecopy("volume list").ok().contains("copy"));
     }
 }
