@@ -12,3 +12,6 @@ An audit does not miss a silent node that has never asked any server for a block
 **What remains.** A node that has asked for a block and then stays silent is named, and the audit is incomplete. It may hold a copy, so that is the true answer.
 
 **Cost.** Labels are shorter with over 512 nodes. A node's status has one more field on the wire.
+
+**Tried against it.** By reading, every grant follows a request, and a node stays listed as having asked while it has a session. But that mark was
+taken from a second census alone, which the one server that knew could miss. The first census now counts too. No test shows that.

@@ -12,19 +12,22 @@ use onecopy_net::admin::ServerClient;
 use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit, VolumeRef};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::frame::{Caller, decode, framed};
-use onecopy_wire::inspect::{FramePage, Query};
+use onecopy_wire::inspect::{FRAME_PAGE, FramePage, FrameRow, Query, Scope};
 use onecopy_wire::session::{self, Request, ToNode, ToServer};
 use onecopy_wire::{
-    BlockAddr, Incarnation, Member, NodeId, ServerId, ShardId, Version, VolumeId, ZERO_BLOCK,
-    checksum,
+    BlockAddr, Incarnation, Member, NodeId, ServerId, ShardId, Token, Version, VolumeId,
+    ZERO_BLOCK, checksum,
 };
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::budgets::{link, reader};
-use crate::common::{PATIENCE, eventually};
+use crate::common::{PATIENCE, TestCluster, eventually};
 use crate::raw_node::RawNode;
 use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
+
+/// The grants that a limited credential gets in one shard.
+const ALLOWANCE: usize = 1 << 17;
 
 #[test]
 fn a_coordinator_keeps_nothing_that_a_node_may_not_send() {
@@ -105,6 +108,40 @@ fn an_audit_ends_and_names_the_nodes_whose_pages_never_do() {
             }
         });
     }
+    assert_audit_names_two_nodes(&cluster);
+}
+
+#[test]
+fn an_audit_ends_and_names_the_nodes_that_invent_copies() {
+    let cluster = cluster_with_volumes();
+    let file = reader(&cluster, "reports");
+    // One shows a new block in each row, and the other new copies of one block.
+    for spread in [1, 0] {
+        let mut node = RawNode::connect(&file, "db");
+        node.ask(session::Action::Scan).unwrap();
+        let row = move |number| FrameRow {
+            addr: BlockAddr::new(node.addr.volume(), number * spread),
+            token: Token(number),
+            version: Version::ZERO,
+            readable: true,
+            intact: true,
+        };
+        thread::spawn(move || {
+            while let Ok(body) = node.wire.next_body() {
+                let Ok(ToNode::Inspect(number, scope)) = decode(&body) else { continue };
+                let mut page = FramePage::default();
+                if let Scope::Page(from) = scope {
+                    let to = from + FRAME_PAGE as u64;
+                    (page.rows, page.next) = ((from..to).map(row).collect(), Some(to));
+                }
+                let _ = node.wire.stream.send(&framed(&ToServer::Inspected(number, page)));
+            }
+        });
+    }
+    assert_audit_names_two_nodes(&cluster);
+}
+
+fn assert_audit_names_two_nodes(cluster: &TestCluster) {
     let mut audit = Process(cluster.onecopy("audit").spawn());
     eventually("the audit ends", || audit.0.try_wait().unwrap().is_some());
     let (stdout, stderr) = (audit.0.stdout.take().unwrap(), audit.0.stderr.take().unwrap());
@@ -112,48 +149,46 @@ fn an_audit_ends_and_names_the_nodes_whose_pages_never_do() {
     assert!(said.contains("2 unreachable") && said.contains("database node"), "{said}");
 }
 
+/// Asks for grants of 1,024 more unwritten blocks in the shard of the node's own, and counts them.
+fn hoard(node: &mut RawNode, next_block: &mut u64) -> usize {
+    let (map, entry) = (&node.map, node.map.locate(node.addr));
+    let (term, volumes_revision) = (entry.term, map.volumes.revision);
+    let action =
+        session::Action::Reclaim { version: Version::ZERO, checksum: checksum(&ZERO_BLOCK) };
+    let request = |addr| Request { id: 1, addr, term, volumes_revision, generation: None, action };
+    let all = (*next_block..).inspect(|block| *next_block = block + 1);
+    let blocks = all.map(|block| BlockAddr::new(node.addr.volume(), block));
+    let blocks = blocks.filter(|&it| map.locate(it).shard == entry.shard).take(1024);
+    let frames = Vec::from_iter(blocks.map(|it| framed(&ToServer::Request(request(it)))));
+    node.wire.send_bytes(&frames.concat());
+    let replies = std::iter::repeat_with(|| match decode(&node.wire.next_body().unwrap()) {
+        Ok(ToNode::Reply { grant, .. }) => Some(grant.is_some()),
+        _ => None,
+    });
+    replies.flatten().take(1024).filter(|&is_granted| is_granted).count()
+}
+
 #[test]
 fn a_credentials_nodes_share_a_bounded_number_of_grants() {
-    const ALLOWANCE: usize = 1 << 17;
     let cluster = cluster_with_volumes();
-    cluster.onecopy("volume create thin --size 1TiB").ok();
-    let connect = |name: &str| {
-        let path = issue(&cluster, &format!("node {name} --volumes thin --read-only")).0;
-        let mut node = RawNode::connect(&file_for(&cluster, &path), "thin");
-        node.ask(session::Action::Read).unwrap();
-        node
+    cluster.onecopy("volume create thin --size 16TiB").ok();
+    let file_of = |name: &str| {
+        file_for(&cluster, &issue(&cluster, &format!("node {name} --volumes thin --read-only")).0)
     };
-    let mut nodes = ["greedy", "greedy", "other"].map(connect);
-    let (map, first) = (nodes[0].map.clone(), nodes[0].addr);
-    let all = (1..).map(|block| BlockAddr::new(first.volume(), block));
-    let mut blocks = all.filter(|&it| map.locate(it).shard == map.locate(first).shard);
-    let mut granted = |node: &mut RawNode| {
-        let (term, volumes_revision) = (map.locate(first).term, map.volumes.revision);
-        let action =
-            session::Action::Reclaim { version: Version::ZERO, checksum: checksum(&ZERO_BLOCK) };
-        let request =
-            |addr| Request { id: 1, addr, term, volumes_revision, generation: None, action };
-        let frames = blocks.by_ref().take(1024).map(|it| framed(&ToServer::Request(request(it))));
-        node.wire.send_bytes(&Vec::from_iter(frames).concat());
-        let replies = std::iter::repeat_with(|| match decode(&node.wire.next_body().unwrap()) {
-            Ok(ToNode::Reply { grant, .. }) => Some(grant.is_some()),
-            _ => None,
-        });
-        replies.flatten().take(1024).filter(|&is_granted| is_granted).count()
-    };
-    // A session that lapses on a slow host frees its grants, so this may take more than one go.
-    eventually("the two get no more", || {
+    let (mut next_block, mut goes) = (0, 0);
+    // On a slow host a session may lapse or a shard fail over, which frees grants. So each go has a
+    // new credential and a new map.
+    eventually("two nodes get the allowance and no more, and another credential gets some", || {
+        goes += 1;
+        let (greedy, other) = (file_of(&format!("greedy{goes}")), file_of(&format!("other{goes}")));
+        let mut nodes = [&greedy, &greedy, &other].map(|file| RawNode::connect(file, "thin"));
         let (mut total, mut last) = (0, 0);
-        for round in 0..ALLOWANCE / 1024 + 2 {
-            last = granted(&mut nodes[round % 2]);
+        for round in 0..ALLOWANCE / 1024 + 32 {
+            last = hoard(&mut nodes[round % 2], &mut next_block);
             total += last;
         }
-        last == 0 && (ALLOWANCE - 2..=ALLOWANCE).contains(&total) || {
-            nodes = ["greedy", "greedy", "other"].map(connect);
-            false
-        }
+        last == 0 && total == ALLOWANCE && hoard(&mut nodes[2], &mut next_block) > 0
     });
-    eventually("another credential still gets some", || granted(&mut nodes[2]) > 0);
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! How long a scan waits for each database node, in all. No I/O.
+//! How much of a scan each database node may take, in all. No I/O.
 //!
-//! A node may name a next page for ever, or be slow with each, and only the servers' directories
-//! show how much it really holds.
+//! A node may name a next page for ever, be slow with each, or invent copies, and only the servers'
+//! directories show how much it really holds.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -12,8 +12,23 @@ use onecopy_wire::NodeId;
 /// For empty and hidden frames, which no directory lists.
 const BASE: Duration = Duration::from_secs(20);
 const PER_BLOCK: Duration = Duration::from_micros(500);
+/// For copies that leave while a scan looks at them.
+const UNLISTED_COPIES: i64 = 1 << 14;
 
-/// What each node has left.
+/// By node, how many more of its copies no directory listed than one did.
+#[derive(Debug, Default)]
+pub struct Strays(BTreeMap<NodeId, i64>);
+
+impl Strays {
+    /// Counts one copy, and says whether the node may still be believed.
+    pub fn count(&mut self, node: NodeId, is_listed: bool) -> bool {
+        let excess = self.0.entry(node).or_default();
+        *excess += if is_listed { -1 } else { 1 };
+        *excess <= UNLISTED_COPIES
+    }
+}
+
+/// The time that each node has left.
 #[derive(Debug, Default)]
 pub struct Allowances(Mutex<BTreeMap<NodeId, Duration>>);
 

@@ -117,6 +117,7 @@ impl Auditor<'_> {
         let mut slice = self.scanner.scan(plan);
         walk.advance(&mut slice);
         let across = self.scanner.read(&Plan::across(&slice));
+        self.scanner.give_up_on_inventors(&slice, &across);
         self.trial.admit(slice.suspicions(&across), self.began.elapsed());
         self.search(BTreeSet::from_iter(slice.unvouched(&across)));
     }

@@ -11,6 +11,9 @@ use onecopy_wire::inspect::{DirectoryRow, FramePage, FrameRow};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Token, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// A node can show thousands of copies of one block, whose pairs would fill the memory.
+const PAIRS_PER_COPY: usize = 8;
+
 /// A process's cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Cache {
@@ -130,7 +133,7 @@ impl Scan {
         let mut pairs = Vec::new();
         for of_one_block in copies.chunk_by(|a, b| a.addr == b.addr) {
             for (index, &second) in of_one_block.iter().enumerate() {
-                let earlier = of_one_block[..index].iter();
+                let earlier = of_one_block[..index].iter().take(PAIRS_PER_COPY);
                 pairs.extend(earlier.map(|&first| Suspicion::Duplicate(first, second)));
             }
         }
@@ -147,7 +150,8 @@ impl Scan {
         })
     }
 
-    fn listed(&self) -> impl Iterator<Item = (CopyId, ServerId)> {
+    /// The directories' rows, each with its server.
+    pub fn listed(&self) -> impl Iterator<Item = (CopyId, ServerId)> {
         self.directories.iter().flat_map(|(&server, page)| {
             page.rows.iter().map(move |row| {
                 let cache = row.holder.map_or(Cache::Ram(server), Cache::Node);

@@ -8,9 +8,10 @@ use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_wire::inspect::{Answer, FramePage, PAGE, Query, Scope};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Version};
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use crate::allowance::Allowances;
+use crate::allowance::{Allowances, Strays};
 use crate::census::{Census, Silence, dial};
 use crate::contents::{Missed, differing_regions};
 use crate::findings::{Cache, Count, DirectoryPage, Scan, Suspicion};
@@ -36,6 +37,7 @@ pub struct Scanner<'a> {
     /// Who failed to answer. They are not asked again.
     missed: BTreeMap<Cache, String>,
     allowances: Allowances,
+    strays: Strays,
 }
 
 impl<'a> Scanner<'a> {
@@ -46,6 +48,7 @@ impl<'a> Scanner<'a> {
             missed: silent_in(&census).collect(),
             census,
             allowances: Allowances::default(),
+            strays: Strays::default(),
         }
     }
 
@@ -83,6 +86,20 @@ impl<'a> Scanner<'a> {
             counts: self.read_caches(&plan.counts, |count: &mut Count, page| count.add(&page)),
             digests: self.digests(&plan.shards),
             ..Scan::default()
+        }
+    }
+
+    /// Gives up on the nodes that show far more copies than the directories in `across` list. Each
+    /// one earns its node more time, so such a node could go on for ever.
+    pub fn give_up_on_inventors(&mut self, slice: &Scan, across: &Scan) {
+        let listed = FxHashSet::from_iter(across.listed().map(|(copy, _)| copy));
+        for (copy, _) in slice.copies() {
+            if let Cache::Node(node) = copy.cache
+                && !self.strays.count(node, listed.contains(&copy))
+            {
+                let cause = || "it shows too many copies that no server lists".into();
+                self.missed.entry(copy.cache).or_insert_with(cause);
+            }
         }
     }
 
@@ -143,7 +160,9 @@ impl<'a> Scanner<'a> {
         let name = |cache: &Cache| match cache {
             Cache::Ram(server) => Some(format!("server {server}")),
             Cache::Node(node) => {
-                let known = now.as_ref()?.nodes.get(node).filter(|it| it.has_asked)?;
+                // The server that it asked may have missed the second census.
+                let had_asked = self.census.nodes.get(node).is_some_and(|it| it.has_asked);
+                let known = now.as_ref()?.nodes.get(node).filter(|it| it.has_asked || had_asked)?;
                 let label = known.label.escape_debug();
                 Some(format!("database node {node} ({label})"))
             }
