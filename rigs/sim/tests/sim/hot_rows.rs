@@ -144,7 +144,7 @@ fn an_update_that_declines_has_read_a_current_version() {
 #[test]
 fn a_stuck_function_costs_writers_one_turn_and_readers_nothing() {
     for fault in [None, Some(Freeze(Host::Node(0))), Some(Crash(Host::Node(0)))] {
-        let mut sim = calm(with_near_witness(config())).unwrap();
+        let mut sim = calm(config()).unwrap();
         sim.call(0, BLOCK, update(ms(900), Ending::Write)).unwrap();
         sim.run_to(|sim| sim.function_runs() == 1).unwrap();
         sim.inject(fault.as_slice()).unwrap();
@@ -168,14 +168,16 @@ fn a_function_that_panics_holds_up_nobody() {
 }
 
 /// Each of `nodes` has a caller who writes the block in a loop. Gives each one's successes, and the
-/// calls that all made.
+/// calls that all made. No turn may run out meanwhile.
 fn contend(sim: &mut Sim, nodes: &[usize], updaters: usize) -> Verdict<(Vec<u32>, u64)> {
     let first = |caller| if caller < updaters { QUICK } else { Op::Read };
     let calls = nodes.iter().enumerate().map(|(at, &node)| sim.call(node, BLOCK, first(at)));
     let mut calls: Vec<OpId> = calls.collect::<Verdict<_>>()?;
     let (mut wins, mut losses) = (vec![0; nodes.len()], 0);
     while wins.iter().sum::<u32>() < 100 * nodes.len() as u32 {
+        let began = sim.now();
         sim.run_to(|sim| calls.iter().any(|&call| sim.result(call).is_some()))?;
+        assert!(sim.now() - began < TURN * 9 / 10, "a turn has run out: {:?}", sim.now() - began);
         for (caller, call) in calls.iter_mut().enumerate() {
             let Some(done) = sim.result(*call) else { continue };
             wins[caller] += u32::from(matches!(done, Done::Written(_)));
@@ -208,6 +210,10 @@ fn updates_and_conditional_writes_starve_each_other_nowhere() {
         let (wins, _) = contend(&mut sim, nodes, 3).unwrap();
         assert!(wins.iter().all(|&wins| wins > 15), "{nodes:?} won {wins:?}");
         assert!(sim.now() - began < ms(2000), "turns have run out: {:?}", sim.now() - began);
+
+        let mut sim = calm(Config { nodes: 6, ..config() }).unwrap();
+        let (wins, _) = contend(&mut sim, nodes, 3).unwrap();
+        assert!(wins.iter().all(|&wins| wins > 15), "{nodes:?} won {wins:?} with a far witness");
     }
 }
 

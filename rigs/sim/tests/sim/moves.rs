@@ -14,13 +14,15 @@ fn is_stopped(server: usize) -> impl FnMut(&mut Sim) -> bool {
 #[test]
 fn a_drained_primary_or_mirror_is_replaced_with_two_copies_throughout() -> Verdict {
     for (drained, stayer) in [(0, S1), (1, S0)] {
-        let mut sim = busy(with_near_witness(config_with_spare()), Load::default())?;
-        sim.inject(&[Drain(drained)])?;
-        sim.keep_mirrors_for(ms(3000))?;
-        assert_eq!(sim.in_sync(), [stayer, S2]);
-        assert!(sim.status(drained).unwrap().shards.is_empty());
-        sim.finish()?;
-        assert!(sim.totals().longest_wait < ms(50), "{:?}", sim.totals().longest_wait);
+        for (config, limit) in at_both_distances(config_with_spare(), ms(50)) {
+            let mut sim = busy(config, Load::default())?;
+            sim.inject(&[Drain(drained)])?;
+            sim.keep_mirrors_for(ms(3000))?;
+            assert_eq!(sim.in_sync(), [stayer, S2]);
+            assert!(sim.status(drained).unwrap().shards.is_empty());
+            sim.finish()?;
+            assert!(sim.totals().longest_wait < limit, "{:?}", sim.totals().longest_wait);
+        }
     }
     Ok(())
 }
@@ -75,16 +77,18 @@ fn a_newcomer_that_never_starts_is_passed_over() -> Verdict {
 #[test]
 fn a_rolling_restart_makes_no_caller_wait_for_a_fence() -> Verdict {
     for_each_timing(20, |config| {
-        let mut sim = busy(with_near_witness(config), Load::default())?;
-        for server in [0, 1] {
-            sim.inject(&[Leave(server)])?;
-            sim.run_to(is_stopped(server))?;
-            assert_eq!(sim.in_sync(), [Host::Server(1 - server)]);
-            sim.inject(&[Start(Host::Server(server))])?;
-            sim.await_health()?;
+        for (config, limit) in at_both_distances(config, ms(50)) {
+            let mut sim = busy(config, Load::default())?;
+            for server in [0, 1] {
+                sim.inject(&[Leave(server)])?;
+                sim.run_to(is_stopped(server))?;
+                assert_eq!(sim.in_sync(), [Host::Server(1 - server)]);
+                sim.inject(&[Start(Host::Server(server))])?;
+                sim.await_health()?;
+            }
+            sim.finish()?;
+            assert!(sim.totals().longest_wait < limit, "{:?}", sim.totals().longest_wait);
         }
-        sim.finish()?;
-        assert!(sim.totals().longest_wait < ms(50), "{:?}", sim.totals().longest_wait);
         Ok(())
     })
 }

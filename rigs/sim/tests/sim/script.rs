@@ -3,6 +3,8 @@
 //! A broken promise is an `Err`. A scenario that did not get to the state that it meant to test
 //! panics instead, so that it cannot pass for a guard's absence being caught.
 
+use std::time::Duration;
+
 use onecopy_protocol::settings::{Population, ServerSettings, Sharing};
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::inspect::{Counters, Duty};
@@ -35,6 +37,12 @@ pub fn config_with_spare() -> Config {
 /// For scenarios that time writes: the witness takes about as long as a disk and the way to it.
 pub fn with_near_witness(config: Config) -> Config {
     Config { map_delay: config.sync_delay / 2 + config.network_delay, ..config }
+}
+
+/// A near witness and the default one, each with the longest that a call may wait. The default one
+/// now and then takes 40 ms each way, which is still less than a lost report or a fence would cost.
+pub fn at_both_distances(config: Config, near_limit: Duration) -> [(Config, Duration); 2] {
+    [(with_near_witness(config.clone()), near_limit), (config, ms(150))]
 }
 
 pub fn config_with(sharing: Sharing, population: Population) -> Config {

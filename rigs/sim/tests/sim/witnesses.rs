@@ -192,3 +192,25 @@ fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_o
         sim.finish()
     });
 }
+
+/// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.
+#[test]
+fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old() {
+    let claiming = || {
+        let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
+        sim.inject(&[Cut(S1, Host::Coordinators), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
+        sim.run_for(ms(2000)).map(|()| sim)
+    };
+    needs(Guard::BehindDiskRefuses, Fresh, || {
+        let (twin, mut sim) = (claiming()?, claiming()?);
+        sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+        sim.inject(&[Rejoin(Host::Node(0)), Rejoin(Host::Node(1))])?;
+        sim.run_for(ms(3000))?;
+        sim.inject(&[&NODES_DIE[..], &[Crash(S0), Rejoin(S1)]].concat())?;
+        sim.restore_memory(twin, 1)?;
+        sim.inject(&[Start(Host::Node(1))])?;
+        sim.run_for(ms(4000))?;
+        assert_eq!((sim.in_sync(), sim.duty(1)), (vec![S1], Duty::Behind));
+        Ok(())
+    });
+}
