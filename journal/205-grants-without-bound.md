@@ -13,3 +13,6 @@ is still granted any that is written or in RAM. A shard's list of the nodes that
 **What lost.** A limit for each node, since a credential can make up any number of ids.
 
 **Cost.** 8 bytes for each grant. Past the allowance a limited credential's nodes cache no more, which at eight shards to a server is 8 GiB for each server, or four times its `ram`.
+
+**Tried against it.** 1,000 seeds of the simulator passed with an allowance of one grant for all nodes. An engine past the real allowance goes on, and
+storage RAM gets no copy of what it is lent (`an_engine_past_its_allowance_goes_on_and_has_no_block_twice`).

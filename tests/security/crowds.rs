@@ -27,7 +27,7 @@ use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
 
 /// The grants that a limited credential gets in one shard.
-const ALLOWANCE: usize = 1 << 17;
+pub const ALLOWANCE: usize = 1 << 17;
 
 #[test]
 fn a_coordinator_keeps_nothing_that_a_node_may_not_send() {

@@ -7,6 +7,7 @@ mod common;
 mod credentials;
 mod crowds;
 mod durable;
+mod engines;
 mod impostor;
 mod nonsense;
 mod pests;

@@ -82,6 +82,7 @@ fn a_volume_is_compressed_only_while_that_is_asked_for() {
     assert_eq!(made["compression"], false);
     let imported = cluster.onecopy("volume import copy - --size 8KiB").stdin(&page(0, 0));
     imported.ok();
+    cluster.onecopy("volume create plain --size 8KiB --no-compression").ok();
     assert!(!cluster.onecopy("volume list").ok().contains("compressed"));
     let secret = cluster.client(0).volume("secret").unwrap();
     evict_all(&secret, 0);
