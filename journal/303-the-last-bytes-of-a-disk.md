@@ -9,4 +9,10 @@ shortens it, 32 KiB at a time, and is made again. It is filled up whenever a fil
 
 **Tests.** `a_store_that_takes_its_space_again_leaves_the_last_of_it_to_others` and `coordinators_on_a_full_disk_change_the_map_and_restart`.
 
-**Cost.** 1 MiB for each directory. On tmpfs, refilled holes are now written with zeros too. A program that takes every freed byte at once can still use the reserve up.
+**Tried against it.** A program that went on writing took what each step left, so the reserve lasted for about 128 KiB of log. A write now takes that
+back at once: `a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys_reserve`. Still open, each with a test that is expected to fail:
+
+- A program that takes every byte in the moment that it is free. Avoiding that needs files that are overwritten in place, and so a new format for `map.log`.
+- A coordinator's first start after an upgrade, on a disk with no byte left. It has no reserve yet, and nothing that it could give up.
+
+**Cost.** 1 MiB for each directory. On tmpfs, refilled holes are now written with zeros too.

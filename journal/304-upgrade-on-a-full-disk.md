@@ -8,6 +8,8 @@
 
 **Test.** `an_upgrade_on_a_full_disk_serves_the_data`.
 
+**Tried against it.** The test let the partner answer while the disk was full. It now reads from the full server alone, and still fails without the fix.
+
 **What failed.** Refusing to start before the store is converted. The coordinators have converted their logs by then, so the old release is no way out.
 
 **Cost.** That much less of the store's 16 MiB, until the disk has room again.

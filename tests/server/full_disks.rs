@@ -1,16 +1,19 @@
 //! Disks that really run out of space, under more writes at once than the reserve holds.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 use std::{fs, thread};
 
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Request};
-use onecopy_cluster::Role;
+use onecopy_cluster::{Control, DataDir, Role};
+use onecopy_inspect::ServerState;
 use onecopy_launch::LocalCluster;
+use onecopy_wire::ClusterId;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{
-    BINARY, PATIENCE, TestCluster, assert_holds, eventually, fill, in_lanes, logs, pattern,
+    BINARY, Onecopy, PATIENCE, TestCluster, assert_holds, eventually, fill, in_lanes, pattern,
     scratch, server,
 };
 use crate::small_disk::SmallDisk;
@@ -126,31 +129,78 @@ fn coordinators_on_a_full_disk_change_the_map_and_restart() {
     cluster.onecopy(&format!("volume delete {:v>60} --yes", 0)).ok();
 }
 
+/// Appends most of a reserve's worth to a file. The disk is filled before each write, and `hog` runs before each try.
+fn append_on_reserve(disk: &SmallDisk, hog: impl Fn()) {
+    let dir = DataDir::open(disk.path().join("data"), ClusterId(1), Role::Coordinator(0)).unwrap();
+    let mut log = fs::File::create(dir.path().join("log")).unwrap();
+    for _ in 0..200 {
+        disk.fill(u64::MAX);
+        let append = || {
+            hog();
+            log.write_all(&[1; 4096])
+        };
+        dir.with_reserve(append).expect("the reserve has room");
+    }
+}
+
+#[test]
+fn a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys_reserve() {
+    let Some(disk) = SmallDisk::new(8) else { return };
+    append_on_reserve(&disk, || ());
+}
+
+// A known issue: space is free for a moment on its way out of the reserve.
+#[test]
+#[should_panic(expected = "the reserve has room")]
+fn a_program_that_takes_each_free_byte_at_once_gets_none_of_a_directorys_reserve() {
+    let disk = SmallDisk::new(8).expect("only a small disk shows whether the reserve has room");
+    append_on_reserve(&disk, || disk.fill(u64::MAX));
+}
+
+/// The cluster that 0.2.0 left in `dir`, with that one of its directories on a full `disk`.
+fn stored_cluster(dir: &Path, name: &str, disk: &SmallDisk) -> LocalCluster {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.tar.gz");
+    let mut tar = Command::new("tar");
+    tar.current_dir(dir).args(["--extract", "--no-same-owner", "--file", archive]);
+    assert!(tar.status().unwrap().success());
+    disk.take(&dir.join(name));
+    disk.fill(u64::MAX);
+    LocalCluster::prepare(Path::new(BINARY), dir, &in_lanes()).unwrap()
+}
+
 #[test]
 fn an_upgrade_on_a_full_disk_serves_the_data() {
     let (Some(disk), dir) = (SmallDisk::new(64), scratch()) else { return };
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.2.0.tar.gz");
-    let mut tar = Command::new("tar");
-    tar.current_dir(&dir).args(["--extract", "--no-same-owner", "--file", archive]);
-    assert!(tar.status().unwrap().success());
-    disk.take(&dir.path().join("server-0"));
-    disk.fill(u64::MAX);
-    let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &in_lanes()).unwrap();
-    cluster.start_in_order().unwrap();
-    let log = cluster.log_path(server(0)).to_owned();
-    eventually("server 0 has started", || {
-        assert!(cluster.reap().is_empty(), "{}", logs(dir.path()));
-        fs::read_to_string(&log).unwrap().contains("listens on")
-    });
-    let client = Client::connect(cluster.file(), Options::default()).unwrap();
-    let volume = client.volume("db").unwrap();
-    assert_holds(&volume, 0..400, 0);
+    let mut cluster = stored_cluster(dir.path(), "server-0", &disk);
+    let assert_serves = |cluster: &LocalCluster| {
+        let client = Client::connect(cluster.file(), Options::default()).unwrap();
+        assert_holds(&client.volume("db").unwrap(), 0..400, 0);
+    };
+    (0..3).for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
+    Control::new(cluster.file()).with_timeout(PATIENCE).update_servers(cluster.file()).unwrap();
+    // Alone, so that no other can answer for it or take it out of sync.
+    cluster.restart(server(0)).unwrap();
+    let answers = |state| !matches!(state, ServerState::Down | ServerState::Silent);
+    cluster.wait_until(PATIENCE, |status| answers(status.servers[0].state)).unwrap();
+    Onecopy::new("declare-lost 1 --yes").cluster(cluster.file_path()).ok();
+    assert_serves(&cluster);
 
-    // If it started late and fell out of sync, it catches up only once it has space.
     disk.empty();
+    cluster.restart(server(1)).unwrap();
     cluster.wait_until_settled(PATIENCE).unwrap();
     cluster.kill(server(1));
-    drop((volume, client));
-    let client = Client::connect(cluster.file(), Options::default()).unwrap();
-    assert_holds(&client.volume("db").unwrap(), 0..400, 0);
+    assert_serves(&cluster);
+}
+
+// A known issue: it has no reserve yet, and must write its log anew.
+#[test]
+#[should_panic(expected = "it starts on a full disk")]
+fn a_coordinator_is_upgraded_on_a_full_disk() {
+    let disk = SmallDisk::new(8).expect("only a small disk shows whether it starts on a full disk");
+    let dir = scratch();
+    let mut cluster = stored_cluster(dir.path(), "coordinator-0", &disk);
+    let log = || fs::read(dir.path().join("coordinator-0/map.log")).unwrap();
+    let stored = log();
+    (0..3).for_each(|id| cluster.restart(Role::Coordinator(id)).unwrap());
+    cluster.wait_until(PATIENCE, |_| log() != stored).expect("it starts on a full disk");
 }

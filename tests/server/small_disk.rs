@@ -37,6 +37,10 @@ impl SmallDisk {
         symlink(new, dir).unwrap();
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn free_bytes(&self) -> u64 {
         let usage = rustix::fs::statvfs(&self.path).unwrap();
         usage.f_bavail * usage.f_frsize

@@ -11,7 +11,11 @@ const STEP: u64 = 32 << 10;
 
 /// Takes as much of its space as there is, and says whether that is all.
 pub fn fill(dir: &Path) -> bool {
-    let lacking = BYTES.saturating_sub(length(dir));
+    fill_to(dir, BYTES)
+}
+
+fn fill_to(dir: &Path, bytes: u64) -> bool {
+    let lacking = bytes.saturating_sub(length(dir));
     let append = || {
         let mut file = File::options().append(true).create(true).open(dir.join(NAME))?;
         file.write_all(&vec![0; lacking as usize]).and(file.sync_all())
@@ -19,19 +23,26 @@ pub fn fill(dir: &Path) -> bool {
     lacking == 0 || append().is_ok()
 }
 
-/// Repeats `write` with more and more of the reserve, for as long as it finds the disk full.
+/// Repeats `write` with more and more of the reserve, for as long as it finds the disk full. What that
+/// leaves is taken back at once, before whatever filled the disk comes for it.
 pub fn draw_on<T>(dir: &Path, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    loop {
-        let outcome = write();
-        let kind = outcome.as_ref().err().map(io::Error::kind);
-        if !matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)) {
-            return outcome;
+    let mut outcome = write();
+    if is_full(&outcome) {
+        let had = length(dir);
+        for kept in (0..had.div_ceil(STEP)).rev().map(|steps| steps * STEP) {
+            if !is_full(&outcome) || shrink(dir, kept).is_err() {
+                break;
+            }
+            outcome = write();
         }
-        let left = length(dir);
-        if left == 0 || shrink(dir, left.saturating_sub(STEP)).is_err() {
-            return outcome;
-        }
+        fill_to(dir, had);
     }
+    outcome
+}
+
+fn is_full<T>(outcome: &io::Result<T>) -> bool {
+    let kind = outcome.as_ref().err().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 fn length(dir: &Path) -> u64 {
