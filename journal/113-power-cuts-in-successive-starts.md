@@ -11,4 +11,6 @@ gone, which covers rot and the rings that earlier builds left.
 
 **Tests.** `power_cuts_in_one_start_after_another_need_no_salvage` and `a_start_does_not_tear_the_one_head_that_shows_the_newest_to_be_the_last`.
 
+**Tried against it.** The case holds.
+
 **Cost.** One more sync in a start. Writing all eight one by one would have cost six more.

@@ -10,5 +10,6 @@ Four gaps had been found by reading. A test now shows each.
 | The watch wrote its canary anew when a backup had replaced only half of it, or between its read and its write. | There are two canaries, and a look writes one. After finding half of one, it writes none for 10 s. | `a_backup_that_is_copied_slowly_over_a_busy_store_is_noticed`, `a_backup_that_lands_in_the_middle_of_a_look_is_noticed_by_the_next` |
 
 A salvaged flash still drops a copy of format 1 that is unconfirmed. Its CRC could pass the slot's next tenant.
+The disk tier lists the same version then, and the mirror has it too.
 
 **Cost.** A block that is read from the disk tier is read once more when it leaves flash, so a load that always misses flash can double the disk's reads.

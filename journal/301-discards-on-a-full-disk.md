@@ -14,5 +14,8 @@ A disk tier that has no room takes only discards of blocks that it lists, since 
 **Not taken.** The primary could answer such a discard with the block's present version. That covers one kind of entry, and would let two
 conditional discards succeed on one version.
 
-**Cost.** The file keeps about 70 bytes free for each block that was ever written, or 1/128 of its slots if that is more. A store that an earlier build
-filled has that room only once some space has been freed.
+**Tried against it.** The case holds. A store that an earlier build filled can have more tombstones than room to repeat them, and then its journal still runs out,
+until its file system has space. `a_store_that_an_earlier_release_filled_takes_discards_that_free_nothing` shows that, and is expected to fail.
+A fix would have to fail such discards, on the mirror too, and was not tried.
+
+**Cost.** The file keeps about 70 bytes free for each block that was ever written, or 1/128 of its slots if that is more.

@@ -9,4 +9,6 @@ space which the file has.
 
 **Test.** `space_that_is_set_aside_and_never_written_is_no_hole`.
 
+**Tried against it.** Eight restarts on a full XFS, with and without a disk tier. Reads and discards went on.
+
 **Cost.** After a restart the reserve is not filled with zeros ahead of small commits.

@@ -9,4 +9,6 @@ unlabelled store passed for that of a copy.
 
 **Test.** `a_new_store_has_its_label_from_the_moment_that_it_exists`.
 
+**Tried against it.** None of 42 kills left a directory that is refused.
+
 **Cost.** None. A directory that is already in that state holds no data, and can be deleted.

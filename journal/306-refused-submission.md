@@ -9,4 +9,6 @@ A refusal that lasts shows as a hung disk. An error that a request itself ends w
 
 **Test.** `a_write_or_sync_that_the_kernel_has_no_room_for_is_submitted_again`.
 
+**Tried against it.** The case holds, with no failed call.
+
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Test.** `a_read_that_is_short_or_finds_no_room_is_left_to_one_that_may_wait`.
 
+**Tried against it.** Both cases hold, with no false error.
+
 **Cost.** A block past the end of a file that was cut short is read twice.

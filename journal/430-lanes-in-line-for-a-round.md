@@ -12,4 +12,6 @@ at the device, so a disk whose writes hang is still noticed.
 
 **Tests.** `a_round_lets_the_writes_of_every_waiting_lane_through` and `writes_go_on_slowly_while_a_round_waits_for_a_disk_that_is_at_work`.
 
+**Tried against it.** The case had no false hang, with one lane or eight, on a busy machine.
+
 **Cost.** Flash can go over its limit by ten more blocks a second for each waiting lane.

@@ -149,22 +149,29 @@ fn writes_beyond_the_reserve_wait_for_space() {
     driver.assert_contents();
 }
 
-#[test]
-fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end() {
-    const TOMBSTONES: u64 = 60_000;
+const TOMBSTONES: u64 = 60_000;
+
+fn discard_all(driver: &mut Driver) {
+    for number in 0..TOMBSTONES {
+        driver.set(block(number), false);
+        if number % 200 == 199 {
+            (0..4).for_each(|_| driver.poll(Duration::from_millis(5)));
+            assert!(driver.in_doubt.is_empty(), "the journal has run out of space");
+        }
+    }
+}
+
+fn with_tombstones() -> (Arc<Medium>, Driver) {
     let medium = Medium::of(Image::default());
     medium.state.lock().max_slots = Some(5000);
     let mut driver = Driver::restarted(1 << 56, medium.open().unwrap(), Default::default());
-    let discard_all = |driver: &mut Driver| {
-        for number in 0..TOMBSTONES {
-            driver.set(block(number), false);
-            if number % 200 == 199 {
-                (0..4).for_each(|_| driver.poll(Duration::from_millis(5)));
-                assert!(driver.in_doubt.is_empty(), "the journal has run out of space");
-            }
-        }
-    };
     discard_all(&mut driver);
+    (medium, driver)
+}
+
+#[test]
+fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_end() {
+    let (medium, mut driver) = with_tombstones();
     let mut numbers = TOMBSTONES..;
     while driver.store.has_room() {
         driver.write(numbers.next());
@@ -172,6 +179,21 @@ fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_en
     (0..4).for_each(|_| discard_all(&mut driver));
     driver.store.close().unwrap();
     Driver::new(medium.open().unwrap(), driver.model).assert_contents();
+}
+
+// A known issue: only more space lets it compact its journal.
+#[test]
+#[should_panic(expected = "the journal has run out of space")]
+fn a_store_that_an_earlier_release_filled_takes_discards_that_free_nothing() {
+    let (medium, mut driver) = with_tombstones();
+    let counter = driver.fresh_number();
+    driver.store.close().unwrap();
+    // As earlier releases leave a full store, with less room than its tombstones take.
+    let mut image = medium.image();
+    image.slots = image.durable.keys().max().unwrap() + 32;
+    let (slots, medium) = (image.slots, Medium::of(image));
+    medium.state.lock().max_slots = Some(slots);
+    discard_all(&mut Driver::restarted(counter, medium.open().unwrap(), driver.model));
 }
 
 #[test]
