@@ -7,14 +7,24 @@ The server refused to start, though flash still had every block that the disk la
 And only blocks were read back, never the head and pages that name them.
 
 **Fix.** A commit is now [sealed](102-seal-before-acknowledging.md) before it counts. Every commit reads its new pages back, and on the disk tier its head too. A page that is
-missing is kept in memory and written again before the next commit. The disk tier writes no head meanwhile, and reuses no slot that the last head it saw needs.
+missing is kept in memory and written again before the next commit. Meanwhile the disk tier repeats the last head that came back whole, and reuses no slot that the last head it saw needs.
 A round ends, and the next begins, only once all has come back. So the disk is always at one of the stamps that flash holds.
 
-After 32 commits the page's own slots may be to blame. Heads are written again, and if they come back while the page does not, a compaction replaces it.
-A crash before that ends still costs a salvage, and a resync from the mirror.
+After 32 commits the page's own slots may be to blame. If heads come back while the page does not, a compaction replaces it.
+On flash, a crash before that ends costs a salvage and a resync, as any page that is bad in both copies does.
 
 **Tests.** `a_disk_tier_that_loses_writes_for_a_while_starts_with_every_block_at_any_moment` and `a_page_whose_slots_take_no_write_is_replaced_by_a_compaction`.
 
+**Tried against it.** Three things broke the first fix, which wrote no head at all while a page was missing.
+
+| fault | what happened | fix | test |
+|---|---|---|---|
+| A power cut tears the first commit after an outage. | There was no head before it to fall back to, so the store was salvaged. | The lost head is written again, and read back, before the next. | `a_power_cut_just_as_a_disk_tier_takes_writes_again_needs_no_salvage` |
+| Both slots of a page take no write. | After 32 commits heads named that page, so a crash forced a salvage. | The older head stands in until the compaction is through. | `a_disk_tier_with_a_page_that_it_never_takes_needs_no_salvage_at_any_moment` |
+| The disk answers the read-back from a cache, and loses that with the power. | The server refused to start. | It starts with every shard incomplete, and resyncs. Only an empty disk is still refused. | `a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has` |
+
+`a_disk_tier_whose_reads_and_writes_fail_at_random_starts_with_every_block` mixes lost writes, failed reads and cuts. It passed 60 seeds, and six longer ones with compactions. It keeps two.
+
 **Not taken.** Accepting any stamp between two. A flash tier that was set back would then pass for current.
 
-**Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes.
+**Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes. An older disk that is mounted by mistake now costs a resync, where it was refused.

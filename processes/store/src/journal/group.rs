@@ -94,15 +94,18 @@ impl Commit {
 
     /// Blocks until it is durable, and lets go of its buffers. Returns what the head's slots hold.
     pub fn run(&mut self, device: &dyn Device) -> io::Result<PageRef> {
+        self.read_back.write_again(device)?;
+        let (commit, fallback) = (self.head.commit, self.read_back.fallback.as_ref());
+        let stand_in = fallback.and_then(|it| it.stand_in(commit));
         let (slots, bytes) = (self.head.slots(), Arc::make_mut(&mut self.head_bytes));
         bytes.0.fill(0);
-        let head = PageRef { slots, checksum: self.head.encode(bytes) };
-        self.read_back.write_again(device)?;
-        if !self.read_back.withholds_head() {
+        let head =
+            PageRef { slots, checksum: stand_in.as_ref().unwrap_or(&self.head).encode(bytes) };
+        if stand_in.is_none() || fallback.is_some_and(|it| it.may_write(commit)) {
             slots.into_iter().for_each(|slot| self.group.add(slot, Arc::clone(&self.head_bytes)));
         }
         self.group.commit_to(device)?;
-        self.read_back.read(device, self.group.pages.drain(..), head);
+        self.read_back.read(device, self.group.pages.drain(..), (&self.head, head));
         self.group.clear();
         Ok(head)
     }

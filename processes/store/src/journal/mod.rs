@@ -2,6 +2,7 @@
 
 mod chain;
 mod compaction;
+mod fallback;
 mod group;
 mod read_ahead;
 mod read_back;
@@ -72,12 +73,12 @@ impl Journal {
             unsealed_lanes: LaneSet::default(),
             changed_in: 0,
             durable_pages: head.start.page()..head.end.page(),
+            read_back: ReadBack::new(head),
             chain,
             closed: VecDeque::new(),
             spare: None,
             heads,
             prepares,
-            read_back: ReadBack::default(),
         }
     }
 
@@ -96,7 +97,7 @@ impl Journal {
 
     /// The last durable commit whose head is not in doubt.
     pub fn trusted_commit(&self) -> u64 {
-        self.durable_commit - self.read_back.doubtful_commits()
+        self.read_back.trusted_commit().unwrap_or(self.durable_commit)
     }
 
     pub fn label(&self) -> Label {
@@ -211,7 +212,7 @@ impl Journal {
 
     pub fn start_commit(&mut self, capacity: Slot) -> Option<Box<Commit>> {
         let mut commit = self.can_commit(capacity).then(|| self.closed.pop_front())??;
-        commit.read_back = self.read_back.begin(commit.pages().start);
+        commit.read_back = self.read_back.begin();
         Some(commit)
     }
 

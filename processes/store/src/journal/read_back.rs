@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use super::fallback::Fallback;
 use crate::device::{Buffer, Device};
-use crate::format::PageRef;
+use crate::format::{Head, PageRef};
 use crate::scrub::is_good_copy;
 
 /// After this many commits, a page's own slots may be to blame.
@@ -27,9 +28,8 @@ pub struct WrittenPage {
 #[derive(Default)]
 pub struct Attempt {
     missing: VecDeque<WrittenPage>,
-    reads_head: bool,
-    /// A head would make a start rely on the missing pages.
-    may_withhold_head: bool,
+    has_given_up: bool,
+    pub fallback: Option<Fallback>,
     has_seen_head: bool,
 }
 
@@ -51,11 +51,8 @@ impl Attempt {
                 break;
             }
         }
-        Ok(())
-    }
-
-    pub fn withholds_head(&self) -> bool {
-        self.may_withhold_head && !self.missing.is_empty()
+        let has_pages = self.missing.is_empty() && !self.has_given_up;
+        self.fallback.as_mut().filter(|_| has_pages).map_or(Ok(()), |it| it.write_again(device))
     }
 
     /// Blocks. Call it once the commit is flushed.
@@ -63,53 +60,68 @@ impl Attempt {
         &mut self,
         device: &dyn Device,
         pages: impl Iterator<Item = WrittenPage>,
-        head: PageRef,
+        (head, written): (&Head, PageRef),
     ) {
         self.missing.extend(pages.filter(|it| !is_there(device, it.place)));
         self.has_seen_head =
-            (self.reads_head || !self.missing.is_empty()) && is_there(device, head);
+            (self.fallback.is_some() || !self.missing.is_empty()) && is_there(device, written);
+        if let Some(fallback) = &mut self.fallback {
+            fallback.note(head, self.has_seen_head, self.missing.is_empty());
+        }
     }
 }
 
-fn is_there(device: &dyn Device, place: PageRef) -> bool {
+pub fn is_there(device: &dyn Device, place: PageRef) -> bool {
     place.slots.into_iter().any(|slot| is_good_copy(device, slot, place))
 }
 
 /// What the commits so far have found.
-#[derive(Default)]
 pub struct ReadBack {
     missing: VecDeque<WrittenPage>,
     /// How many commits in a row have left a page missing.
     attempts: u32,
     /// The last page that only a compaction can replace.
     given_up: Option<u64>,
-    /// A store behind flash reads every head, as no mirror makes up for one that it loses.
+    has_seen_head: bool,
+    /// Only a store behind flash uses its fallback, as no other may give up a durable commit.
     reads_heads: bool,
-    /// How many of the last commits have a head that was not read back.
-    unseen_heads: u64,
+    fallback: Fallback,
 }
 
 impl ReadBack {
-    /// Call it while no commit is under way.
-    pub fn read_heads(&mut self) {
-        (self.reads_heads, self.unseen_heads) = (true, 0);
+    /// For a store whose start has written `head`.
+    pub fn new(head: &Head) -> Self {
+        let (missing, attempts, given_up, has_seen_head, reads_heads) = Default::default();
+        Self {
+            missing,
+            attempts,
+            given_up,
+            has_seen_head,
+            reads_heads,
+            fallback: Fallback::new(head),
+        }
     }
 
-    /// For a commit whose journal begins with the page `first`.
-    pub fn begin(&mut self, first: u64) -> Attempt {
-        self.missing.retain(|page| page.number >= first);
+    /// Call it before any slot is released, while no commit is under way.
+    pub fn read_heads(&mut self) {
+        self.reads_heads = true;
+    }
+
+    pub fn begin(&self) -> Attempt {
         Attempt {
             missing: self.missing.clone(),
-            reads_head: self.reads_heads,
-            may_withhold_head: self.reads_heads && self.attempts < ATTEMPTS,
+            has_given_up: self.given_up.is_some(),
+            fallback: self.reads_heads.then(|| self.fallback.clone()),
             has_seen_head: false,
         }
     }
 
+    /// For a commit whose journal begins with the page `first`.
     pub fn finish(&mut self, attempt: Attempt, first: u64) {
-        let works = attempt.has_seen_head && self.unseen_heads == 0;
-        self.unseen_heads = if attempt.has_seen_head { 0 } else { self.unseen_heads + 1 };
-        self.missing = attempt.missing;
+        let works = attempt.has_seen_head && self.has_seen_head;
+        (self.missing, self.has_seen_head) = (attempt.missing, attempt.has_seen_head);
+        attempt.fallback.into_iter().for_each(|fallback| self.fallback = fallback);
+        self.missing.retain(|page| page.number >= first);
         self.attempts = if self.missing.is_empty() { 0 } else { self.attempts.saturating_add(1) };
         let excess = self.missing.len().saturating_sub(MOST_MISSING);
         let hopeless = excess.max(usize::from(works && self.attempts > ATTEMPTS));
@@ -126,14 +138,14 @@ impl ReadBack {
         self.given_up
     }
 
-    /// How many of the last commits a start may not find.
-    pub fn doubtful_commits(&self) -> u64 {
-        if self.reads_heads { self.unseen_heads } else { 0 }
+    /// The last commit that a start is sure to find, if its heads are read back.
+    pub fn trusted_commit(&self) -> Option<u64> {
+        self.reads_heads.then(|| self.fallback.trusted_commit())
     }
 
     /// Whether another commit may find more than the last did.
     pub fn wants_commit(&self) -> bool {
-        self.is_missing_pages() || self.doubtful_commits() > 0
+        self.is_missing_pages() || self.fallback.is_in_doubt()
     }
 
     /// Whether a start would find all that is sealed.

@@ -128,10 +128,14 @@ impl Rig {
         }
     }
 
+    pub fn poll_at(&mut self, time: Time) {
+        self.poll(time - self.now);
+    }
+
     /// Follows the deadlines alone, which must be enough to finish everything.
     pub fn settle(&mut self) {
         while let Some(deadline) = self.tiers.deadline() {
-            self.poll(deadline - self.now);
+            self.poll_at(deadline);
         }
         assert!(self.reads.is_empty() && self.in_doubt.is_empty());
     }

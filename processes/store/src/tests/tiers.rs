@@ -139,10 +139,9 @@ fn a_flash_device_that_is_lost_or_set_back_leaves_no_shard_complete() {
 }
 
 #[test]
-fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
+fn a_disk_that_is_missing_is_refused_and_can_be_put_back() {
     let dir = directory();
     let mut rig = Rig::filled(dir.path(), 100);
-    let old_disk = fs::read(disk_file(&dir)).unwrap();
     rig.write(0..100);
     rig.tiers.close().unwrap();
     let current_disk = fs::read(disk_file(&dir)).unwrap();
@@ -150,12 +149,32 @@ fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
         matches!(Tiers::open(dir.path(), options), Err(StoreError::DiskBehindFlash { .. }))
     };
 
-    fs::write(disk_file(&dir), old_disk).unwrap();
-    assert!(is_refused(options()));
     fs::remove_file(disk_file(&dir)).unwrap();
     assert!(is_refused(options()) && is_refused(TierOptions::default()));
     fs::write(disk_file(&dir), current_disk).unwrap();
     Rig::open(dir.path(), rig.model, rig.counter).assert_contents();
+}
+
+#[test]
+fn a_disk_that_is_set_back_leaves_no_shard_complete_and_can_be_put_back() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 100);
+    let old_disk = fs::read(disk_file(&dir)).unwrap();
+    rig.write(0..100);
+    rig.tiers.close().unwrap();
+    let current_disk = fs::read(disk_file(&dir)).unwrap();
+    let start_on = |disk| {
+        fs::write(disk_file(&dir), disk).unwrap();
+        let mut restarted = Rig::open(dir.path(), rig.model.clone(), rig.counter);
+        restarted.settle();
+        assert!(shards().all(|shard| !restarted.tiers.state(shard).complete));
+        restarted
+    };
+
+    drop(start_on(old_disk));
+    let mut restarted = start_on(current_disk);
+    (0..100).for_each(|number| restarted.read(block(number)));
+    restarted.settle();
 }
 
 #[test]

@@ -264,12 +264,11 @@ impl State {
             return Some(Time::ZERO);
         }
         let last_commit = self.last_commit.unwrap_or(self.now);
-        if self.journal.read_back.wants_commit() {
+        let compacts = self.compaction.is_due(&self.journal, &self.space);
+        if self.journal.read_back.wants_commit() && !compacts {
             return Some(last_commit + RETRY_PAUSE);
         }
-        let is_useful = self.space.retired_count() > 0
-            || self.scrub.has_damaged_head()
-            || self.compaction.is_due(&self.journal, &self.space);
+        let is_useful = compacts || self.space.retired_count() > 0 || self.scrub.has_damaged_head();
         is_useful.then(|| last_commit + SEAL_DELAY)
     }
 }
