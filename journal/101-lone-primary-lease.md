@@ -42,3 +42,14 @@ It also pauses while their set changes. A failover takes one more round trip. Th
 
 A whole pair serves without the coordinators, so nothing can stop one that is cut off with its nodes. If both its servers are declared lost and
 start again elsewhere, the two sides part. `declare-lost` names that risk whenever it has reached neither.
+`a_pair_that_is_cut_off_with_its_node_answers_nothing_once_both_are_declared_lost` shows it, and is expected to fail.
+
+## Tried against it
+
+Nothing broke it. The coordinators' simulator now also has a follower catch up from a snapshot after a term has ended, and 1,000 more seeds passed. That scenario
+passes without the fourth check too, so `the_log_is_not_whole_until_the_snapshot_that_replaces_its_entries_is_applied` tests that one directly.
+
+On real processes, a lone server took reads and writes with one coordinator dead. The leader's syncs were slowed by up to 6 s, the other two were stopped and
+started on empty disks, and the dead one was replaced. No read was wrong or waited over 0.01 s. With two coordinators killed, reads stopped.
+
+A promise states the size of its set, and the server believes it. Coordinators are trusted, and one that is misconfigured as a set of one is of another history or does not start.

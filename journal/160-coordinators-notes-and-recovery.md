@@ -23,3 +23,9 @@ shows it. If the notes of all those hosts go back too, nothing is left that coul
 
 The first two tests check that state, and do not play on to a split history. The third check turned out to be made twice: the later round that has the
 peers dial back uses the same connections, and fails if one has restarted. Its guard switches both off.
+
+## Tried against it
+
+A host's note of the set may be older than any author that the ledger remembers. From reading `has_passed`, such a note passes, so it keeps no later start waiting.
+The storms' new `Stop` fault changes what each seed does, so the three pinned seeds of `entries_after_the_end_of_a_set_keep_nobody_from_the_next` were tried
+without their fix, and the test still fails. [One more gap](410-two-of-three-coordinators.md#tried-against-it) was in how peers find a restarted coordinator.

@@ -14,3 +14,7 @@ Making the process exit was the other choice. It would stop the last copy of its
 
 `a_frozen_server_that_was_declared_lost_rejoins_when_it_wakes` shows it, alone and in a pair, with and without giving writes up.
 The cost is one more kind of entry in `map.log`, which an earlier release cannot read.
+
+## Tried against it
+
+The first case now ends with two copies of all 24 shards. The old variant was read against the earlier rule, and lists the same incarnations. Nothing broke.

@@ -290,7 +290,7 @@ fn a_replacement_votes_only_once_a_majority_refuses_the_process_before_it() {
 
 // A known issue: a peer takes back any process that it finds at the address.
 #[test]
-#[should_panic(expected = "lost")]
+#[should_panic(expected = "lost: set 0 lacks the volume")]
 fn a_replaced_process_that_gets_its_address_back_does_not_vote() {
     play(restarts::address_goes_back, 0, None).unwrap();
 }
