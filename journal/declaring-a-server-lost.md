@@ -22,3 +22,9 @@ the refusal: whoever hears the server shows that it can be stopped.
 
 What is left is a server that is frozen, or is cut off together with all its nodes. Nobody in reach hears from either.
 The lease was [added later](101-lone-primary-lease.md) for those.
+
+## A mirror that was called whole
+
+A pair wrote with no witness, and both were killed. One came back on an older disk, and `declare-lost` for the other said that no acknowledged write was at risk.
+Reads were then stale. Only a mirror that has run throughout is known to have such writes, so the command now calls any other `NOT PROVEN`.
+`a_mirror_that_may_have_lost_unwitnessed_writes_is_not_called_whole` shows it. The loss itself is [the witness's exception](103-a-witness-for-every-commit.md).

@@ -50,7 +50,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         }
         false => "stay unavailable until this disk returns, unless you add --accept-data-loss",
     };
-    let mut stakes = declared_stakes(&report, &disks.behind, fate);
+    let mut stakes = declared_stakes(&report, &disks, server, fate);
     stakes.extend(name_some("server", &disks.unseen).map(|partners| {
         format!(
             "\nAT RISK if server {server} is only cut off, together with {partners} and some nodes\n  \
@@ -59,7 +59,7 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         )
     }));
     if options.dry_run {
-        return print(global, &with_behind(report, &disks.behind), false, &stakes);
+        return print(global, &with_behind(report, &disks.behind), &disks, false, &stakes);
     }
     let check = |disks: &PartnerDisks| {
         check_stopped(&file, &map, server)?;
@@ -90,19 +90,33 @@ pub fn declare_lost(declare: DeclareOptions, global: &Global) -> Result<()> {
         ),
     };
     let text = format!("server {server} is declared lost; {next}");
-    print(global, &with_behind(report, &disks.behind), true, &text)
+    print(global, &with_behind(report, &disks.behind), &disks, true, &text)
 }
 
-fn declared_stakes(report: &LossReport, behind: &[ShardId], fate: &str) -> String {
-    let whole = report.survived.iter().filter(|shard| !behind.contains(shard)).count();
+fn declared_stakes(
+    report: &LossReport,
+    disks: &PartnerDisks,
+    server: ServerId,
+    fate: &str,
+) -> String {
+    let PartnerDisks { behind, unproven, .. } = disks;
+    let is_whole = |shard: &&ShardId| !behind.contains(shard) && !unproven.contains(shard);
+    let whole = report.survived.iter().filter(is_whole).count();
     let mut lines = vec![format!("{whole} shards go on from their mirror, whole")];
+    lines.extend(name_some("shard", unproven).map(|shards| {
+        format!(
+            "NOT PROVEN whole, as their mirror has restarted or does not answer: {shards}\n  \
+             if its disk has gone back, as to a backup, what the pair wrote while no coordinator \
+             answered is LOST unnoticed; in that case start server {server} instead"
+        )
+    }));
     lines.extend(name_some("shard", behind).map(|shards| {
         format!(
             "AT RISK, as their mirror came back on an old, empty or damaged disk: {shards}\n  \
              they stay unavailable until its right disk returns, or you run `onecopy accept-loss`"
         )
     }));
-    if behind.is_empty() || !report.at_risk.is_empty() {
+    if behind.is_empty() && unproven.is_empty() || !report.at_risk.is_empty() {
         lines.push(at_risk(report, fate));
     }
     lines.join("\n")
@@ -146,7 +160,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
         "go on with the newest copy of each block on any disk that answers, LOSING what all lack";
     let stakes = at_risk(&report, fate);
     if options.dry_run {
-        return print(global, &report, false, &stakes);
+        return print(global, &report, &disks, false, &stakes);
     }
     ensure!(
         state(&file, server)? == Behind,
@@ -168,7 +182,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
     }
     if !disks.partly_silent.is_empty() {
         let silent = disks.silent.union(&disks.silent_others).copied().collect();
-        control.give_up_holders(server, disks.partly_silent, silent)?;
+        control.give_up_holders(server, disks.partly_silent.clone(), silent)?;
     }
     let theirs = control.prefer_partners(server, &disks.better)?.at_risk;
     let mut report = control.accept_disk_loss(server, &disks.alone)?;
@@ -178,7 +192,7 @@ pub fn accept_loss(options: Options, global: &Global) -> Result<()> {
         theirs.len()
     );
     report.at_risk.extend(theirs);
-    print(global, &report, true, &text)
+    print(global, &report, &disks, true, &text)
 }
 
 fn check_merges_all(disks: &PartnerDisks, is_forced: bool) -> Result<()> {
@@ -220,7 +234,16 @@ fn at_risk(report: &LossReport, fate: &str) -> String {
     }
 }
 
-fn print(global: &Global, report: &LossReport, applied: bool, text: &str) -> Result<()> {
+fn print(
+    global: &Global,
+    report: &LossReport,
+    disks: &PartnerDisks,
+    applied: bool,
+    text: &str,
+) -> Result<()> {
     let LossReport { survived, at_risk } = report;
-    global.print(&json!({ "applied": applied, "survived": survived, "at_risk": at_risk }), text)
+    let json = json!({
+        "applied": applied, "survived": survived, "at_risk": at_risk, "unproven": disks.unproven
+    });
+    global.print(&json, text)
 }

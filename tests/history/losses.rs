@@ -4,9 +4,10 @@ use std::fs;
 
 use onecopy_cluster::Control;
 use onecopy_inspect::{ServerState, status};
+use onecopy_launch::Role;
 use onecopy_wire::ServerId;
 
-use crate::common::{Onecopy, TestCluster, eventually, server};
+use crate::common::{Onecopy, TestCluster, eventually, pattern, server};
 use crate::{copy, expect, filled, kill_all, supervise, swap_disk, write};
 
 fn await_state(cluster: &TestCluster, id: usize, state: ServerState) {
@@ -81,6 +82,32 @@ fn a_mirror_that_came_back_empty_is_not_called_whole() {
     cluster.onecopy("accept-loss 0 --yes").ok();
     supervise(&mut cluster);
     expect(&cluster, "v", 1);
+}
+
+#[test]
+fn a_mirror_that_may_have_lost_unwitnessed_writes_is_not_called_whole() {
+    let (mut cluster, all_clear) = (filled(TestCluster::start(2)), "no acknowledged write is at");
+    eventually("a running mirror is whole", || {
+        cluster.onecopy("declare-lost 1 --dry-run").ok().contains(all_clear)
+    });
+    cluster.freeze(server(0)).unwrap();
+    copy(cluster.data_dir(server(0)), &cluster.data_dir(server(0)).with_extension("spare"));
+    cluster.thaw(server(0)).unwrap();
+    cluster.settle();
+    let volume = cluster.client(0).volume("v").unwrap();
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    volume.write(0, &pattern(0, 2)).unwrap();
+    drop(volume);
+    kill_all(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    for role in cluster.processes().into_iter().filter(|&role| role != server(1)) {
+        cluster.restart(role).unwrap();
+    }
+    await_state(&cluster, 0, ServerState::Waiting);
+    let said = cluster.onecopy("declare-lost 1 --dry-run").ok();
+    assert!(!said.contains(all_clear) && said.starts_with("0 shards go on"), "{said}");
+    let report = cluster.onecopy("declare-lost 1 --dry-run").json();
+    assert_eq!(report["unproven"], report["survived"]);
 }
 
 #[test]

@@ -15,6 +15,9 @@ use crate::status::PATIENCE;
 pub struct PartnerDisks {
     /// Shards that count as mirrored, on a disk that has come back old, empty or incomplete.
     pub behind: Vec<ShardId>,
+    /// The other mirrored shards whose mirror has restarted or is silent. Nothing shows that its
+    /// disk still has what the pair wrote without the coordinators.
+    pub unproven: Vec<ShardId>,
     /// Shards that only the server held, of which its partner now has more.
     pub better: Vec<ShardId>,
     /// Shards that only it held and that take nothing from other disks: their servers are all
@@ -49,7 +52,11 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         found.unseen.extend((is_silent(server) && is_silent(partner)).then_some(partner));
         if let Some(mirror) = entry.in_sync().find(|member| member.server != server) {
             let is_behind = |it: &ShardStatus| it.position.is_none_or(|at| at < entry.floor);
-            found.behind.extend(disk(mirror.server, shard).is_some_and(is_behind).then_some(shard));
+            if disk(mirror.server, shard).is_some_and(is_behind) {
+                found.behind.push(shard);
+            } else if !census.present().any(|it| it.member == mirror) {
+                found.unproven.push(shard);
+            }
             continue;
         }
         if disk(partner, shard).is_some_and(|it| it.is_blank || it.position.is_none()) {
