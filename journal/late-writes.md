@@ -107,6 +107,11 @@ An epoll entry lasts as long as the socket does, so it showed each time whether 
 
 So the gateway was right, and the test now shuts its socket down.
 
+## A guard that the plans seldom missed
+
+The plans needed `ChallengeAfterSettle` about once in 3,000 seeds, as almost any other event has a held write challenged too. One storm in ten now ends with that race
+on a quiet cluster, after all that it did before. Of the first 400 seeds, 22 find it.
+
 ## Left as it is
 
 - A frozen node is not dead. If it wakes before its write's timeout, its caller still waits, and the write may land on a later one.

@@ -170,7 +170,12 @@ fn run(
                 storm::run(&mut sim, dice, &load, moves)?;
                 sim.dismiss_engines()?;
             }
-            Plan::Storm => storm::run(&mut sim, dice, &load, &[])?,
+            Plan::Storm => {
+                storm::run(&mut sim, dice, &load, &[])?;
+                if dice.chance(0.1) {
+                    late_writes::strand_before_a_settle(&mut sim, dice, &load)?;
+                }
+            }
             Plan::MovingStorm => storm::run(&mut sim, dice, &load, &storm::MOVES)?,
             Plan::DeletedFiles => {
                 let moves: &[_] = if seed % 2 == 1 { &storm::MOVES } else { &[] };
