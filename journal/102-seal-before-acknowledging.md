@@ -13,3 +13,6 @@ damaged, the store still drops it, as nothing in the file says that it was ackno
 
 **Cost.** A write waits for two flushes instead of one. Under load the second is the next group's, so the number of flushes stays.
 A lone writer causes twice as many. The time was not measured.
+
+**Tried against it.** The changed tests were read again. Five now take the seal off their image, which gives the state that they had before, and keep their assertions.
+The golden bytes and the count of calls differ by the seals. The test of paused rounds counts rounds, at most one for each pause, where it counted the device's calls.

@@ -11,4 +11,4 @@ now tears only what it has not reported durable. A sealed write [can still be un
 **Tests.** `an_acknowledged_write_is_not_undone_though_its_writer_is_idle`, and `an_unreadable_write_is_not_undone_for_a_mirror_that_was_set_back`
 for the guard.
 
-**Left open.** A pair that has just begun to go on without coordinators, as that other file says.
+**Tried against it.** A pair with no witness has no floor to go by. It now stores a barrier first, as that other file says.

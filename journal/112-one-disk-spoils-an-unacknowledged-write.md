@@ -7,8 +7,8 @@ and its resync made holes of the acknowledged versions on the other. The same fo
 
 **Fix.** There are two ways to come to lead, and each has its own.
 
-- After both have restarted, the leader reads the writes that the other disk lacks, and undoes those that fail. They must follow the floor without
-  a gap, and the disk must not have noted their commit. A resync now ends only once its copies have committed, so no copy passes for such a write.
+- After both have restarted, the leader reads the writes that the other disk lacks, and undoes those that fail. They must lie above the floor with no
+  barrier after them, and the disk must not have noted their commit. A resync now ends only once its copies have committed, so no copy passes for such a write.
 - A mirror keeps the bytes of each write in memory until it hears of the commit. If it takes over, it reads them back, and repairs from memory.
   Nothing is undone, so it need not know who was told. From then on they are as safe as any write of a lone survivor.
 
@@ -18,10 +18,16 @@ Reading every write back before its seal would double the device's work, and mis
 
 **Cost.** A mirror holds up to 1,024 more buffers for each shard. An undo delays the shard's start to 3.25 s.
 
+**Tried against it.** The first fix could undo an acknowledged write: a pair wrote with no witness, both died before a disk had noted the commit,
+one disk was set back, and the other spoiled the write. Such a pair now stores a barrier on both disks before it acknowledges. That is a mark record
+which takes a version, so neither the format nor the wire changed. The leader undoes only the writes that lead up to its position without a gap.
+That also lets a pair with no witness undo at all. `nor_is_the_first_write_of_a_pair_without_coordinators` shows it. The barrier was tried against a broken
+link, a resync, either disk leading, and coordinators that stay away at the restart. It costs a second round of syncs while there is no witness, which was not timed.
+
 **Left open.**
 
-- A server that goes on alone after `declare-lost` cannot know what the other disk lacked. Its spoiled writes stay lost until `recover`.
-  The same holds for a pair that has been going on without coordinators.
-- A disk notes a commit up to 100 ms late. If a pair acknowledges its first writes without coordinators, both servers die within that time,
-  one disk is set back and the other spoils the write, it is undone. Both disks have then lost an unwitnessed write.
-  `nor_is_the_first_write_of_a_pair_without_coordinators` shows it. Closing it needs a durable note on both disks before a pair gives up on its witness.
+- A server that goes on alone after `declare-lost` undoes nothing, so its spoiled writes stay lost until `recover`. Barriers would let it tell, but not on a
+  disk that an earlier release wrote, nor after a restore of the map. One bad disk could then give an old version in place of an error.
+  `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost` shows it.
+- A crash in the middle of an undo leaves a gap, so the remaining writes need `recover` too.
+- Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes.

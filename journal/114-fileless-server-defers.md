@@ -11,4 +11,5 @@ partner then leads, behind the usual fence. A partner that is behind is resynced
 
 **Cost.** A new role on the wire.
 
-**Left open.** A fileless mirror does not know which of its last writes were acknowledged. If the returning primary lacks one, it is resynced, with the old risk.
+**Tried against it.** A fileless mirror that was ahead of its returning primary still resynced it. A write is now acknowledged only under the floor or before a
+[barrier](112-one-disk-spoils-an-unacknowledged-write.md), so the mirror defers to a disk that has both. The two tests cover that, and a primary that was set back behind the floor.

@@ -16,3 +16,6 @@ CRC starts from a private seed cannot be recognised.
 **Not fixed.** A wrong page still repairs a rotten copy, and fills an empty disk. The servers see one copy that passes its CRC and one that is gone, whether the
 first is right or wrong. Refusing the repair would lose a block to one bad disk, to avoid a wrong answer that needs two.
 `a_wrong_page_does_not_repair_a_rotten_copy` shows it.
+
+**Tried against it.** A page with a private seed is served uncompared, as `a_page_whose_crc_has_a_private_seed_waits_for_its_comparison` shows.
+Every page ends in its own CRC for some seed, so no look at one page can tell. Making all unconfirmed blocks wait would stop a lone server from serving after an upgrade.

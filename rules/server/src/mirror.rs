@@ -45,6 +45,8 @@ pub(crate) struct Mirror {
     /// Once this has committed, the disk has no write of an earlier term that may yet be undone.
     /// `None` until a resync has compared every block.
     agrees_from: Option<Version>,
+    /// A later write is acknowledged only once the floor covers it. `None` until the first.
+    pub last_mark: Option<Version>,
     previous_term: PreviousTerm,
     pub inherited: Inherited,
     acks: VecDeque<(Ticket, Ack)>,
@@ -68,6 +70,7 @@ impl Mirror {
             primary,
             start: entry.start,
             agrees_from: Some(entry.start),
+            last_mark: None,
             previous_term,
             inherited: Inherited::default(),
             acks: VecDeque::new(),
@@ -138,8 +141,12 @@ impl Mirror {
 
     pub fn on_message(&mut self, cx: &mut Cx<'_>, message: ToMirror<'_>) {
         match message {
-            ToMirror::Append { after, committed, record } => {
+            ToMirror::Append { after, committed, mut record } => {
                 self.note_committed(cx, committed);
+                if let Record::Mark { complete, .. } = &mut record {
+                    // A barrier may come in the middle of a resync.
+                    *complete &= cx.disk.state(self.shard).complete;
+                }
                 self.append(cx, after, &record);
             }
             ToMirror::Warm(addrs) => {
@@ -187,6 +194,7 @@ impl Mirror {
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.agrees_from = Some(cx.disk.state(self.shard).position);
+                self.last_mark = self.agrees_from;
                 self.acknowledge(cx.mark_complete(self.shard), Ack::Complete);
             }
         }
@@ -296,6 +304,9 @@ impl Mirror {
         };
         if let (Record::Write { addr, .. }, Some(block)) = (record, block) {
             self.inherited.add((*addr, version), block, ticket);
+        }
+        if let Record::Mark { .. } = record {
+            self.last_mark = Some(version);
         }
         self.gap = None;
         self.acknowledge(ticket, Ack::Position(version));

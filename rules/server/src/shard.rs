@@ -112,8 +112,12 @@ impl Shard {
         let ReportedRole::Outside { position } = *self.reported_roles.get(&self.partner())? else {
             return Some(false);
         };
-        let mirrored = self.primary().and_then(Primary::mirrored);
-        let acknowledged = mirrored.unwrap_or(cx.disk.state(self.entry.shard).position);
+        let acknowledged = match &self.role {
+            Role::Primary(primary) => primary.mirrored(),
+            Role::Mirror(mirror) => mirror.last_mark,
+            Role::Outside(_) => None,
+        };
+        let acknowledged = acknowledged.unwrap_or(cx.disk.state(self.entry.shard).position);
         Some(position >= Some(acknowledged.max(self.entry.floor)))
     }
 

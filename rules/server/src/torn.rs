@@ -59,8 +59,8 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
     None
 }
 
-/// The writes that follow the floor without a gap, and that the disk has not seen commit. After a
-/// gap the pair may have acknowledged writes with no coordinator in reach.
+/// The writes above the floor that lead up to the disk's position without a gap. A gap may be a
+/// barrier, and the pair may have acknowledged what lies before it with no coordinator in reach.
 fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let spares = Guard::UndoSparesAcknowledged.holds();
     let floor = if spares { entry.floor } else { Version::ZERO };
@@ -73,17 +73,16 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
             }
         }
     }
-    let next = |(((version, addr), before), step): (((Version, _), Vec<_>), u64)| {
-        let replaced = match before[..] {
-            [] => Version::ZERO,
-            [replaced] => replaced,
+    let expected = (0..=cx.disk.state(entry.shard).position.0).rev().map(Version);
+    let last = kept.into_iter().rev().zip(expected);
+    last.take_while(|(((version, _), _), expected)| version == expected || !spares)
+        .filter_map(|(((version, addr), before), _)| match before[..] {
+            [] => Some(Torn { addr, version, replaced: Version::ZERO }),
+            [replaced] => Some(Torn { addr, version, replaced }),
             // Nothing says which of them it replaced.
-            _ => return None,
-        };
-        let follows = version.0 - step == floor.0 || !spares;
-        follows.then_some(Torn { addr, version, replaced })
-    };
-    kept.into_iter().zip(1..).map_while(next).collect()
+            _ => None,
+        })
+        .collect()
 }
 
 /// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is the

@@ -116,6 +116,18 @@ fn a_disk_that_was_set_back_is_read_in_full_before_it_counts_as_sound() {
     }
 }
 
+/// Known issue: such a backup is not behind, so it passes for a disk that has only lost its power.
+#[test]
+#[should_panic(expected = "a block has one copy")]
+fn a_backup_whose_heads_follow_the_last_write_is_read_in_full_too() {
+    let mut sim = filled(config()).unwrap();
+    sim.inject(&[BackUp(1), OldDisk(1), Wear(1, Rot(50))]).unwrap();
+    sim.repair().unwrap();
+    sim.await_health().unwrap();
+    sim.run_for(ms(10_000)).unwrap();
+    assert!(blocks().all(|addr| sim.good_holders(addr) == [0, 1]), "a block has one copy");
+}
+
 #[test]
 fn a_disk_that_has_only_lost_its_power_is_not_read_in_full() -> Verdict {
     for_each_timing(20, |config| {

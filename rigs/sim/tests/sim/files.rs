@@ -1,7 +1,7 @@
 //! A running server whose files are deleted.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_sim::Fault::{BackUp, Crash, EmptyDisk, OldDisk, PowerCut, Start, Unlink};
+use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Promise, Sim, Verdict, ensure, ms};
 use onecopy_wire::session::{Failure, Placement};
 
@@ -73,8 +73,8 @@ fn no_write_comes_to_rest_on_deleted_files_alone() -> Verdict {
 
 #[test]
 fn a_shard_needs_no_operator_if_a_fileless_server_dies_as_its_partner_returns() {
-    // The primary may have writes under way that its partner never stored.
-    for (fileless, is_writing) in [(0, false), (0, true), (1, false)] {
+    // It may have writes under way that its partner never stored.
+    for (fileless, is_writing) in [(0, false), (0, true), (1, false), (1, true)] {
         let [doomed, partner] = [fileless, 1 - fileless].map(Host::Server);
         let scenario = |config: Config| {
             let steps = config.seed * 3;
@@ -82,9 +82,10 @@ fn a_shard_needs_no_operator_if_a_fileless_server_dies_as_its_partner_returns() 
             sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
             sim.write(0, BLOCK, Placement::Uncached)?;
             if is_writing {
-                sim.inject(&[PowerCut(partner)])?;
+                sim.inject(&[[PowerCut(partner), StallSyncs(0)][fileless]])?;
                 sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
                 sim.run_for(ms(20))?;
+                sim.inject(&[PowerCut(partner)])?;
             }
             sim.inject(&[Unlink(fileless), Crash(partner)])?;
             sim.run_for(ms(3000))?;
@@ -102,9 +103,12 @@ fn a_shard_needs_no_operator_if_a_fileless_server_dies_as_its_partner_returns() 
 
 #[test]
 fn a_fileless_server_does_not_defer_to_a_partner_that_was_set_back() -> Verdict {
-    for fileless in [0, 1] {
+    for (fileless, is_witnessed) in [(0, false), (1, false), (0, true), (1, true)] {
         let (mut sim, partner) = (Sim::healthy(config())?, 1 - fileless);
-        sim.inject(&[BackUp(partner), Crash(Host::Coordinators)])?;
+        sim.inject(&[BackUp(partner)])?;
+        if !is_witnessed {
+            sim.inject(&[Crash(Host::Coordinators)])?;
+        }
         let version = sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&[Crash(Host::Node(0)), Unlink(fileless), OldDisk(partner)])?;
         sim.inject(&[Start(Host::Coordinators), Start(Host::Server(partner))])?;

@@ -17,6 +17,7 @@ impl Primary {
         if let Some(position) = self.last_stored(cx) {
             self.note_stored(cx, position);
         }
+        self.review_barrier(cx);
         if let Phase::Marking(ticket) = self.phase
             && self.is_safe(cx, ticket, self.start)
         {
@@ -68,7 +69,7 @@ impl Primary {
         stored.last().map(|(_, version)| version)
     }
 
-    fn is_stored(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
+    pub(super) fn is_stored(&self, cx: &Cx<'_>, ticket: Ticket, version: Version) -> bool {
         let is_excused =
             |it: &Follower| it.member.server != self.partner && !Guard::CommitAfterNewcomer.holds();
         let is_mirrored = self

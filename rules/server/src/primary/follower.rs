@@ -203,8 +203,12 @@ impl Primary {
             if matches!(self.phase, Phase::Marking(_)) {
                 self.append_to(cx, follower, self.inherited, self.mark());
             }
-            for write in self.log.pending().filter(|write| write.version > follower.durable) {
-                self.append_to(cx, follower, write.after(), write.record());
+            let writes = self.log.pending().map(|write| (write.version, write.record()));
+            let barrier = self.log.barrier().map(|it| (it.version, self.mark_at(it.version)));
+            let mut records = Vec::from_iter(writes.chain(barrier));
+            records.sort_by_key(|it| it.0);
+            for (version, record) in records.into_iter().filter(|it| it.0 > follower.durable) {
+                self.append_to(cx, follower, Version(version.0 - 1), record);
             }
         }
         self.followers.iter_mut().for_each(|follower| follower.needs_resend = false);

@@ -277,7 +277,11 @@ impl Primary {
 
     /// The record that starts the term.
     fn mark(&self) -> Record<'static> {
-        Record::Mark { position: self.start, term: self.term, complete: true, receipts: None }
+        self.mark_at(self.start)
+    }
+
+    fn mark_at(&self, position: Version) -> Record<'static> {
+        Record::Mark { position, term: self.term, complete: true, receipts: None }
     }
 
     /// A position up to which every write has committed.

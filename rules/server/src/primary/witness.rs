@@ -1,12 +1,14 @@
 //! A write commits only once the coordinators hold it as the shard's floor.
 //!
 //! Otherwise disks that lose their last writes could lead on, and nobody would know. A whole pair
-//! goes on while the coordinators are out of reach. A primary with no mirror waits.
+//! goes on while the coordinators are out of reach, once both disks have a barrier past the write,
+//! so that neither takes it for unacknowledged. A primary with no mirror waits.
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
 use onecopy_wire::Version;
 
+use super::log::Barrier;
 use super::{Phase, Primary};
 use crate::host::Cx;
 
@@ -18,13 +20,44 @@ pub(super) struct Witnessing {
     reported: Version,
     /// The map's floor.
     floor: Version,
+    /// The last barrier that every disk holds.
+    barrier: Version,
 }
 
 impl Primary {
     pub(super) fn is_witnessed(&self, cx: &Cx<'_>, version: Version) -> bool {
         version <= self.witnessing.floor
-            || cx.host.floor_reports.is_given_up && self.has_in_sync_follower()
+            || self.goes_on_unwitnessed(cx) && !self.needs_barrier(version)
             || !self.needs_witness()
+    }
+
+    fn goes_on_unwitnessed(&self, cx: &Cx<'_>) -> bool {
+        cx.host.floor_reports.is_given_up && self.has_in_sync_follower()
+    }
+
+    fn needs_barrier(&self, version: Version) -> bool {
+        version > self.start.max(self.witnessing.floor).max(self.witnessing.barrier)
+            && Guard::UndoSparesAcknowledged.holds()
+    }
+
+    /// Ends the barrier that every disk holds, and orders the next if a stored write waits for one.
+    pub(super) fn review_barrier(&mut self, cx: &mut Cx<'_>) {
+        if let Some(Barrier { version, ticket }) = self.log.barrier() {
+            if !self.is_stored(cx, ticket, version) {
+                return;
+            }
+            self.witnessing.barrier = version;
+            self.log.end_barrier();
+        }
+        if self.phase == Phase::Open
+            && self.goes_on_unwitnessed(cx)
+            && self.needs_barrier(self.witnessing.stored)
+        {
+            let version = self.log.next_version();
+            self.append(cx, Version(version.0 - 1), self.mark_at(version));
+            let ticket = cx.stage(self.shard, &self.mark_at(version));
+            self.log.push_barrier(Barrier { version, ticket });
+        }
     }
 
     pub(super) fn has_in_sync_follower(&self) -> bool {

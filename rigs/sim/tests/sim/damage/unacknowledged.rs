@@ -44,22 +44,33 @@ fn a_mirror_that_takes_over_repairs_such_a_write_before_anybody_asks() -> Verdic
     })
 }
 
+fn rot_an_unmirrored_write(config: Config, before: &[Fault], after: &[Fault]) -> Verdict {
+    let mut sim = Sim::healthy(config)?;
+    sim.excuse(&[Failure::Corrupt]);
+    sim.inject(before)?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.inject(&[Cut(S0, S1)])?;
+    sim.call(0, BLOCK, WRITE)?;
+    sim.run_for(ms(50))?;
+    sim.inject(&[Crash(WRITER), PowerCut(S0), PowerCut(S1), Damage(0, BLOCK)])?;
+    sim.inject(after)?;
+    sim.repair()?;
+    sim.run_for(ms(20_000))?;
+    is_readable(&mut sim)
+}
+
 #[test]
 fn a_block_outlasts_the_rot_of_a_write_that_only_the_primary_had() {
     needs(Guard::UnmirroredIsRead, Promise::Saved, || {
-        for_each_timing(20, |config| {
-            let mut sim = Sim::healthy(config)?;
-            sim.excuse(&[Failure::Corrupt]);
-            sim.write(0, BLOCK, Placement::Uncached)?;
-            sim.inject(&[Cut(S0, S1)])?;
-            sim.call(0, BLOCK, WRITE)?;
-            sim.run_for(ms(50))?;
-            sim.inject(&[Crash(WRITER), PowerCut(S0), PowerCut(S1), Damage(0, BLOCK)])?;
-            sim.repair()?;
-            sim.run_for(ms(20_000))?;
-            is_readable(&mut sim)
-        })
+        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[], &[]))
     });
+}
+
+/// Known issue: a server that goes on alone undoes nothing, so the block needs `recover`.
+#[test]
+#[should_panic(expected = "the read gives Failed(Corrupt)")]
+fn a_block_outlasts_such_rot_though_the_mirror_is_declared_lost() {
+    rot_an_unmirrored_write(config(), &[], &[DeclareLost(1)]).unwrap();
 }
 
 #[test]
@@ -111,9 +122,76 @@ fn nor_is_one_of_a_pair_that_has_been_going_on_without_coordinators() {
     });
 }
 
-/// Both disks have lost it, and nothing on either shows that the pair had no witness.
 #[test]
-#[should_panic(expected = "Saved")]
 fn nor_is_the_first_write_of_a_pair_without_coordinators() {
-    spoil_an_acknowledged_write(config(), 1, &[Crash(Host::Coordinators)]).unwrap();
+    needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
+        for_each_timing(20, |it| spoil_an_acknowledged_write(it, 1, &[Crash(Host::Coordinators)]))
+    });
+}
+
+#[test]
+fn a_pair_without_coordinators_still_undoes_a_rotten_write_that_only_the_primary_had() {
+    needs(Guard::UnmirroredIsRead, Promise::Saved, || {
+        for_each_timing(20, |config| {
+            rot_an_unmirrored_write(config, &[Crash(Host::Coordinators)], &[])
+        })
+    });
+}
+
+#[test]
+fn a_barrier_that_is_lost_with_its_link_is_sent_again() -> Verdict {
+    for_each_timing(20, |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[StallSyncs(0)])?;
+        let first = sim.call(0, BLOCK, WRITE)?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Cut(S0, S1), ResumeDisk(0)])?;
+        sim.run_for(ms(20))?;
+        let second = sim.call(1, block(1), WRITE)?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[Reset(S1), Rejoin(S1)])?;
+        for write in [first, second] {
+            assert!(matches!(sim.wait(write)?, Done::Written(_)));
+        }
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_barrier_does_not_make_a_newcomers_copy_complete() -> Verdict {
+    let mut config = config_with_spare();
+    config.server.resync_blocks_per_s = 1;
+    let mut sim = filled(config)?;
+    sim.inject(&[Drain(1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    assert_eq!(sim.status(2).unwrap().shards[0].position, None);
+    Ok(())
+}
+
+#[test]
+fn neither_disk_undoes_an_acknowledged_write_while_the_coordinators_are_away() -> Verdict {
+    for_each_timing(40, |config| {
+        let (old, is_witnessed) = (config.seed as usize % 2, config.seed % 4 < 2);
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::Corrupt, Failure::DiskBehind, Failure::Unavailable]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(200))?;
+        sim.inject(&[BackUp(old)])?;
+        if !is_witnessed {
+            sim.inject(&[Crash(Host::Coordinators)])?;
+        }
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(WRITER), Crash(Host::Coordinators)])?;
+        sim.inject(&[Wear(1 - old, Tear), OldDisk(old), Start(S0), Start(S1)])?;
+        sim.run_for(ms(10_000))?;
+        sim.repair()?;
+        sim.run_for(ms(10_000))?;
+        let done = scan(&mut sim, BLOCK)?;
+        let is_old = matches!(done, Done::Read(read, _) if read < version);
+        ensure(!is_old, Promise::Fresh, || format!("{version:?} was acknowledged: {done:?}"))
+    })
 }
