@@ -12,8 +12,12 @@ use crate::load::under_load;
 use crate::{cluster_of, report};
 
 pub fn thread_of(pid: u32, lane: usize) -> Option<libc::pid_t> {
+    thread_named(pid, &format!("lane-{lane}"))
+}
+
+fn thread_named(pid: u32, name: &str) -> Option<libc::pid_t> {
     let mut tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-    let name = format!("lane-{lane}\n");
+    let name = format!("{name}\n");
     let task =
         tasks.find(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it == name));
     task?.file_name().to_str()?.parse().ok()
@@ -25,7 +29,10 @@ struct Stopped(libc::pid_t);
 impl Stopped {
     /// Wherever it is just now.
     fn lane(cluster: &TestCluster, lane: usize) -> Self {
-        let thread = thread_of(cluster.pid(server(0)).unwrap(), lane).unwrap();
+        Self::new(thread_of(cluster.pid(server(0)).unwrap(), lane).unwrap())
+    }
+
+    fn new(thread: libc::pid_t) -> Self {
         // SAFETY: none of these calls is given memory to use.
         let is_stopped = unsafe {
             libc::ptrace(libc::PTRACE_SEIZE, thread, 0usize, 0usize) == 0
@@ -36,15 +43,22 @@ impl Stopped {
         Self(thread)
     }
 
-    /// Where it waits for work, and so holds no lock that would stop other threads too.
     fn idle_lane(cluster: &TestCluster, lane: usize) -> Self {
+        Self::idle(
+            cluster,
+            &format!("lane-{lane}"),
+            &[libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2],
+        )
+    }
+
+    /// Where it `waits` for work, and so holds no lock that would stop other threads too.
+    fn idle(cluster: &TestCluster, name: &str, waits: &[libc::c_long]) -> Self {
         let mut stopped = None;
         eventually("it is caught waiting", || {
-            let thread = Self::lane(cluster, lane);
+            let thread = Self::new(thread_named(cluster.pid(server(0)).unwrap(), name).unwrap());
             let call = fs::read_to_string(format!("/proc/{}/syscall", thread.0)).unwrap();
             let call = call.split(' ').next().and_then(|it| it.parse().ok());
-            let waits = [libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2].map(Some);
-            stopped = waits.contains(&call).then_some(thread);
+            stopped = call.is_some_and(|it| waits.contains(&it)).then_some(thread);
             stopped.is_some()
         });
         stopped.unwrap()
@@ -135,4 +149,16 @@ fn a_hung_lane_does_not_keep_a_server_from_stopping() {
     cluster.restart(server(0)).unwrap();
     cluster.settle();
     assert_holds(&volume, 0..1024, 0);
+}
+
+/// That thread is the one that hangs with `map.seen`.
+#[test]
+fn a_lone_server_writes_on_while_it_cannot_record_the_map() {
+    let mut cluster = cluster_of(2);
+    let volume = cluster.client(0).volume("db").unwrap();
+    cluster.kill(server(1));
+    fill(&volume, 0..1024, 0, Placement::Uncached);
+    let _stopped = Stopped::idle(&cluster, "map-feed", &[libc::SYS_futex]);
+    fill(&volume, 0..1024, 1, Placement::Uncached);
+    assert_holds(&volume, 0..1024, 1);
 }
