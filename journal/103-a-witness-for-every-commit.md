@@ -35,8 +35,16 @@ The slower set-up of one scenario also showed that a mirror which had heard no n
 `a_pair_whose_disks_both_lost_their_very_last_write_refuses_to_serve`, with real processes, and the simulator's `witnesses` tests, which switch
 each guard off. The simulator's plan of lost disks no longer waits 2.5 s before it sets a disk back.
 
-Four scenarios that time writes allowed for no witness. They keep their limits, and get coordinators that answer about as fast as a disk.
+Four scenarios that time writes allowed for no witness. They keep their limits with coordinators that answer about as fast as a disk, and run with the default ones too.
 Three that show the need for another guard were now saved by the floor, and were changed so that it cannot help.
+
+## Tried against it
+
+- With the simulator's default coordinators, which now and then take 40 ms each way, nobody starves and no turn runs out. The longest wait in 20 rolling restarts was 75 ms, and 80 ms with no fault.
+- A pair that was cut from the leader alone went on unwitnessed. [The lead now moves](404-the-lead-follows-a-stranded-server.md).
+- Eight servers of four lanes wrote flat out for 20 s, with 500 and 900 ms added to each of the coordinators' syncs. There was no failover, election or unwitnessed write. A coordinator's files stayed near 1.1 MiB.
+- The leader and a server were killed together under load. The longest write took 1.3 s. With 200 ms added to each sync it took 3.6 s, and the election outlasted the pairs' 2 s.
+- A mirror was restored from a memory snapshot that held a claim to a head start. It wins the shard and refuses to serve, so the shard waits for `accept-loss`.
 
 ## Cost
 
@@ -46,7 +54,7 @@ The peer messages `Position` and `Witnessed` are gone, and `Relay` is new.
 
 With 12 servers, 96 shards and 8,000 writes a second, the leader took a third of a core and `map.log` grew by 52 KB a second, until the snapshot
 that replaces it every 1,024 entries. The longest write around a server's kill was 177 ms, against 178 before. Watchers hear of no floor. The server that
-reported one writes its mark to `map.seen`, with no sync.
+reported one writes its mark to `map.seen`, with no sync, and does not wait for that.
 
 ## Left open
 

@@ -19,6 +19,12 @@ It waits for as long as it takes, and its only witness is [the floor](103-a-witn
 `a_lone_primary_acknowledges_nothing_while_no_witness_is_in_reach` and `a_lone_disk_is_exposed_though_everything_has_restarted`.
 The tests that expected a lone primary to write with no coordinators now expect it to wait.
 
+## Tried against it
+
+It had made two new outages. A lone primary that was cut from the leader alone took no write, so [the lead now moves](404-the-lead-follows-a-stranded-server.md).
+Nor did one whose write of `map.seen` hung, as floors waited behind that. An entry whose revision is already marked now goes straight to the lanes
+(`a_lone_server_writes_on_while_it_cannot_record_the_map`).
+
 ## Cost
 
-A shard with a mirror down takes no write while there is no leading coordinator in reach.
+A shard with a mirror down takes no write while no majority of the coordinators is in reach, or they have no leader.

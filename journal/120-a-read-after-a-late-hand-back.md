@@ -19,6 +19,11 @@ By then the mirror has taken the term's mark, which one that is ahead cannot, or
 
 `a_read_is_final_while_the_mirror_is_ahead_after_a_late_hand_back`, in the simulator.
 
+## Tried against it
+
+In 540 variants the news came 0.5 to 2.6 s late, the new primary was cut off, frozen or had a stalled disk, and it then crashed, stopped or lost power with its partner.
+167 broke a promise with the guard off. With it on, no write landed late.
+
 ## Cost
 
 After such a hand-back, reads wait for the fence as writes do, for a lease at most. An ordinary one is as before.

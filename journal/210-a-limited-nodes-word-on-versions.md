@@ -1,6 +1,6 @@
 # A limited node can stop a restarted shard
 
-Not fixed. This was found by reading, and `a_writer_is_believed_about_a_disk_that_nobody_vouches_for` shows it.
+Not fixed. This was found by reading, and `a_writers_claim_stops_no_volume_that_it_may_not_write` shows it, and is expected to fail.
 
 A node that may write one volume can say that it has seen a later version than a restarted server's disk has. The shard then refuses every volume until `accept-loss`.
 

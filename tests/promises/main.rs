@@ -33,6 +33,7 @@
 //! | One good copy is never lost, and no read gives other bytes | `damage`. Most blocks end in their own CRC-32C. |
 //! | No cache answers for a deleted volume | `deleted` |
 //! | A lone server that is set back refuses, though no node is left | `lone` |
+//! | A cut from the leading coordinator alone costs only a wait | `stranded` |
 //! | Damage that nobody reads is repaired | `scrub` |
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
@@ -59,6 +60,7 @@ mod planted;
 mod refusals;
 mod rig;
 mod scrub;
+mod stranded;
 mod succession;
 mod switch;
 mod upkeep;

@@ -155,6 +155,8 @@ pub enum FromLink {
     Call(u64, Call),
     /// A server that has seen the map this far asks any coordinator for its lone primaries' lease.
     AskLease(Mark, LeaseRequest),
+    /// A server has proposals and hears no leader, so it asks this coordinator to lead.
+    Stranded,
 }
 
 /// To a [`crate::MapLink`].

@@ -9,18 +9,21 @@ use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::Proposal;
 use openraft::rt::WatchReceiver;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::consensus::Raft;
 use crate::ledger::{Command, Ledger};
 use crate::node::{Node, fatal};
+use crate::peers::Request;
 
 /// How many frames of proposals may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(20);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
 const RESIGNATION: Duration = Duration::from_millis(500);
+/// How long a leader keeps the lead whoever asks, so that it cannot go round without a commit.
+const LEAST_REIGN: Duration = Duration::from_secs(1);
 
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
 pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
@@ -43,6 +46,7 @@ pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Err
         }
         let changed = node.reign.send_if_modified(|old| std::mem::replace(old, reign) != reign);
         if changed && let Some((term, id)) = reign {
+            *node.lead_moved.lock() = Instant::now();
             tracing::info!("coordinator {id} leads in term {term}");
         }
         metrics.changed().await.map_err(fatal)?;
@@ -80,6 +84,32 @@ pub async fn resign(node: &Node) {
         Some(())
     };
     let _ = timeout(RESIGNATION, hand_over).await;
+}
+
+/// Asks the leader for the lead, for a server that reaches this coordinator and not that one.
+pub async fn ask_for_lead(node: &Node) -> Option<()> {
+    let leader = node.raft().ok()?.metrics().borrow_watched().current_leader?;
+    let mut leader = node.peers().into_iter().find(|it| it.entry.id == leader)?;
+    leader.ask(Request::PassLead).await.ok()
+}
+
+/// Answers [`ask_for_lead`]. The heir must first store an entry promptly, as one with a slow or hung
+/// disk would leave everyone without a leader.
+pub async fn pass_lead(node: &Node, raft: &Raft, heir: u32) {
+    let is_due = || node.reign.borrow().is_some() && node.lead_moved.lock().elapsed() > LEAST_REIGN;
+    let keeps_up = async {
+        node.commit(Command::Barrier).await.ok()?;
+        let (barrier, mut metrics) = (node.machine.ledger.borrow().applied, raft.metrics());
+        while *metrics.borrow_and_update().replication.as_ref()?.get(&heir)? < Some(barrier) {
+            metrics.changed().await.ok()?;
+        }
+        Some(())
+    };
+    if is_due() && timeout(RESIGNATION, keeps_up).await == Ok(Some(())) && is_due() {
+        *node.lead_moved.lock() = Instant::now();
+        tracing::info!("a server cannot reach this coordinator, so coordinator {heir} is to lead");
+        let _ = raft.trigger().transfer_leader(heir).await;
+    }
 }
 
 type Submission = (Vec<Proposal>, oneshot::Sender<()>);

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
 use crate::runs::ServerLock;
-use crate::{calls, leases, rights};
+use crate::{calls, leading, leases, rights};
 
 /// How many frames of one link's proposals may be uncommitted before it is no longer read.
 const IN_FLIGHT: usize = 32;
@@ -90,6 +90,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut epoch = node.machine.epoch.subscribe();
     let mut in_flight = FuturesUnordered::new();
     let mut calls = FuturesUnordered::new();
+    let mut pleas = FuturesUnordered::new();
     link.announce().await?;
     loop {
         tokio::select! {
@@ -98,6 +99,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             _ = ledger.changed(), if link.watch.is_some() => link.push(BTreeSet::new()).await?,
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
+            Some(_) = pleas.next() => {}
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
@@ -127,6 +129,12 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
                     FromLink::AskLease(seen, request) => link.give_lease(seen, request).await?,
+                    FromLink::Stranded => {
+                        let is_server = matches!(link.framed.peer().holder, Holder::Server(_));
+                        if is_server && pleas.is_empty() {
+                            pleas.push(leading::ask_for_lead(node));
+                        }
+                    }
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");

@@ -43,6 +43,8 @@ pub struct Node {
     pub obstacle: Mutex<String>,
     /// Set while it leads and its ledger is up to date.
     pub reign: watch::Sender<Option<Reign>>,
+    /// When it last took the lead, or offered it to a follower that asked.
+    pub lead_moved: Mutex<tokio::time::Instant>,
     pub proposals: Proposals,
     pub runs: Runs,
     pub vetted: Vetted,
@@ -81,6 +83,7 @@ impl Node {
             credential,
             obstacle: Mutex::new("it has only just started".into()),
             reign: watch::Sender::new(None),
+            lead_moved: Mutex::new(tokio::time::Instant::now()),
             proposals: Proposals::default(),
             runs: Runs::default(),
             vetted: Vetted::default(),

@@ -28,7 +28,7 @@ use crate::ledger::Ledger;
 use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::recovery::{self, Progress};
-use crate::vetting;
+use crate::{leading, vetting};
 
 /// Comes with every request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub enum Request {
     Deposit(Ticket, Box<Deposit>),
     /// The [`Deposit`] of the asker's last process, if there is one.
     Withdraw,
+    /// Nothing. The asker wants the lead.
+    PassLead,
 }
 
 /// An [`AppendResult`] that can travel.
@@ -89,6 +91,7 @@ pub enum Response {
     TakesOver(TransferLeaderResponse<Types>),
     Ticket(Ticket),
     Kept(()),
+    Considered(()),
     Withdrawn(Option<Box<Deposit>>),
 }
 
@@ -147,6 +150,10 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             Response::Kept(())
         }
         Request::Withdraw => Response::Withdrawn(node.deposits.hand_out(sender)),
+        Request::PassLead => {
+            leading::pass_lead(node, raft()?, sender.id).await;
+            Response::Considered(())
+        }
         Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {

@@ -7,6 +7,7 @@ mod calls;
 mod leases;
 mod lines;
 mod own_run;
+mod stranded;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
 pub use self::own_run::OwnRun;
+use self::stranded::Stranded;
 use crate::connection::{Failure, after};
 use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Reign};
 use crate::race::FirstTry;
@@ -85,6 +87,7 @@ struct State {
     /// leader is next heard. The floors come last, as one may rule a new primary out.
     held: BTreeMap<(bool, ShardId), (Proposal, Instant)>,
     leader_heard: Time,
+    stranded: Option<Stranded>,
     /// By number, the calls that are waited for.
     answers: BTreeMap<u64, Option<Answer>>,
     last_call: u64,
@@ -139,6 +142,7 @@ impl MapLink {
                 failures: BTreeMap::new(),
                 held: BTreeMap::new(),
                 leader_heard: clock::now(),
+                stranded: None,
                 answers: BTreeMap::new(),
                 last_call: 0,
                 thread_error: None,
@@ -209,6 +213,7 @@ impl MapLink {
         if let Some(leader) = state.leader() {
             leader.send_or_hang_up(&FromLink::Ping);
         }
+        state.review_stranding(now);
     }
 
     /// By when a leader should next be heard. It is long past if there is none in reach.
@@ -225,7 +230,7 @@ impl State {
 
     /// Sends the held proposals to the leader, which has just been heard.
     fn release_proposals(&mut self, leader: &Connection) {
-        self.leader_heard = clock::now();
+        (self.leader_heard, self.stranded) = (clock::now(), None);
         let held = std::mem::take(&mut self.held).into_values();
         let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
         for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
