@@ -14,5 +14,10 @@ the size, and an entry that stays is broken in time. The write that empties the 
 
 **Cost.** A `COMMIT` that meets an outage at that one write waits for as long as the outage lasts.
 
-**Left.** If the answer is lost and the shard then forgets the receipt, as after 1,024 other writers, nobody knows the outcome. The error
-log then says so.
+**Tried against it.** A committer lost its answer, and then its lock, and 1,040 other nodes wrote until the shard had forgotten its receipt. Its
+`COMMIT` failed, and had committed. Now whoever breaks a writer's lock while the journal has not been emptied counts that in the control block, with the
+writer's id. A committer that is not among those has committed. The two numbers lie where earlier releases left zeros, so the layout is still 1.
+`a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died` failed before, and `a_commit_that_never_arrived_fails_though_its_journal_is_gone`
+shows the other outcome.
+
+**Left.** If two more writers are ousted before it hears again, the outcome is unknown, and the error log says so. One block cannot name them all.

@@ -9,9 +9,20 @@ was a local file in WAL mode. A crash between the two commits would keep one.
 earlier commits before that, so the volume also looks when it takes its exclusive lock. If it takes that early, to spill pages, no later
 call would come in time, and it refuses then.
 
-The list comes from `sqlite3_db_name`. Before SQLite 3.39 it comes from `PRAGMA database_list`, which the application's authorizer can deny.
+The list comes from `sqlite3_db_name`. Before SQLite 3.39 it comes from `PRAGMA database_list`.
 
 **Test.** `a_transaction_over_two_databases_is_refused_in_any_mode_and_changes_neither`, in `tests/sqlite`.
 
 **Cost.** A local file shows only its lock. So `BEGIN IMMEDIATE` beside one in WAL mode is refused, as it was beside any other, even if only
 the volume is written. So is a large transaction on a volume that was attached after such a file.
+
+**Tried against it.** Four attempts broke it, on SQLite 3.36 and the first three on 3.40 too. Each has a test in `tests/sqlite/attached.rs`.
+
+| what happened | now |
+|---|---|
+| A reader in `BEGIN`, beside an earlier file in WAL mode, was refused the lock to roll a dead writer back. | Only a transaction that writes is checked. |
+| `ROLLBACK` of two databases was refused at its sync, which left a hot journal and failed an open cursor. | Only a commit is checked there. |
+| An earlier file with `journal_mode = OFF` kept its half of a refused commit. | The refusal comes at the exclusive lock, before any file is written. |
+| An authorizer that denied pragmas hid the other database, and both committed. | A commit that cannot list the databases is refused, even if there is only one. |
+
+A volume that has spilt pages has its lock already, so a file with no journal can still keep its half. SQLite promises no rollback in that mode.

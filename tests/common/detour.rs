@@ -24,6 +24,7 @@ pub const LATE_ROUND: u32 = 7;
 #[derive(Default)]
 struct State {
     is_holding: bool,
+    loses_answers: bool,
     held_bytes: usize,
     connections: usize,
 }
@@ -62,13 +63,19 @@ impl Detour {
         (state.is_holding, state.held_bytes) = (true, 0);
     }
 
+    /// Drops what servers send from now on.
+    pub fn lose_answers(&self) {
+        self.shared.0.lock().unwrap().loses_answers = true;
+    }
+
     pub fn await_blocks(&self, count: u64) {
         let has_them = || self.shared.0.lock().unwrap().held_bytes >= count as usize * BLOCK_SIZE;
         eventually("the writes are on their way", has_them);
     }
 
     pub fn release(&self) {
-        self.shared.0.lock().unwrap().is_holding = false;
+        let mut state = self.shared.0.lock().unwrap();
+        (state.is_holding, state.loses_answers) = (false, false);
         self.shared.1.notify_all();
     }
 
@@ -102,8 +109,11 @@ fn relay(node: &TcpStream, target: SocketAddr, shared: &Shared) -> io::Result<()
             server.shutdown(Shutdown::Write)
         });
         // A dead node's answers are dropped, and the server is not told.
-        let _ = io::copy(&mut &*server, &mut &*node);
-        let _ = io::copy(&mut &*server, &mut io::sink());
+        let (mut buffer, mut is_cut) = (vec![0; 1 << 16], false);
+        while let Ok(count @ 1..) = (&*server).read(&mut buffer) {
+            is_cut |= state.lock().unwrap().loses_answers;
+            is_cut = is_cut || (&*node).write_all(&buffer[..count]).is_err();
+        }
         let _ = node.shutdown(Shutdown::Both);
     });
     state.lock().unwrap().connections -= 1;

@@ -1,4 +1,4 @@
-"""Stops at the moment of a commit. Usage: commits.py LIBRARY before|after. It prints how COMMIT ended."""
+"""Stops at the moment of a commit. Usage: commits.py LIBRARY before|after|asks. It prints how COMMIT ended."""
 
 import ctypes
 import os
@@ -27,6 +27,8 @@ def stop_if(moment):
 def delete_journal(*arguments):
     vfs[X_DELETE] = ctypes.cast(delete, ctypes.c_void_p)
     stop_if("before")
+    if sys.argv[2] == "asks":
+        input("?")
     code = delete(*arguments)
     stop_if("after")
     return code

@@ -1,6 +1,7 @@
-//! What COMMIT says is what happened, and it happens to one database at most.
+//! What COMMIT says is what happened.
 
-use std::io::Read;
+use std::io::{Read, Write};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -9,15 +10,22 @@ use onecopy_client::Options;
 use onecopy_launch::Process;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
+use crate::bank;
 use crate::common::{TestCluster, server};
+use crate::detour::Detour;
 use crate::shell::{Shell, library, signal};
-use crate::{assert_sound, bank};
 
-/// Deletes every account in a process that stops `moment` its journal is deleted.
-fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
+/// A process that deletes every account.
+fn committer(cluster_file: &Path, moment: &str) -> Process {
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("commits.py"), &library(), moment]).stdout(Stdio::piped());
-    let python = Process(python.env("ONECOPY_CLUSTER", cluster.file_path()).spawn().unwrap());
+    python.args(["-c", include_str!("commits.py"), &library(), moment]);
+    python.stdin(Stdio::piped()).stdout(Stdio::piped());
+    Process(python.env("ONECOPY_CLUSTER", cluster_file).spawn().unwrap())
+}
+
+/// It stops `moment` its journal is deleted.
+fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
+    let python = committer(cluster.file_path(), moment);
     let status = waitpid(Some(Pid::from_child(&python.0)), WaitOptions::UNTRACED);
     assert!(status.unwrap().unwrap().1.stopped());
     python
@@ -27,9 +35,14 @@ fn wake(committer: &Process) {
     signal(committer.0.id() as i32, Signal::CONT);
 }
 
-fn assert_committed(mut committer: Process, shell: &mut Shell) {
+fn answer_of(mut committer: Process) -> String {
     let mut said = String::new();
     committer.0.stdout.take().unwrap().read_to_string(&mut said).unwrap();
+    said
+}
+
+fn assert_committed(committer: Process, shell: &mut Shell) {
+    let said = answer_of(committer);
     assert_eq!(shell.run("SELECT count(*) FROM accounts; PRAGMA integrity_check;"), "0\nok");
     assert_eq!(said, "committed\n");
 }
@@ -63,50 +76,54 @@ fn an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed() {
     });
 }
 
-#[test]
-#[ignore = "needs sqlite3"]
-fn a_transaction_over_two_databases_is_refused_in_any_mode_and_changes_neither() {
-    let (cluster, mut shell) = bank("");
-    cluster.onecopy("volume create other --size 1GiB").ok();
-    let dir = cluster.dir().display();
-    let said = shell.run(&format!(
-        "ATTACH 'file:{dir}/wal.db?vfs=unix' AS wal; PRAGMA wal.journal_mode = WAL;
-         ATTACH 'file:{dir}/file.db?vfs=unix' AS file; ATTACH 'other' AS other;
-         PRAGMA file.synchronous = OFF; PRAGMA other.synchronous = OFF;
-         PRAGMA main.cache_size = 8; PRAGMA other.cache_size = 8;"
-    ));
-    assert_eq!(said, "wal");
-    let names = ["main", "wal", "file", "other"];
-    for name in names {
-        assert_eq!(shell.run(&format!("CREATE TABLE {name}.t (x);")), "");
-    }
-    // Many rows are written to the database before the commit.
-    for (volume, rows) in [("main", 1), ("main", 500), ("other", 1), ("other", 500)] {
-        for second in names.into_iter().filter(|&it| it != volume) {
-            let both = format!(
-                "BEGIN; INSERT INTO {volume}.t SELECT randomblob(900) FROM generate_series(1, {rows}); \
-                 INSERT INTO {second}.t VALUES (1); COMMIT;"
-            );
-            let said = shell.run(&both);
-            assert!(said.contains("together with another"), "{both} {said}");
-            shell.run("ROLLBACK;");
-            for name in names {
-                assert_eq!(shell.run(&format!("SELECT count(*) FROM {name}.t;")), "0", "{both}");
-            }
+/// Cuts a committer off with `cut` as it empties its journal, until its lock is broken and the shard
+/// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and its answer.
+fn commit_in_doubt(cut: fn(&Detour), meanwhile: fn(&TestCluster)) -> (bool, String) {
+    let (cluster, mut other) = bank("");
+    let detour = Detour::new(&cluster);
+    let mut committer = committer(&detour.file, "asks");
+    committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cut(&detour);
+    writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
+    let has_committed = other.run("SELECT count(*) FROM accounts;") == "0";
+    // Block 1 is unused, and in the control block's shard.
+    let write_once = |_| cluster.client(0).volume("db").unwrap().write(1, &[1; 8192]).map(drop);
+    thread::scope(|scope| {
+        (0..8).for_each(|_| _ = scope.spawn(|| (0..130).try_for_each(write_once).unwrap()));
+    });
+    meanwhile(&cluster);
+    detour.release();
+    (has_committed, answer_of(committer))
+}
+
+fn assert_lost_answer_is_learnt(meanwhile: fn(&TestCluster)) {
+    loop {
+        let (has_committed, said) = commit_in_doubt(Detour::lose_answers, meanwhile);
+        assert_eq!(said == "committed\n", has_committed, "the answer is untrue: {said}");
+        // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
+        if has_committed {
+            return;
         }
     }
-    assert_sound(&mut shell);
+}
+
+fn die_in_a_transaction(cluster: &TestCluster) {
+    let mut shell = Shell::open(cluster.file_path());
+    let spill = "INSERT INTO transfers SELECT value FROM generate_series(1, 50000);";
+    assert_eq!(shell.run(&format!("PRAGMA cache_size = 8; BEGIN; {spill}")), "");
+    signal(shell.pid(), Signal::KILL);
+    assert_eq!(Shell::open(cluster.file_path()).run("SELECT count(*) FROM transfers;"), "0");
 }
 
 #[test]
-#[ignore = "needs sqlite3"]
-fn temporary_databases_and_ones_that_are_only_locked_do_not_count() {
-    let (cluster, mut shell) = bank("");
-    cluster.onecopy("volume create other --size 1GiB").ok();
-    let said = shell.run(
-        "ATTACH 'other' AS other; ATTACH ':memory:' AS memory; PRAGMA synchronous = OFF;
-         CREATE TABLE other.t (x); BEGIN IMMEDIATE; CREATE TEMP TABLE a (x); CREATE TABLE memory.b (x);
-         INSERT INTO transfers VALUES (7); COMMIT; SELECT id FROM transfers;",
-    );
-    assert_eq!(said, "7");
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died() {
+    assert_lost_answer_is_learnt(die_in_a_transaction);
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
+    let (has_committed, said) = commit_in_doubt(Detour::hold, |_| ());
+    assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
 }

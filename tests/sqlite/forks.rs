@@ -5,14 +5,29 @@ use std::process::Command;
 use crate::common::TestCluster;
 use crate::shell::library;
 
-#[test]
-#[ignore = "needs python3"]
-fn a_child_is_refused_its_parents_connections_exits_quietly_and_can_open_its_own() {
+/// Gives what the script prints. It must succeed, with nothing on standard error.
+fn run(script: &str) -> String {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1GiB").ok();
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("forks.py"), &library()]);
+    python.args(["-c", script, &library()]);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.is_empty(), "{said}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_child_is_refused_its_parents_connections_exits_quietly_and_can_open_its_own() {
+    run(include_str!("forks.py"));
+}
+
+/// A known issue: the handle reads SQLite's private page, with no statement and no call to the VFS.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "the child read uncommitted")]
+fn a_child_is_refused_its_parents_blob_handle() {
+    let read = run(include_str!("inherited_blob.py"));
+    assert!(read.is_empty(), "the child read {read}");
 }

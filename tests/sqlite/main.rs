@@ -6,10 +6,13 @@
 //!
 //! `SQLITE_FREEZE_SECONDS` sets how long a server stays frozen.
 
+mod attached;
 mod bypasses;
 mod commits;
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/detour.rs"]
+mod detour;
 mod forks;
 mod holders;
 mod lossy;

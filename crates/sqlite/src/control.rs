@@ -57,17 +57,43 @@ impl Holder {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The writers whose lock was broken before they had emptied their journal.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Ousted {
+    pub count: u64,
+    /// The [`Holder::id`] of the latest.
+    pub last: u64,
+}
+
+impl Ousted {
+    /// Whether `id` has become one since `before`, if that can still be told.
+    pub fn has_gained(self, id: u64, before: Self) -> Option<bool> {
+        match self.count.wrapping_sub(before.count) {
+            0 => Some(false),
+            1 => Some(self.last == id),
+            _ => (self.last == id).then_some(true),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 pub struct Control {
     /// In bytes, by [`File`]. An empty journal does not exist.
     pub lengths: [u64; 2],
     pub holders: Vec<Holder>,
+    pub ousted: Ousted,
 }
 
 impl Control {
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
-            Some([LAYOUT, body @ ..]) => postcard::from_bytes(body).map_err(|_| Error::Foreign),
+            Some([LAYOUT, body @ ..]) => {
+                let ((lengths, holders), rest) =
+                    postcard::take_from_bytes(body).map_err(|_| Error::Foreign)?;
+                // An earlier release has left zeros here, or no room.
+                let ousted = postcard::from_bytes(rest).unwrap_or_default();
+                Ok(Self { lengths, holders, ousted })
+            }
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
             _ if block.iter().all(|&byte| byte == 0) => Ok(Self::default()),
             _ => Err(Error::Foreign),
@@ -77,7 +103,8 @@ impl Control {
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        postcard::to_slice(&(MAGIC, LAYOUT, self), &mut block).map_err(|_| Error::Busy)?;
+        let fields = (MAGIC, LAYOUT, self.lengths, &self.holders, self.ousted);
+        postcard::to_slice(&fields, &mut block).map_err(|_| Error::Busy)?;
         Ok(block)
     }
 }

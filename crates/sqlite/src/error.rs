@@ -30,6 +30,11 @@ pub enum Error {
     )]
     BehindWal,
     #[error(
+        "cannot tell whether this transaction writes another database too; \
+         allow `PRAGMA database_list` in the authorizer, or use SQLite 3.39 or later"
+    )]
+    HiddenDatabases,
+    #[error(
         "a volume can be attached only if the main database is a volume too; \
          open the volume, and attach the other database as `file:PATH?vfs=unix`"
     )]

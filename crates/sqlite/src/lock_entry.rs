@@ -10,7 +10,7 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
+use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS, Ousted};
 use crate::error::{Error, Result};
 
 const TRUST: Duration = Duration::from_millis(2400);
@@ -71,9 +71,18 @@ impl LockEntry {
             && self.silences.get(&(holder.id, holder.beat)).is_some_and(|&t| t >= SILENCE)
     }
 
+    /// Whether it is in a transaction that writes, as opposed to rolling another's back.
+    pub fn owns_journal(&self) -> bool {
+        self.mine().is_some_and(|it| it.owns_journal)
+    }
+
     pub fn refresh(&mut self) -> Result<()> {
+        self.refresh_through(None)
+    }
+
+    fn refresh_through(&mut self, patient: Option<&Volume>) -> Result<()> {
         let watched = (clock::now() - self.seen).min(LONGEST_LOOK);
-        let page = self.volume.scan(CONTROL_BLOCK)?;
+        let page = patient.unwrap_or(&self.volume).scan(CONTROL_BLOCK)?;
         (self.control, self.version) = (Control::decode(&page)?, page.version());
         self.seen = clock::now();
         let beats = self.control.holders.iter().map(|holder| (holder.id, holder.beat));
@@ -121,8 +130,8 @@ impl LockEntry {
             let is_full = mine.is_none() && self.others().count() >= MAX_HOLDERS;
             let blockers = Vec::from_iter(self.others().filter(|it| is_full || it.blocks(level)));
             if blockers.is_empty() {
-                let owns_journal = level == Level::Reserved
-                    || level > Level::Reserved && mine.is_some_and(|it| it.owns_journal);
+                let owns_journal =
+                    level == Level::Reserved || level > Level::Reserved && self.owns_journal();
                 let entry = Holder { id: self.id, beat: 0, level, owns_journal };
                 if self.swap(Some(entry), self.control.lengths)? {
                     return Ok(blockers);
@@ -150,12 +159,17 @@ impl LockEntry {
     /// Says whether it won. If not, the control block has been read again.
     fn swap(&mut self, entry: Option<Holder>, lengths: [u64; 2]) -> Result<bool> {
         self.beat += 1;
-        if self.control.holders.iter().any(|it| it.level > Level::Shared && self.is_dead(it)) {
+        let mut ousted = self.control.ousted;
+        let is_dead_writer = |it: &&Holder| it.level > Level::Shared && self.is_dead(it);
+        if let Some(writer) = self.control.holders.iter().find(is_dead_writer) {
             // What that writer has left on its way must end before its journal is rolled back.
             self.volume.settle()?;
+            if self.length(File::Journal) > 0 {
+                ousted = Ousted { count: ousted.count.wrapping_add(1), last: writer.id };
+            }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
-        let next = Control { lengths, holders: self.others().chain(entry).collect() };
+        let next = Control { lengths, holders: self.others().chain(entry).collect(), ousted };
         // In storage RAM, the block has no holder that a writer would have to wait for.
         let options = WriteOptions { placement: Placement::Evict, if_version: Some(self.version) };
         // It commits a transaction, whose caller must learn whether it did, however long that takes.
@@ -169,6 +183,15 @@ impl LockEntry {
                 Ok(true)
             }
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
+            Err(error) if empties_journal && error.is_outcome_unknown() => {
+                // This read is final. While the entry stands, nobody else changes the journal.
+                self.refresh_through(patient.as_ref())?;
+                match (self.mine(), self.control.ousted.has_gained(self.id, ousted)) {
+                    (Some(_), _) => Ok(self.control.lengths == lengths),
+                    (None, Some(is_ousted)) => Ok(!is_ousted),
+                    (None, None) => Err(error.into()),
+                }
+            }
             Err(error) => Err(error.into()),
         }
     }

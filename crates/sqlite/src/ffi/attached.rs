@@ -51,30 +51,47 @@ impl Attached {
     }
 }
 
-/// Call it before `file` commits.
-pub unsafe fn refuse_second_writer(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
-    let (own, others): (Vec<_>, Vec<_>) = attached(db).into_iter().partition(|it| it.file == file);
+/// Call it before `file` is synced for a commit or a rollback.
+pub unsafe fn vet_sync(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
+    match may_commit(db) {
+        true => refuse_second_writer(&attached(db, file)?, file),
+        false => Ok(()),
+    }
+}
+
+/// Call it before `file` gets its exclusive lock. Databases commit in their order, and one in WAL
+/// mode or with no journal cannot go back, so this is the last call that is sure to come in time.
+pub unsafe fn vet_exclusive_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
+    let all = attached(db, file)?;
+    for earlier in all.iter().take_while(|it| it.file != file).filter(|it| it.has_wal()) {
+        if earlier.is_locked_for_writing {
+            return Err(Error::SeveralDatabases);
+        } else if !may_commit(db) {
+            return Err(Error::BehindWal);
+        }
+    }
+    if may_commit(db) { refuse_second_writer(&all, file) } else { Ok(()) }
+}
+
+/// `COMMIT` returns to autocommit before its work, and `ROLLBACK` after.
+unsafe fn may_commit(db: *mut sqlite3) -> bool {
+    sqlite3_get_autocommit(db) != 0
+}
+
+unsafe fn refuse_second_writer(all: &[Attached], file: *mut sqlite3_file) -> Result<()> {
+    let (own, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.file == file);
     match [own, others].iter().all(|some| some.iter().any(|it| it.is_written())) {
         true => Err(Error::SeveralDatabases),
         false => Ok(()),
     }
 }
 
-/// Call it before `file` gets its exclusive lock. Databases commit in their order, and one in WAL
-/// mode at its first step, so this is the last call that is sure to come before that.
-pub unsafe fn refuse_earlier_wal(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
-    let may_write_more = sqlite3_get_autocommit(db) == 0;
-    for earlier in attached(db).iter().take_while(|it| it.file != file).filter(|it| it.has_wal()) {
-        if earlier.is_locked_for_writing {
-            return Err(Error::SeveralDatabases);
-        } else if may_write_more {
-            return Err(Error::BehindWal);
-        }
+/// Gives none unless `own` is in a transaction that writes, since a recovery must not be refused.
+unsafe fn attached(db: *mut sqlite3, own: *mut sqlite3_file) -> Result<Vec<Attached>> {
+    let database = database_in(own).expect("it is this VFS's file");
+    if !database.lock()?.lock.lock_entry().owns_journal() {
+        return Ok(Vec::new());
     }
-    Ok(())
-}
-
-unsafe fn attached(db: *mut sqlite3) -> Vec<Attached> {
     let lasting = |name: CString| {
         let mut file = ptr::null_mut::<sqlite3_file>();
         sqlite3_db_filename(db, name.as_ptr()).as_ref().filter(|&&first| first != 0)?;
@@ -83,10 +100,10 @@ unsafe fn attached(db: *mut sqlite3) -> Vec<Attached> {
         let is_locked_for_writing = sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
         Some(Attached { file, is_locked_for_writing })
     };
-    names(db).into_iter().filter_map(lasting).collect()
+    Ok(names(db).ok_or(Error::HiddenDatabases)?.into_iter().filter_map(lasting).collect())
 }
 
-unsafe fn names(db: *mut sqlite3) -> Vec<CString> {
+unsafe fn names(db: *mut sqlite3) -> Option<Vec<CString>> {
     unsafe extern "C" fn add(
         names: *mut c_void,
         _: c_int,
@@ -98,11 +115,11 @@ unsafe fn names(db: *mut sqlite3) -> Vec<CString> {
     }
 
     if let Some(routines) = LATER_ROUTINES.load(Relaxed).as_ref() {
-        let names = (0..).map(|index| (routines.db_name)(db, index));
-        return names.take_while(|it| !it.is_null()).map(|it| CStr::from_ptr(it).into()).collect();
+        let names = (0..).map(|index| (routines.db_name)(db, index)).take_while(|it| !it.is_null());
+        return Some(names.map(|it| CStr::from_ptr(it).into()).collect());
     }
     // The application's tracer and authorizer see this, so it is only for an older SQLite.
     let (mut names, list) = (Vec::<CString>::new(), c"PRAGMA database_list".as_ptr());
-    sqlite3_exec(db, list, Some(add), (&raw mut names).cast(), ptr::null_mut());
-    names
+    let code = sqlite3_exec(db, list, Some(add), (&raw mut names).cast(), ptr::null_mut());
+    (code == SQLITE_OK && !names.is_empty()).then_some(names)
 }

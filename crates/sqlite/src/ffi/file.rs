@@ -143,7 +143,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         sqlite3_db_release_memory(connection);
     }
     let allowed = match handle(file).connection.as_ref() {
-        Some(&db) if level == Level::Exclusive => attached::refuse_earlier_wal(db, file),
+        Some(&db) if level == Level::Exclusive => attached::vet_exclusive_lock(db, file),
         _ => Ok(()),
     };
     code(allowed.and_then(|()| with(file, |it, _| it.lock.acquire(level))), SQLITE_IOERR_LOCK)
@@ -190,7 +190,7 @@ unsafe extern "C" fn control(
         // This comes before each commit, even with `synchronous = OFF`.
         SQLITE_FCNTL_SYNC if argument.is_null() => {
             let db = handle(file).connection.as_ref();
-            let allowed = db.map_or(Ok(()), |&db| attached::refuse_second_writer(db, file));
+            let allowed = db.map_or(Ok(()), |&db| attached::vet_sync(db, file));
             code(allowed.and_then(|()| with(file, |it, _| it.sync())), SQLITE_IOERR_FSYNC)
         }
         SQLITE_FCNTL_SYNC => code(Err(Error::SeveralDatabases), SQLITE_IOERR_FSYNC),

@@ -1,0 +1,114 @@
+//! A transaction changes one database at most.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::common::TestCluster;
+use crate::shell::{Shell, library, signal};
+use crate::{ACCOUNTS, assert_sound, bank};
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_transaction_over_two_databases_is_refused_in_any_mode_and_changes_neither() {
+    let (cluster, mut shell) = bank("");
+    cluster.onecopy("volume create other --size 1GiB").ok();
+    let dir = cluster.dir().display();
+    let said = shell.run(&format!(
+        "ATTACH 'file:{dir}/wal.db?vfs=unix' AS wal; PRAGMA wal.journal_mode = WAL;
+         ATTACH 'file:{dir}/file.db?vfs=unix' AS file; ATTACH 'other' AS other;
+         PRAGMA file.synchronous = OFF; PRAGMA other.synchronous = OFF;
+         PRAGMA main.cache_size = 8; PRAGMA other.cache_size = 8;"
+    ));
+    assert_eq!(said, "wal");
+    let names = ["main", "wal", "file", "other"];
+    for name in names {
+        assert_eq!(shell.run(&format!("CREATE TABLE {name}.t (x);")), "");
+    }
+    // Many rows are written to the database before the commit.
+    for (volume, rows) in [("main", 1), ("main", 500), ("other", 1), ("other", 500)] {
+        for second in names.into_iter().filter(|&it| it != volume) {
+            let both = format!(
+                "BEGIN; INSERT INTO {volume}.t SELECT randomblob(900) FROM generate_series(1, {rows}); \
+                 INSERT INTO {second}.t VALUES (1); COMMIT;"
+            );
+            let said = shell.run(&both);
+            assert!(said.contains("together with another"), "{both} {said}");
+            shell.run("ROLLBACK;");
+            for name in names {
+                assert_eq!(shell.run(&format!("SELECT count(*) FROM {name}.t;")), "0", "{both}");
+            }
+        }
+    }
+    assert_sound(&mut shell);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn temporary_databases_and_ones_that_are_only_locked_do_not_count() {
+    let (cluster, mut shell) = bank("");
+    cluster.onecopy("volume create other --size 1GiB").ok();
+    let said = shell.run(
+        "ATTACH 'other' AS other; ATTACH ':memory:' AS memory; PRAGMA synchronous = OFF;
+         CREATE TABLE other.t (x); BEGIN IMMEDIATE; CREATE TEMP TABLE a (x); CREATE TABLE memory.b (x);
+         INSERT INTO transfers VALUES (7); COMMIT; SELECT id FROM transfers;",
+    );
+    assert_eq!(said, "7");
+}
+
+/// The bank, then a local file in `journal_mode`, then the volume `other`. Those have a table `t`.
+fn volume_behind_a_file(journal_mode: &str) -> (TestCluster, Shell) {
+    let (cluster, mut shell) = bank("");
+    cluster.onecopy("volume create other --size 1GiB").ok();
+    let said = shell.run(&format!(
+        "ATTACH 'file:{}/file.db?vfs=unix' AS file; PRAGMA file.journal_mode = {journal_mode};
+         ATTACH 'other' AS other; CREATE TABLE file.t (x); CREATE TABLE other.t (x);",
+        cluster.dir().display()
+    ));
+    assert_eq!(said, journal_mode);
+    (cluster, shell)
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn the_refusal_comes_before_a_file_without_a_journal_is_written() {
+    let (_cluster, mut shell) = volume_behind_a_file("off");
+    let said =
+        shell.run("BEGIN; INSERT INTO file.t VALUES (1); INSERT INTO other.t VALUES (1); COMMIT;");
+    assert!(said.contains("together with another"), "{said}");
+    assert_eq!(shell.run("SELECT count(*) FROM file.t; SELECT count(*) FROM other.t;"), "0\n0");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_dead_writer_is_rolled_back_by_a_reader_beside_a_file_in_wal_mode() {
+    let (cluster, mut shell) = volume_behind_a_file("wal");
+    let (mut doomed, _) = Shell::try_open(cluster.file_path(), "other");
+    let spill = "INSERT INTO t SELECT randomblob(900) FROM generate_series(1, 500);";
+    assert_eq!(doomed.run(&format!("PRAGMA cache_size = 8; BEGIN; {spill}")), "");
+    signal(doomed.pid(), Signal::KILL);
+    assert_eq!(shell.run("BEGIN; SELECT count(*) FROM other.t; COMMIT;"), "0");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_rollback_of_two_databases_is_not_refused() {
+    let (_cluster, mut shell) = volume_behind_a_file("delete");
+    let said = shell.run(
+        "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0;
+         INSERT INTO other.t VALUES (1); ROLLBACK; SELECT sum(balance) FROM accounts;",
+    );
+    assert_eq!(said, (ACCOUNTS * 100).to_string());
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn on_an_older_sqlite_no_authorizer_lets_two_databases_commit() {
+    let (cluster, _shell) = volume_behind_a_file("delete");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("older.py"), &format!("{}.so", library())]);
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{}: {said}", output.status);
+    assert!(said.contains("allow `PRAGMA database_list`"), "{said}");
+}

@@ -1,0 +1,40 @@
+"""Tells the extension that SQLite is 3.38, and commits under authorizers. Usage: older.py LIBRARY."""
+
+import ctypes
+import sqlite3
+import sys
+
+ROUTINES = 260
+sqlite = ctypes.CDLL("libsqlite3.so.0")
+version = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: 3_038_000)
+routines = (ctypes.c_void_p * ROUTINES)()
+
+
+def address(function):
+    return ctypes.cast(function, ctypes.c_void_p).value
+
+
+@ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
+def copy_routines(_db, _error, real):
+    ctypes.memmove(routines, real, ctypes.sizeof(routines))
+    return 0
+
+
+sqlite.sqlite3_auto_extension(copy_routines)
+sqlite3.connect(":memory:").close()
+sqlite.sqlite3_reset_auto_extension()
+routines[list(routines).index(address(sqlite.sqlite3_libversion_number))] = address(version)
+ctypes.CDLL(sys.argv[1]).sqlite3_onecopysqlite_init(None, None, routines)
+
+db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None, timeout=60)
+db.executescript("ATTACH 'other' AS other; PRAGMA other.synchronous = OFF")
+for verdict in [sqlite3.SQLITE_OK, sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE]:
+    db.set_authorizer(lambda action, *_: verdict if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
+    try:
+        db.executescript("BEGIN; INSERT INTO transfers VALUES (1); INSERT INTO t VALUES (1); COMMIT")
+    except sqlite3.OperationalError:
+        pass
+    assert db.execute("SELECT * FROM transfers UNION ALL SELECT * FROM t").fetchall() == [], verdict
+db.set_authorizer(None)
+db.execute("INSERT INTO transfers VALUES (1)")
+db.close()
