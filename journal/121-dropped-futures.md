@@ -10,5 +10,8 @@ that had gone.
 
 **Test.** `the_write_of_a_caller_that_gave_up_never_lands_on_a_later_one`, in `tests/late_writes`.
 
-**Cost.** A write that is polled once and dropped is now lost if it could not be sent at once, or meets a rival or a failover. A dropped
-`Queue` is unchanged: it promises to run what was submitted, so those writes stay open calls until their timeout.
+**Cost.** A write that is polled once and dropped is now lost if it could not be sent at once, or meets a rival or a failover.
+
+**Tried against it.** A dropped `Queue` did the same. It promises to run what was submitted, so its drop now waits for its writes, each until its
+deadline at most. `no_write_of_a_dropped_queue_lands_on_a_later_one` failed before. A queue that is dropped on the node's own background thread, by
+a waker that runs its task in place, cannot wait.

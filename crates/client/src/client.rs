@@ -143,6 +143,11 @@ impl Client {
         self.0.hub.shares.count()
     }
 
+    /// A task that it wakes may run on it.
+    pub(crate) fn is_background_thread(&self) -> bool {
+        self.0.threads.lock().as_ref().is_some_and(|it| it.0.is_current())
+    }
+
     fn sum<T: Sum>(&self, of_lane: impl FnMut(&mut Runtime) -> T) -> T {
         let lanes = if self.is_inherited() { 0 } else { usize::MAX };
         self.0.hub.each_lane(of_lane).take(lanes).sum()

@@ -24,16 +24,22 @@ use crate::{Client, Completion, Error, Request, Result, Volume};
 /// Takes requests without blocking, and gives their completions in the order that they end. Its
 /// owner does the I/O, inside [`Self::poll`] and [`Self::wait`].
 ///
-/// If it is dropped, what was submitted runs to its end unobserved.
+/// If it is dropped, what was submitted runs to its end unobserved. The drop waits for the writes,
+/// so that none lands on a later one.
 pub struct Queue {
     client: Client,
     mailbox: Mailbox,
     depth: usize,
     /// The tags of what is in flight. The mailbox knows only their keys.
-    tags: Slab<u64>,
+    tags: Slab<Tag>,
     unsent: LaneSet,
     doorbell: Option<Arc<Doorbell>>,
     tied_to: Option<Arc<OwnedFd>>,
+}
+
+struct Tag {
+    value: u64,
+    is_write: bool,
 }
 
 impl Queue {
@@ -95,7 +101,7 @@ impl Queue {
         if self.is_full() {
             return Err(Error::QueueFull);
         }
-        let tag = self.tags.insert(tag) as u64;
+        let tag = self.tags.insert(Tag { value: tag, is_write: false }) as u64;
         match prepare() {
             Prepared::Done(result) => {
                 if let Some(waker) = self.mailbox.deliver(Completion { tag, result }.into()) {
@@ -104,6 +110,7 @@ impl Queue {
             }
             Prepared::ForRuntime(addr, operation) => {
                 let is_write = matches!(operation, Operation::Write { .. });
+                self.tags[tag as usize].is_write = is_write;
                 let tied_to = self.tied_to.as_ref().filter(|_| is_write).cloned();
                 let recipient = Recipient::of_queue(&self.mailbox, tag, tied_to).by(deadline);
                 self.unsent |= volume.submit_alone(addr, operation, recipient);
@@ -169,12 +176,25 @@ impl Queue {
     fn collect(&mut self, fetch: impl FnOnce(&Self) -> Option<Delivery>) -> Option<Delivery> {
         if let Err(error) = self.hub().check_origin() {
             let (key, _) = self.tags.iter().next_back()?;
-            return Some(Completion { tag: self.tags.remove(key), result: Err(error) }.into());
+            return Some(
+                Completion { tag: self.tags.remove(key).value, result: Err(error) }.into(),
+            );
         }
         self.flush();
         let mut delivery = self.mailbox.take().or_else(|| fetch(self))?;
-        delivery.completion.tag = self.tags.remove(delivery.completion.tag as usize);
+        delivery.completion.tag = self.tags.remove(delivery.completion.tag as usize).value;
         Some(delivery)
+    }
+
+    /// Each ends by its deadline.
+    fn finish_writes(&mut self) {
+        let mut writes = self.tags.iter().filter(|it| it.1.is_write).count();
+        while writes > 0 {
+            let next =
+                Waiter::new(self.hub(), false).until(Time::NEVER, |it| self.mailbox.poll(it));
+            writes -=
+                usize::from(next.is_some_and(|it| self.tags[it.completion.tag as usize].is_write));
+        }
     }
 
     fn hub(&self) -> &Hub {
@@ -189,6 +209,13 @@ impl Drop for Queue {
             mem::forget((self.doorbell.take(), self.tied_to.take(), self.mailbox.clone()));
         }
         self.flush();
+        // A tied queue's writes end with their client, and the background thread keeps the deadlines.
+        if !self.hub().is_inherited()
+            && self.tied_to.is_none()
+            && !self.client.is_background_thread()
+        {
+            self.finish_writes();
+        }
     }
 }
 
