@@ -16,3 +16,6 @@ A match now needs a restore of the memory, the same nanosecond, and a kernel tha
 **Test.** `nor_if_its_clock_shows_the_same_nanosecond`, in the simulator's `guards`, runs the 40 seeds with either check alone.
 
 **Cost.** One call of `getrandom` for each write.
+
+**Tried against it.** Two older tests now switch the new check off to show their own guard. Each still runs its scenario with every check on, and
+still fails without its guard, so both are as strict.

@@ -12,6 +12,9 @@
 
 **Left.** A blob handle that was open at the fork runs no statement, and a child can replace the handler.
 
+**Tried against it.** Such a handle gave the parent's uncommitted bytes, as `a_child_is_refused_its_parents_blob_handle` shows. A `ROLLBACK` in the
+child stopped that. But the fork handler cannot run one: it would also roll back the parent's local files, and take locks that another thread may have held.
+
 ## PostgreSQL
 
 **How it showed.** A data directory's stamp was put back as it had been a moment before an update, and the instance started on the later

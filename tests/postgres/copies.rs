@@ -204,3 +204,24 @@ fn a_directory_from_just_before_the_volume_changed_is_refused() {
     }
     assert_eq!(site.sql("SELECT sum(n) FROM t"), "450045000");
 }
+
+/// A known issue: until a page follows a commit, the volume still fits a directory from before it.
+#[test]
+#[ignore = "builds PostgreSQL"]
+#[should_panic(expected = "the commit is gone")]
+fn a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off\nbgwriter_lru_maxpages = 0");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n; CHECKPOINT");
+    // The stamp cannot be saved, so the second before its next change lasts as long as it must.
+    let draft = site.path(&format!("data-{FIRST}/onecopy_stamp.new"));
+    eventually("no draft is in the way", || fs::create_dir(&draft).is_ok());
+    site.sh(&format!("cp -a data-{FIRST}/pg_wal data-{FIRST}/pg_xact data-{FIRST}/global ."));
+    site.sql("INSERT INTO t VALUES (2)");
+    postgres.end(Signal::QUIT);
+    fs::remove_dir(draft).unwrap();
+    site.sh(&format!("cp -a pg_wal pg_xact global data-{FIRST}"));
+    if let Some(_restored) = Instance::try_start(&site, FIRST, &[]) {
+        assert_eq!(site.sql("SELECT count(*) FROM t"), "2", "the commit is gone");
+    }
+}

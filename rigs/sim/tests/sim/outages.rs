@@ -230,3 +230,50 @@ fn a_slow_write_keeps_its_receipt_however_many_follow_it() {
     let unguarded = Guard::WritesFitReceipts.without(fail_over_behind_a_slow_write);
     assert!(!unguarded.unwrap_or(false), "no write failed without the guard");
 }
+
+/// A known issue: a shard keeps 24,576 receipts in all.
+#[test]
+#[should_panic(expected = "a failover showed")]
+fn slow_writes_keep_their_receipts_however_many_nodes_have_one() {
+    const WRITERS: usize = 26;
+    let scenario = || -> Verdict<Vec<Done>> {
+        let mut sim = Sim::healthy(Config { nodes: WRITERS + 1, inspections: 0.0, ..config() })?;
+        sim.excuse(&[Failure::OutcomeUnknown]);
+        // Each first write waits for the lease of a node that is cut off.
+        sim.write(WRITERS, BLOCK, Placement::Keep)?;
+        sim.inject(&[Isolate(Host::Node(WRITERS))])?;
+        let (write, mut slow) = (Op::Write(Placement::Uncached), Vec::new());
+        for node in 0..WRITERS {
+            slow.push(sim.call(node, BLOCK, write)?);
+            for number in 0..1023 {
+                sim.call(node, block(1 + node as u64 * 32 + number % 32), write)?;
+            }
+        }
+        sim.run_for(ms(900))?;
+        sim.inject(&[Crash(S0)])?;
+        slow.into_iter().map(|call| sim.wait(call)).collect()
+    };
+    let unknown = Done::Failed(Failure::OutcomeUnknown);
+    assert!(!scenario().unwrap().contains(&unknown), "a failover showed");
+}
+
+/// A known issue: a shard keeps 1,024 writers, and this node has not yet heard of the new floor.
+#[test]
+#[should_panic(expected = "a failover showed")]
+fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
+    const WRITERS: usize = 1100;
+    let scenario = || -> Verdict<Done> {
+        let mut sim = Sim::healthy(Config { nodes: WRITERS + 1, inspections: 0.0, ..config() })?;
+        sim.excuse(&[Failure::OutcomeUnknown]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        for node in 1..=WRITERS {
+            sim.call(node, block(node as u64), Op::Write(Placement::Uncached))?;
+        }
+        sim.run_for(ms(300))?;
+        sim.inject(&[Cut(N0, S0)])?;
+        let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.inject(&[Crash(S0)])?;
+        sim.wait(write)
+    };
+    assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
+}
