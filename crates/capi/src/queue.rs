@@ -95,7 +95,7 @@ pub extern "C" fn onecopy_engine_queue(
     status_of(|| give(Mode::Engine(required(engine, "engine")?.0.queue(depth)?), queue))
 }
 
-/// Frees a queue. What was submitted runs to its end unobserved.
+/// Frees a queue, once its writes have ended. What was submitted runs to its end unobserved.
 #[unsafe(no_mangle)]
 pub extern "C" fn onecopy_queue_free(queue: Option<Box<OnecopyQueue>>) {
     // A thread that the fork left behind may have been changing it.
