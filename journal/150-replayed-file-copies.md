@@ -11,3 +11,5 @@ standby going, but is a feature that the commands themselves lack.
 **Test.** `a_copy_of_files_is_not_replayed_onto_the_volume`, in `tests/postgres`.
 
 **Cost.** Such a standby stops for good at that record. It can be promoted from just before it.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -21,3 +21,4 @@ writer's id. A committer that is not among those has committed. The two numbers 
 shows the other outcome.
 
 **Left.** If two more writers are ousted before it hears again, the outcome is unknown, and the error log says so. One block cannot name them all.
+`a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died` shows it.

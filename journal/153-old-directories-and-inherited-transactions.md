@@ -38,3 +38,7 @@ So a snapshot still passes while no page has followed it. It is then consistent,
 **Cost.** Under writes the stamp changes without pause, and a page's write, a `DROP` or a `TRUNCATE` waits for up to two changes. If the stamp
 cannot be saved then, as on a full local disk, PostgreSQL restarts. With 8 MB of buffers, scale 10 and four clients on a busy host, two runs of
 pgbench gave 648 and 963 transactions a second before, and 803 and 767 after, so any loss was within the noise.
+
+**Tried against it.** Three sessions with 1 MB of buffers inserted, vacuumed, truncated and dropped through eight crashes. Every sum was right, and
+`pg_amcheck` was clean. `a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused` shows the snapshot that still passes. Only a stamp in every commit
+could refuse it, and that was not built.

@@ -10,3 +10,5 @@ with either driver. `prefetch` skipped blocks past the end, one by one.
 **Tests.** `tests/client/endless.rs`.
 
 **Cost.** `prefetch` leaves out any blocks that follow one past the end.
+
+**Tried against it.** A second reading of the change found no way round it, and its tests still pass.

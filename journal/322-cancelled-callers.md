@@ -9,3 +9,5 @@
 **Test.** `a_thread_is_cancelled_only_between_calls`, in `tests/c`.
 
 **Cost.** Two calls into the C library for each call, hits too, and no system call. A cancelled thread waits until its call's deadline at most.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

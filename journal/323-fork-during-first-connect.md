@@ -9,3 +9,5 @@
 **Test.** `a_child_that_was_forked_during_the_first_connect_can_connect`, in `tests/c`, forks at every third allocation of that connect.
 
 **Cost.** A fork may wait for one small file to be read.
+
+**Tried against it.** Another program forked at the allocations of every thread, from the first connect through the first read. All 802 children connected and read.

@@ -10,3 +10,5 @@ that links `libonecopy.a` or the crate. Joining every thread would make a close 
 **Test.** `the_library_stays_loaded_for_the_threads_that_it_leaves`, in `tests/c`.
 
 **Cost.** Once used, the library is never unloaded.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -7,3 +7,5 @@
 **Fix.** With its feature `use-libc-auxv` it asks the C library, which Valgrind has told that there is none.
 
 **Test.** `a_host_runs_under_valgrind`, in `tests/c`.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -11,3 +11,5 @@ once it has seen every one alive. That many always fit, so a holder can always r
 **Test.** `a_control_block_that_dead_readers_have_filled_lets_others_in`, in `tests/sqlite`.
 
 **Cost.** With no writer, one reader waits 3 s for each 350 that die.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -9,3 +9,5 @@
 **Test.** `a_woken_holder_is_told_that_its_lock_is_gone_and_not_to_wait`, in `tests/sqlite`.
 
 **Cost.** A lone statement that loses its lock before its first write fails, where the busy handler used to start it again.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -13,3 +13,6 @@ next tick. Confirming writes one by one would need no wait, but changes the stor
 **Cost.** A slow write holds up its node's other writes to that shard, once 1,023 have passed it.
 
 **Left.** A shard keeps 24,576 receipts in all, so more than 24 nodes that each have 1,024 open on one shard can still see this.
+
+**Tried against it.** Two nodes each kept 4,096 writes open on one shard, and four threads updated a block there. No call failed and no update was lost, with
+either driver. An update took up to 2.5 s on a busy host, as it waits behind the queue. `slow_writes_keep_their_receipts_however_many_nodes_have_one` shows what is left.

@@ -12,3 +12,5 @@ knew only of its own last write.
 **Cost.** Under writes, each node gets up to two small updates of the map a second.
 
 **Left.** It still happens if some 800 other nodes write to the shard within half a second, as the shard keeps 1,024 writers.
+
+**Tried against it.** `an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers` shows what is left, with 1,100 nodes in the simulator.

@@ -9,3 +9,5 @@
 **Test.** A debug assertion before the function runs. Without the fix it fails the tests in `tests/client/sharing/updates.rs`.
 
 **Cost.** A call of several steps may pass the sockets back and forth at each.
+
+**Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.

@@ -121,6 +121,14 @@ fn a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died(
     assert_lost_answer_is_learnt(die_in_a_transaction);
 }
 
+/// A known issue: the control block names only the last writer that was ousted.
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+#[should_panic(expected = "the answer is untrue: disk I/O error")]
+fn a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died() {
+    assert_lost_answer_is_learnt(|cluster| (0..2).for_each(|_| die_in_a_transaction(cluster)));
+}
+
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
