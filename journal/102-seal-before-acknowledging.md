@@ -15,4 +15,5 @@ damaged, the store still drops it, as nothing in the file says that it was ackno
 A lone writer causes twice as many. The time was not measured.
 
 **Tried against it.** The changed tests were read again. Five now take the seal off their image, which gives the state that they had before, and keep their assertions.
-The golden bytes and the count of calls differ by the seals. The test of paused rounds counts rounds, at most one for each pause, where it counted the device's calls.
+The golden bytes and the count of calls differ by the seals. The test of paused rounds passed with the pause taken out, as a disk that reads nothing now holds up the first round.
+It has its bound on calls again, and `rounds_pause_while_the_disk_loses_every_block` fails without the pause.

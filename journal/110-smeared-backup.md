@@ -16,5 +16,7 @@ Reading the disk after every crash would be simpler, and would make each restart
 **Cost.** One pass over the disk at `resync_rate`, during which the cluster is not `healthy`. A sound disk pays that too if it was killed in a
 resync, or if its partner restarted while it was out of sync. The wire has a new message.
 
+**Tried against it.** The first case, run again, lost no block.
+
 **Left open.** A copy whose heads were taken after the cluster's last write is not behind, so only the scrub finds its gaps.
 Its journal is that of a crashed disk, so only a pass after every crash would find it sooner. `a_backup_whose_heads_follow_the_last_write_is_read_in_full_too` shows it.

@@ -11,3 +11,5 @@ damaged, also those that the start before had not come to write.
 **Tests.** `a_write_that_a_failover_undoes_counts_as_no_repair`, and the store's `a_power_cut_at_any_step_loses_nothing_nor_does_another_during_the_next_attempt`.
 
 **Cost.** A head that rots between two starts with no commit between them is mended without being counted.
+
+**Tried against it.** The first case, run again, counted no damaged block in five failovers.

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 
 use super::crash::Allowed;
 use super::driver::{Driver, block};
-use super::medium::{Image, Medium};
+use super::medium::{Image, Medium, State};
 use super::model::{Model, SHARDS, bytes};
 use super::tier_rig::{DISK, FLASH_BLOCKS, Rig, options};
 use crate::{Target, Tiers};
@@ -116,23 +116,42 @@ fn a_block_stays_on_flash_if_the_disk_loses_its_copy() {
     );
 }
 
-#[test]
-fn nothing_leaves_flash_while_the_disk_reads_nothing_and_rounds_then_pause() {
+/// Overfills flash while the disk has a fault, and says how many rounds and calls a second takes.
+fn overfill_during(fault: impl FnOnce(&Rig, &mut State)) -> (u64, usize) {
     let (mut rig, media) = tiers();
     let on_flash = |rig: &Rig| rig.tiers.flash.index().block_count();
     let rounds = |rig: &Rig| rig.tiers.flash.stamp(crate::format::StampKind::Round).rounds;
-    let (before, rounds_before) = (on_flash(&rig), rounds(&rig));
-    media[1].state.lock().unreadable = true;
+    let calls = || media[1].state.lock().calls;
+    let (before, rounds_before, calls_before) = (on_flash(&rig), rounds(&rig), calls());
     for number in 1000..1020 {
         rig.stage(super::model::Change::Write(block(number), (Version(number), Some(number))));
         rig.publish_oldest();
     }
+    fault(&rig, &mut media[1].state.lock());
     (0..Duration::from_secs(1).div_duration_f64(DISK / 50) as u32)
         .for_each(|_| rig.poll(DISK / 50));
     assert_eq!(on_flash(&rig), before + 20);
-    assert!((1..=11).contains(&(rounds(&rig) - rounds_before)), "the rounds do not pause");
+    let taken = (rounds(&rig) - rounds_before, calls() - calls_before);
     media[1].state.lock().unreadable = false;
+    media[1].state.lock().loses = None;
     rig.settle();
     assert!(on_flash(&rig) <= FLASH_BLOCKS);
     rig.assert_contents();
+    taken
+}
+
+#[test]
+fn nothing_leaves_flash_while_the_disk_reads_nothing_and_rounds_then_pause() {
+    let (rounds, calls) = overfill_during(|_, disk| disk.unreadable = true);
+    assert!((1..=11).contains(&rounds) && calls < 100, "{rounds} rounds, {calls} calls");
+}
+
+/// Its bookkeeping works, so each round gets as far as its blocks.
+#[test]
+fn rounds_pause_while_the_disk_loses_every_block() {
+    let (rounds, _) = overfill_during(|rig, disk| {
+        let blocks = Vec::from_iter(rig.model.blocks.values().filter_map(|it| it.1).map(bytes));
+        disk.loses = Some(Box::new(move |_, buffer| blocks.contains(&buffer.0)));
+    });
+    assert!((2..=11).contains(&rounds), "{rounds} rounds");
 }
