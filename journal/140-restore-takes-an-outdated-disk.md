@@ -21,3 +21,12 @@ had left listed in a reused slot. It now reads the bytes too.
 that only the newcomer had and nobody was told of.
 
 **What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then.
+
+The plan now says that it has not checked this. `a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup` shows it, as an expected failure.
+
+**Tried against it.** With a disk tier and an outdated mirror, either tier was set back, emptied or lost a page. The plan named the shards each time, except that a survey refuses an empty disk tier. With its flash gone,
+though, a disk tier showed no shard, since the shards' states are on flash, and the restore put all 1,024 blocks back to the mirror's. A survey now lists every shard that has blocks, and an incomplete
+copy is as far on as its newest block. Such a server still counts as missing, and needs `--no-disk-is-a-copy` if nothing says when it ran. Test:
+`a_restore_keeps_the_blocks_of_a_disk_tier_whose_flash_is_gone`.
+
+Two more held, and are now tests: `a_plan_names_disks_that_lack_only_the_last_write_before_the_backup`, and `every_block_of_every_archive_reads_back_after_a_restore` for what earlier releases stored.

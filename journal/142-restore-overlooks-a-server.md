@@ -11,3 +11,5 @@ entry involves it, and it is drained, absent, or surveyed on a disk that has run
 **Test.** `a_plan_asks_for_a_server_that_was_added_after_the_backup`.
 
 **Cost.** A server that is in the cluster file and has never joined needs `--accept-data-loss`, or a file without it.
+
+**Tried against it.** The first case was run again on real processes, and held.

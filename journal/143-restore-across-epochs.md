@@ -15,3 +15,5 @@ risk and not refused. `--no-disk-is-a-copy` is the operator's word for all that 
 **Tests.** `the_only_current_disk_is_used_though_it_missed_a_cold_start` and `a_plan_names_a_copys_disk_that_would_replace_one_of_the_epoch_before`.
 
 **Cost.** One more flag.
+
+**Tried against it.** The first case was run again on real processes, and held.

@@ -10,3 +10,6 @@ both fit. A backup that a plan was applied to is read from its `map.log.before-H
 **Test.** `a_plan_that_was_applied_in_part_can_be_made_again`.
 
 **Cost.** A small file for each plan.
+
+**Tried against it.** The first case made its second plan from the first surveys, after the coordinators' disks were lost, and the test above does neither.
+`a_second_plan_from_the_first_surveys_takes_the_disks_that_the_first_was_applied_to` does both, and held.

@@ -22,3 +22,5 @@ and `tests/history/random_restores.rs`.
 
 **Cost.** A new file, and one more sync on each server for a change to the volumes, the servers or the revocations. A volume that was made after the backup keeps
 its name, where it used to become `recovered-ID`. An import waits for a primary that has not heard the latest list of volumes.
+
+**Tried against it.** The first case was run again on real processes, and held.

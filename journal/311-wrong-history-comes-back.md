@@ -11,3 +11,5 @@ as soon as it meets the other history. So the history goes where the directory g
 **Test.** `a_wrong_history_goes_with_the_directory_that_is_moved_aside`.
 
 **Cost.** If the true history's directory is deleted during that wait, its copy must be put back by hand. The error says where it is.
+
+**Tried against it.** The first case was run again on real processes, and held.

@@ -133,6 +133,11 @@ fn plan(file: &ClusterFile, options: PlanOptions, global: &Global) -> Result<()>
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));
     lines.push(
+        "not checked: whether a surveyed disk is itself an older copy, such as a snapshot; its \
+         later writes are lost, even in shards that are not named here"
+            .into(),
+    );
+    lines.push(
         "next: run `onecopy restore apply` for every coordinator and surveyed server, start them, \
          and restart the databases"
             .into(),

@@ -11,9 +11,9 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use common::{BINARY, TestCluster, assert_holds, files, fill, pattern, scratch, server};
+use common::{BINARY, Onecopy, TestCluster, assert_holds, files, fill, pattern, scratch, server};
 use onecopy_client::{Client, Options, Placement};
-use onecopy_launch::{LocalCluster, Spec};
+use onecopy_launch::{LocalCluster, Role, Spec};
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 /// Where an archive has its hosts' notes, which belong among the credentials.
@@ -46,14 +46,15 @@ fn put_back_host_notes(dir: &Path) {
     }
 }
 
-#[test]
-fn every_block_of_every_archive_reads_back_from_either_server() {
+/// Starts each archive's cluster after `prepare`, and reads every block from each server alone.
+fn check_archives(prepare: impl Fn(&Path)) {
     let archives = files(Path::new(ARCHIVES));
     assert!(!archives.is_empty());
     for archive in archives {
         let dir = scratch();
         tar(dir.path(), &["--extract", "--no-same-owner", "--file", archive.to_str().unwrap()]);
         put_back_host_notes(dir.path());
+        prepare(dir.path());
         let mut cluster =
             LocalCluster::start(Path::new(BINARY), dir.path(), &common::in_lanes()).unwrap();
         for id in [0, 1] {
@@ -63,6 +64,40 @@ fn every_block_of_every_archive_reads_back_from_either_server() {
             cluster.wait_until_settled(common::PATIENCE).unwrap();
         }
     }
+}
+
+#[test]
+fn every_block_of_every_archive_reads_back_from_either_server() {
+    check_archives(|_| {});
+}
+
+/// Plans from coordinator 0's directory, and gives every coordinator an empty one.
+fn restore(dir: &Path) {
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir, &common::in_lanes()).unwrap();
+    let onecopy = |line: &str| Onecopy::new(line).cluster(cluster.file_path());
+    let (path, backup) = (dir.join("plan"), cluster.data_dir(Role::Coordinator(0)));
+    let mut plan = onecopy("restore plan --accept-data-loss --coordinator 0 --backup");
+    plan = plan.arg(backup).arg("--out").arg(&path);
+    for id in [0, 1] {
+        let out = dir.join(format!("{id}.survey"));
+        let survey = onecopy(&format!("restore survey --server {id} --data"));
+        survey.arg(cluster.data_dir(server(id))).arg("--out").arg(&out).ok();
+        plan = plan.arg(out);
+    }
+    let findings = plan.json();
+    assert!(findings["behind"].as_array().unwrap().is_empty(), "{findings}");
+    for role in cluster.processes() {
+        let data = cluster.data_dir(role);
+        if matches!(role, Role::Coordinator(_)) {
+            fs::remove_dir_all(data).unwrap();
+        }
+        onecopy(&format!("restore apply --{role} --data")).arg(data).arg(&path).ok();
+    }
+}
+
+#[test]
+fn every_block_of_every_archive_reads_back_after_a_restore() {
+    check_archives(restore);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `onecopy restore`, and the copies of a cluster that it and a deleted file must not let in.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -9,12 +10,16 @@ use std::time::Duration;
 
 use onecopy_client::{Client, Options, Placement};
 use onecopy_cluster::{Control, ServerEntry};
-use onecopy_launch::{LocalCluster, Process, Role, spawn_tied};
-use onecopy_store::{Target, damage};
-use onecopy_wire::{Serial, ServerId};
+use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
+use onecopy_server_rules::disk::Disk;
+use onecopy_store::{DISK_DIR, Target, TierOptions, Tiers, damage, offsets_of};
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use tempfile::TempDir;
 
-use crate::common::{Onecopy, TestCluster, eventually, fill, pattern, server};
+use crate::common::{
+    Onecopy, TestCluster, assert_holds, eventually, fill, pattern, scratch, server,
+};
 use crate::epochs::copy_of;
 use crate::restored::{back_up, restore};
 use crate::{
@@ -27,12 +32,17 @@ pub fn servers(cluster: &TestCluster) -> Vec<u32> {
 
 /// Surveys these servers afresh, and returns the command that plans from `backup`.
 pub fn plan(cluster: &TestCluster, backup: &Path, servers: &[u32]) -> Onecopy {
+    plan_from(cluster, 0, backup, servers)
+}
+
+fn plan_from(cluster: &TestCluster, coordinator: u32, backup: &Path, servers: &[u32]) -> Onecopy {
     let fresh = |name: &str| {
         let path = cluster.dir().join(name);
         let _ = fs::remove_file(&path);
         path
     };
-    let command = cluster.onecopy("restore plan --coordinator 0 --backup").arg(backup);
+    let command =
+        cluster.onecopy(&format!("restore plan --coordinator {coordinator} --backup")).arg(backup);
     servers.iter().fold(command.arg("--out").arg(fresh("plan")), |command, &id| {
         let out = fresh(&format!("survey-{id}"));
         let survey = cluster.onecopy(&format!("restore survey --server {id} --data"));
@@ -232,7 +242,8 @@ fn restore_a_backup_that_has_run(is_known: bool) {
         restore_from(&mut cluster, &ran);
     } else {
         forget_the_map(&cluster);
-        restore_despite(&mut cluster, &ran, "revoked credentials may work again");
+        let said = restore_despite(&mut cluster, &ran, "revoked credentials may work again");
+        assert!(said.contains("recovered-2"), "{said}");
     }
     assert!(Control::new(cluster.file()).volume("new").is_err());
     expect(&cluster, "v", 1);
@@ -423,6 +434,24 @@ fn a_plan_that_was_applied_in_part_can_be_made_again() {
 }
 
 #[test]
+fn a_second_plan_from_the_first_surveys_takes_the_disks_that_the_first_was_applied_to() {
+    let mut cluster = TestCluster::start(3);
+    back_up(&cluster);
+    cluster = filled(cluster);
+    lose_coordinators(&mut cluster);
+    let again = plan(&cluster, &backup(&cluster), &[0, 1, 2]);
+    plan(&cluster, &backup(&cluster), &[0, 1, 2]).ok();
+    for role in [0, 1].map(server) {
+        apply(&cluster, role).ok();
+    }
+    fs::remove_file(cluster.dir().join("plan")).unwrap();
+    again.ok();
+    apply_all(&cluster);
+    supervise(&mut cluster);
+    expect(&cluster, "v", 1);
+}
+
+#[test]
 fn a_plan_names_a_disk_that_was_set_back_beside_a_later_incomplete_one() {
     let mut cluster = filled(TestCluster::start(2));
     back_up(&cluster);
@@ -482,4 +511,135 @@ fn a_restore_keeps_names_revocations_and_unfinished_work_from_after_the_backup()
     let map = Control::new(cluster.file()).map().unwrap();
     assert_eq!((map.volumes.by_id, map.revoked), (before, [Serial(7)].into()));
     expect(&cluster, "v", 2);
+}
+
+/// Keeps a copy of the server's disk as it is now, for `swap_disk`.
+fn back_up_disk(cluster: &mut TestCluster, id: u32) {
+    cluster.kill(server(id));
+    let disk = cluster.data_dir(server(id));
+    copy(disk, &disk.with_extension("spare"));
+    supervise(cluster);
+}
+
+#[test]
+fn a_plan_names_disks_that_lack_only_the_last_write_before_the_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    let (disks, control) = ([0, 1].map(server), Control::new(cluster.file()));
+    let floors = || Vec::from_iter(control.map().unwrap().shards.iter().map(|it| it.floor));
+    kill_all(&mut cluster);
+    for disk in disks.map(|role| cluster.data_dir(role)) {
+        copy(disk, &disk.with_extension("spare"));
+    }
+    supervise(&mut cluster);
+    let before = floors();
+    fill(&cluster.client(0).volume("v").unwrap(), 0..1, 2, Placement::Uncached);
+    eventually("the coordinators know of it", || floors() != before);
+    kill_all(&mut cluster);
+    disks.into_iter().for_each(|role| swap_disk(&mut cluster, role));
+    // Any one coordinator may be behind, but not all.
+    let is_named = |id: u32| {
+        let path = cluster.data_dir(Role::Coordinator(id));
+        let said = plan_from(&cluster, id, path, &[0, 1]).output().stderr;
+        String::from_utf8_lossy(&said).contains("no disk has every write")
+    };
+    assert!((0..3).any(is_named));
+}
+
+// A known issue: it looks like a disk that stopped when its copy was made.
+#[test]
+#[should_panic(expected = "the plan names no shard")]
+fn a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    cluster.kill(server(0));
+    let disk = cluster.data_dir(server(0));
+    copy(disk, &disk.with_extension("spare"));
+    cluster.restart(server(0)).unwrap();
+    write(&cluster, "v", 3);
+    lose_coordinators(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    let planned = || plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss");
+    assert!(planned().ok().contains("itself an older copy"));
+    assert!(!planned().json()["behind"].as_array().unwrap().is_empty(), "the plan names no shard");
+}
+
+#[test]
+fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.allow_error("bookkeeping is lost");
+    back_up(&cluster);
+    back_up_disk(&mut cluster, 1);
+    add_server(&mut cluster);
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    for name in names {
+        cluster.onecopy(&format!("volume create {name} --size 4MiB")).ok();
+        write(&cluster, name, 1);
+    }
+    let map = Control::new(cluster.file()).map().unwrap();
+    lose_coordinators(&mut cluster);
+    // Its old disk leads the shards that have left it, as the only complete one.
+    swap_disk(&mut cluster, server(1));
+    let unspoilt = [0, 2].map(|id| held_by(&cluster, id, &map));
+    spoil_journal_page(&cluster, 0, 3);
+    spoil_journal_page(&cluster, 2, 5);
+    let [first, second] = [0, 2].map(|id| held_by(&cluster, id, &map));
+    let shared = &unspoilt[0] & &unspoilt[1];
+    assert!([&first - &second, &second - &first].iter().all(|only| !only.is_disjoint(&shared)));
+
+    let backup = backup(&cluster);
+    restore_despite(&mut cluster, &backup, "no disk has every write");
+    let client = cluster.client(0);
+    for volume in map.volumes.by_id.values() {
+        let opened = client.volume(&volume.name).unwrap();
+        for block in first.union(&second).filter(|it| it.volume() == volume.id).map(|it| it.block())
+        {
+            assert_holds(&opened, block..block + 1, 1);
+        }
+    }
+}
+
+/// The blocks that a stopped server has.
+fn held_by(cluster: &TestCluster, id: u32, map: &ClusterMap) -> BTreeSet<BlockAddr> {
+    let spare = scratch();
+    copy(cluster.data_dir(server(id)), spare.path());
+    let store = Tiers::open(spare.path(), TierOptions::default()).unwrap();
+    let all = map.volumes.by_id.keys().flat_map(|&id| BLOCKS.map(move |it| BlockAddr::new(id, it)));
+    let held = all.filter(|&it| store.version(map.locate(it).shard, it) != Version::ZERO).collect();
+    store.close().unwrap();
+    held
+}
+
+#[test]
+fn a_restore_keeps_the_blocks_of_a_disk_tier_whose_flash_is_gone() {
+    let spec = Spec { servers: Some(2), flash_cache: Some(512 << 10), ..Spec::default() };
+    let mut cluster = filled(TestCluster::with(&spec));
+    back_up(&cluster);
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    let (flash, id) = (cluster.data_dir(server(0)).to_owned(), VolumeId(1));
+    let has_left_flash = |&block: &u64| {
+        let target = Target::Block(BlockAddr::new(id, block));
+        offsets_of(&flash, target).is_ok_and(|found| found.is_empty())
+    };
+    let mut moved = Vec::new();
+    eventually("blocks leave flash", || {
+        moved = BLOCKS.filter(has_left_flash).collect();
+        !moved.is_empty()
+    });
+    lose_coordinators(&mut cluster);
+    swap_disk(&mut cluster, server(0));
+    fs::rename(flash.with_extension("spare").join(DISK_DIR), flash.join(DISK_DIR)).unwrap();
+
+    let planned = || plan(&cluster, &backup(&cluster), &[0, 1]);
+    let said = planned().arg("--no-disk-is-a-copy").arg("--accept-data-loss").ok();
+    assert!(said.contains("no survey shows a shard on server 0"), "{said}");
+    let unvouched = planned().arg("--accept-data-loss").output();
+    planned().arg("--no-disk-is-a-copy").arg("--accept-data-loss").ok();
+    apply_all(&cluster);
+    supervise(&mut cluster);
+    let volume = cluster.client(0).volume("v").unwrap();
+    moved.into_iter().for_each(|block| assert_holds(&volume, block..block + 1, 2));
+    assert!(String::from_utf8_lossy(&unvouched.stderr).contains("from a copy"));
 }

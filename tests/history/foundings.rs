@@ -162,6 +162,7 @@ fn a_wrong_history_goes_with_the_directory_that_is_moved_aside() {
             let state = status(cluster.file()).coordinators[2].state;
             matches!(state, CoordinatorState::Follower | CoordinatorState::Leader)
         });
+        cluster.settle();
     }
 }
 

@@ -60,6 +60,11 @@ pub enum RestoreError {
          neither is, add --no-disk-is-a-copy"
     )]
     TwoEpochs(ServerId, ServerId),
+    #[error(
+        "server {0} has blocks but no record of when it ran, so they may be from a copy of the \
+         cluster; if you are sure that no disk is, add --no-disk-is-a-copy"
+    )]
+    NoEpoch(ServerId),
     #[error("the plan is for coordinators {0:?}; make it again with the present cluster file")]
     OtherVoters(BTreeSet<u32>),
 }

@@ -12,7 +12,7 @@ use onecopy_server_rules::disk::{Disk, ShardState};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
-use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, ShardId, Version, VolumeId};
 
 use crate::bookmark::{self, Found};
 use crate::directories::Directories;
@@ -75,10 +75,14 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
         known = known.lasting();
     }
     let store = Tiers::open(dirs.data.path(), tier_options(file, id, dirs)?)?;
-    let shards = store.shards().map(|shard| (shard, copy_of(&store, shard))).collect();
+    let mut held = store.shards_with_blocks();
+    held.extend(store.shards());
+    let mut shards = BTreeMap::from_iter(held.into_iter().map(|it| (it, copy_of(&store, it))));
+    shards.retain(|&id, copy| copy.position > Version::ZERO || store.shards().any(|it| it == id));
+    let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();
     store.close()?;
-    Ok(Survey { server: id, history, epoch, mark, known, last_volume, shards })
+    Ok(Survey { server: id, history, epoch, mark, known, last_volume, shards, has_only_blocks })
 }
 
 fn mark_of(dirs: &Directories) -> Result<Option<Mark>, ServerError> {
@@ -112,6 +116,7 @@ fn set_aside_for(history: HistoryId) -> String {
 }
 
 fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
+    let ShardState { complete, term, mut position, .. } = *store.state(shard);
     let mut ends = BTreeMap::<VolumeId, u64>::new();
     for region in 0..REGIONS {
         let mut from = Some(BlockAddr::new(VolumeId(0), 0));
@@ -121,9 +126,12 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
                 let end = ends.entry(stored.addr.volume()).or_default();
                 *end = (stored.addr.block() + 1).max(*end);
             }
+            // The state is on flash, which may have been lost or set back without the disk tier.
+            if !complete {
+                position = page.iter().map(|it| it.version).fold(position, Version::max);
+            }
             from = page.get(PAGE - 1).map(|last| last.addr);
         }
     }
-    let ShardState { complete, term, position, .. } = *store.state(shard);
     ShardCopy { complete, term, position, is_torn: !store.torn(shard).is_empty(), ends }
 }

@@ -34,6 +34,9 @@ pub struct Survey {
     pub last_volume: VolumeId,
     /// The shards that it has anything of.
     pub shards: BTreeMap<ShardId, ShardCopy>,
+    /// It has lost every shard's state, as when a disk tier outlives its flash.
+    #[serde(default)]
+    pub has_only_blocks: bool,
 }
 
 /// One disk's copy of a shard.
@@ -127,8 +130,8 @@ pub fn rebuild(
 /// since a move may have begun after the last of them.
 fn is_missing(map: &ClusterMap, surveys: &[Survey], id: ServerId) -> bool {
     let survey = surveys.iter().find(|it| it.server == id);
-    if survey.is_some_and(|it| !it.shards.is_empty()) {
-        return false;
+    if let Some(survey) = survey.filter(|it| !it.shards.is_empty()) {
+        return survey.has_only_blocks;
     }
     let info = &map.servers.by_id[&id];
     let was_given_none =

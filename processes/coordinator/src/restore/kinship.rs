@@ -33,8 +33,12 @@ impl<'a> Kinship<'a> {
             return Err(RestoreError::Twice(second.server));
         }
         let with = |latest| Self { backup, surveys, latest, is_vouched };
-        if let Some(other) = with(None).holders().find(|it| !with(None).is_of_history(it)) {
+        let mut with_blocks = surveys.iter().filter(|it| !it.shards.is_empty());
+        if let Some(other) = with_blocks.find(|it| !with(None).is_of_history(it)) {
             return Err(RestoreError::OtherHistory(other.server));
+        }
+        if let Some(undated) = surveys.iter().find(|it| is_undated(it) && !is_vouched) {
+            return Err(RestoreError::NoEpoch(undated.server));
         }
         let ahead = with(None).holders().filter(|it| !is_covered(backup, it));
         let Some(latest) = ahead.max_by_key(|it| last_seen(it)) else { return Ok(with(None)) };
@@ -88,7 +92,7 @@ impl<'a> Kinship<'a> {
     }
 
     fn holders(&self) -> impl Iterator<Item = &'a Survey> + use<'a> {
-        self.surveys.iter().filter(|it| !it.shards.is_empty())
+        self.surveys.iter().filter(|it| !it.shards.is_empty() && !is_undated(it))
     }
 
     fn is_of_history(&self, survey: &Survey) -> bool {
@@ -126,6 +130,11 @@ impl<'a> Kinship<'a> {
             |to: &Mark| mark.position < to.position && last_volume <= to.epoch.last_volume;
         !entries.is_empty() && entries.iter().all(follows)
     }
+}
+
+/// Whether only its disk tier is left, which says nothing of the map.
+fn is_undated(survey: &Survey) -> bool {
+    survey.has_only_blocks && survey.epoch.is_none()
 }
 
 /// Whether the last epoch has all of a disk's shards, and the volumes, as that disk left them. Then

@@ -1,5 +1,7 @@
 //! Two stores seen as one, in which flash shadows the disk.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 use std::iter;
 
@@ -16,6 +18,14 @@ impl super::Tiers {
     /// The shards that it has anything of.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.flash.shards()
+    }
+
+    /// The shards that either tier has blocks of. Their states may have been lost.
+    pub fn shards_with_blocks(&self) -> BTreeSet<ShardId> {
+        let tiers = [&self.flash].into_iter().chain(self.backing.as_ref().map(|it| &it.disk));
+        let mut shards = BTreeSet::new();
+        shards.extend(tiers.flat_map(|tier| tier.index().blocks()).map(|(shard, ..)| shard));
+        shards
     }
 
     /// The highest volume that it has blocks of.

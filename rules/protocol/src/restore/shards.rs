@@ -117,4 +117,21 @@ mod tests {
         copies.begin_term(&mut entry);
         assert_eq!((entry.primary, entry.awaits_merge, copies.is_behind), (mirror, true, false));
     }
+
+    // A known issue: an entry has room for a pair and four former holders.
+    #[test]
+    #[should_panic(expected = "is left out of the merge")]
+    fn a_merge_asks_each_of_seven_holders() {
+        let mut entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
+        let surveys = Vec::from_iter((0..7).map(|id| {
+            let copy = ShardCopy { position: Version(9 - u64::from(id)), ..ShardCopy::default() };
+            let shards = [(entry.shard, copy)].into();
+            Survey { server: ServerId(id), shards, ..Survey::default() }
+        }));
+        Copies::of(&surveys, &entry).rehome(&mut entry, &Servers::default());
+        for Survey { server, .. } in surveys {
+            let is_asked = entry.involves(server) || entry.former.contains(server);
+            assert!(is_asked, "{server} is left out of the merge");
+        }
+    }
 }
