@@ -525,15 +525,17 @@ fn back_up_disk(cluster: &mut TestCluster, id: u32) {
 fn a_plan_names_disks_that_lack_only_the_last_write_before_the_backup() {
     let mut cluster = filled(TestCluster::start(2));
     let (disks, control) = ([0, 1].map(server), Control::new(cluster.file()));
-    let floors = || Vec::from_iter(control.map().unwrap().shards.iter().map(|it| it.floor));
-    kill_all(&mut cluster);
-    for disk in disks.map(|role| cluster.data_dir(role)) {
+    for role in disks {
+        let disk = cluster.data_dir(role);
+        cluster.freeze(role).unwrap();
         copy(disk, &disk.with_extension("spare"));
+        cluster.thaw(role).unwrap();
     }
-    supervise(&mut cluster);
-    let before = floors();
-    fill(&cluster.client(0).volume("v").unwrap(), 0..1, 2, Placement::Uncached);
-    eventually("the coordinators know of it", || floors() != before);
+    let volume = cluster.client(0).volume("v").unwrap();
+    let (addr, version) =
+        (BlockAddr::new(volume.id(), 0), volume.write(0, &pattern(0, 2)).unwrap());
+    eventually("the map has it", || control.map().unwrap().locate(addr).floor >= version);
+    drop(volume);
     kill_all(&mut cluster);
     disks.into_iter().for_each(|role| swap_disk(&mut cluster, role));
     // Any one coordinator may be behind, but not all.
