@@ -89,6 +89,9 @@ impl Shard {
         is_confirmed: bool,
     ) {
         self.repairs.note_read_back(wanted);
+        if let Role::Mirror(mirror) = &self.role {
+            mirror.undo_to_copy(cx, wanted, it);
+        }
         let is_current = self.is_current(cx, wanted);
         cx.finish_repair(self.entry.shard, wanted, it, (is_current, is_confirmed));
         if let Role::Mirror(mirror) = &mut self.role {

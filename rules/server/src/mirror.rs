@@ -14,7 +14,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
-use crate::disk::Ticket;
+use crate::disk::{Loaded, Ticket};
 use crate::fence::PreviousTerm;
 use crate::host::Cx;
 use crate::repair::Wanted;
@@ -50,8 +50,8 @@ pub(crate) struct Mirror {
     previous_term: PreviousTerm,
     pub inherited: Inherited,
     acks: VecDeque<(Ticket, Ack)>,
-    /// The resync's copies that are being stored as repairs.
-    reading_back: Vec<Wanted>,
+    /// The resync's copies that are being stored as repairs, and the version that each block had.
+    reading_back: Vec<(Wanted, Version)>,
     durable: Option<Version>,
     gap: Option<Gap>,
     /// The resync that it takes part in, or last did.
@@ -200,24 +200,35 @@ impl Mirror {
         }
     }
 
-    /// A hole frees nothing, and its repair is read back. The copy is acknowledged after that.
+    /// The block stays as it is until the bytes are read back. The copy is acknowledged after that.
     fn copy_as_repair(&mut self, cx: &mut Cx<'_>, wanted: Wanted, content: Content<'_>) {
         if !content.is_intact() || cx.host.device.is_swamped() {
             return self.tell(cx, ToPrimary::Diverged);
         }
-        self.reading_back.push(wanted);
-        let is_under_way = cx.begin_repair(self.shard, wanted, Some(content), true);
-        if cx.disk.version(self.shard, wanted.0) != wanted.1 {
-            cx.apply_hole(self.shard, wanted.0, wanted.1);
-        }
-        if !is_under_way {
+        self.reading_back.push((wanted, cx.disk.version(self.shard, wanted.0)));
+        if !cx.begin_repair(self.shard, wanted, Some(content), true) {
             self.on_read_back(cx, wanted);
+        }
+    }
+
+    /// Takes a block back to a copy's version, unless it has been written since. It becomes a hole
+    /// only if the read back failed: after a crash, the next resync would take one for the copy.
+    pub fn undo_to_copy(&self, cx: &mut Cx<'_>, wanted: Wanted, loaded: Loaded<'_>) {
+        let (addr, version) = wanted;
+        let present = cx.disk.version(self.shard, addr);
+        if present != version && self.reading_back.contains(&(wanted, present)) {
+            match loaded {
+                Loaded::Data(it) => {
+                    cx.apply(self.shard, &Record::Copy { addr, version, content: Some(it) })
+                }
+                _ => cx.apply_hole(self.shard, addr, version),
+            };
         }
     }
 
     /// A repair has been stored, or has failed and left its block owed.
     pub fn on_read_back(&mut self, cx: &mut Cx<'_>, wanted: Wanted) {
-        if let Some(at) = self.reading_back.iter().position(|it| *it == wanted) {
+        if let Some(at) = self.reading_back.iter().position(|it| it.0 == wanted) {
             self.reading_back.swap_remove(at);
             // It changes nothing, and is durable after whatever the block got.
             let state = cx.disk.state(self.shard);

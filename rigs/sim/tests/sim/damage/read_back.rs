@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Wear::*;
-use onecopy_sim::{Host, Op, Promise, ms};
+use onecopy_sim::{Host, Op, Promise, Sim, Verdict, ms};
 use onecopy_wire::session::Placement;
 
 use super::replaced::{after_a_takeover, finish_at, resync};
@@ -54,4 +54,24 @@ fn a_lost_copy_of_a_resync_does_not_cost_the_version_that_the_newcomer_has_kept(
             })
         });
     }
+}
+
+#[test]
+fn a_newcomer_that_loses_power_while_a_write_is_undone_is_whole_when_it_rejoins() -> Verdict {
+    for_each_timing(200, |config| {
+        let steps = config.seed % 10;
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Cut(S0, S1)])?;
+        sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.run_for(ms(20))?;
+        sim.inject(&[PowerCut(Host::Node(0)), PowerCut(S0)])?;
+        sim.read(1, BLOCK)?;
+        sim.inject(&[Reset(S1), Rejoin(S1), Start(S0)])?;
+        sim.run_to(|sim| sim.counters(1).resync_copies > 0)?;
+        sim.run_steps(steps)?;
+        sim.inject(&[PowerCut(S0), Start(S0)])?;
+        sim.finish()
+    })
 }
