@@ -214,3 +214,20 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
         Ok(())
     });
 }
+
+// A known issue: a pair goes on without the coordinators, and those writes have no witness.
+#[test]
+#[should_panic(expected = "promise: Fresh")]
+fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back() {
+    let scenario = || {
+        let (mut sim, addr) = written(config(), &[])?;
+        sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.perform(0, addr, Op::Write(Uncached))?;
+        sim.inject(&NODES_DIE)?;
+        sim.inject(&[OldDisk(0), OldDisk(1)])?;
+        sim.repair()?;
+        sim.perform(1, addr, Op::Read)
+    };
+    scenario().unwrap();
+}
