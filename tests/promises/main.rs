@@ -121,6 +121,13 @@ fn promises_hold_through_faults_of_lanes() {
     check(Rig::start(SERVERS), LaneFault::ALL.repeat(rounds()), LaneFault::inject);
 }
 
+#[test]
+#[ignore = "a known issue, which tests/known_issues runs"]
+fn promises_hold_while_some_links_stall() {
+    succession::play_if_asked();
+    check(Rig::start(SERVERS), vec![LaneFault::CutSomeLinks; 3], LaneFault::inject);
+}
+
 /// Injects each fault under load, aimed at a random server, and judges the record.
 fn check<F>(mut rig: Rig, faults: Vec<F>, inject: fn(F, &mut Rig, usize) -> Outage) {
     let seed = setting("PROMISES_SEED").unwrap_or(1);
