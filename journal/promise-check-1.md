@@ -76,7 +76,7 @@ the tests that are expected to fail show further gaps, which were not staged her
 | U3 | broken: slow | 5.1 to 9.3 s in 4 of 133 ep., at loads of 241 to 362 |
 | D1 D2 D3 | held | 9,110,872 short deadlines, overrun by 0.3 s at most; 112,301 writes unsent; 6,291,973 hits with no time |
 | D4 | held | No call failed early on whole disks; cases 401 and 402. It was broken at 317d1f6. |
-| V1 | broken: 404, 406, 408, 409 | 8.0 to 14.3 s in 15 of 41 ep., all 404's. At b4ce007 none of its 1 ep. did. Case 409 takes 7.9 s. |
+| V1 | broken: 404, 406, 408, 409 | 8.0 to 14.3 s in 15 of 41 ep., all 404's. The one such episode at b4ce007 held. Case 409 takes 7.9 s. |
 | V2 | broken: slow | 5.4 and 6.5 s in 2 of 19 ep., at loads of 267 and 314. No error. Writes now wait 2 s once, the price of 103. |
 | V3 | broken: slow | 5.4 s in 1 of 25 ep., at load 267. No error. |
 | V4 | broken: 310 | 500 nodes keep a restarted server out. Else all but the rig's one of 943 ep. settled. |
