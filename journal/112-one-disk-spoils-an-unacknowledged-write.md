@@ -29,5 +29,7 @@ link, a resync, either disk leading, and coordinators that stay away at the rest
 - A server that goes on alone after `declare-lost` undoes nothing, so its spoiled writes stay lost until `recover`. Barriers would let it tell, but not on a
   disk that an earlier release wrote, nor after a restore of the map. One bad disk could then give an old version in place of an error.
   `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost` shows it.
+- A barrier also follows writes that only the primary has yet. If it then spoils one and both servers crash, that block needs `recover`.
+  `a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it` shows it.
 - A crash in the middle of an undo leaves a gap, so the remaining writes need `recover` too.
 - Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes.

@@ -195,3 +195,27 @@ fn neither_disk_undoes_an_acknowledged_write_while_the_coordinators_are_away() -
         ensure(!is_old, Promise::Fresh, || format!("{version:?} was acknowledged: {done:?}"))
     })
 }
+
+/// Known issue: the barrier is for an earlier write, but nothing on the disk says so.
+#[test]
+#[should_panic(expected = "the read gives Failed(Corrupt)")]
+fn a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it() {
+    let scenario = || {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[StallSyncs(0)])?;
+        for (addr, fault) in [(block(1), Cut(S0, S1)), (BLOCK, ResumeDisk(0))] {
+            sim.call(0, addr, WRITE)?;
+            sim.run_for(ms(20))?;
+            sim.inject(&[fault])?;
+        }
+        sim.run_for(ms(50))?;
+        sim.inject(&[Crash(WRITER), PowerCut(S0), PowerCut(S1), Damage(0, BLOCK)])?;
+        sim.repair()?;
+        sim.run_for(ms(20_000))?;
+        is_readable(&mut sim)
+    };
+    scenario().unwrap();
+}
