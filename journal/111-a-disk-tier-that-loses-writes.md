@@ -25,6 +25,12 @@ On flash, a crash before that ends costs a salvage and a resync, as any page tha
 
 `a_disk_tier_whose_reads_and_writes_fail_at_random_starts_with_every_block` mixes lost writes, failed reads and cuts. It passed 60 seeds, and six longer ones with compactions. It keeps two.
 
+Starting on an older disk brought a loss of its own. Flash that was over its limit moved blocks there, so they were missing once the right disk was back:
+913 and 1,502 of 2,048 in two runs on a lone server. Now no round begins until some shard is complete or a record is staged.
+`nothing_leaves_flash_for_a_disk_that_is_set_back_until_a_resync_begins` shows it.
+
+**Left open.** Once any shard resyncs, blocks of the others move to the older disk too. After the right disk is back, a lone server still needs `accept-loss`.
+
 **Not taken.** Accepting any stamp between two. A flash tier that was set back would then pass for current.
 
 **Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes. An older disk that is mounted by mistake now costs a resync, where it was refused.

@@ -178,6 +178,30 @@ fn a_disk_that_is_set_back_leaves_no_shard_complete_and_can_be_put_back() {
 }
 
 #[test]
+fn nothing_leaves_flash_for_a_disk_that_is_set_back_until_a_resync_begins() {
+    let dir = directory();
+    let mut rig = Rig::filled(dir.path(), 100);
+    let old_disk = fs::read(disk_file(&dir)).unwrap();
+    rig.write(0..100);
+    rig.tiers.close().unwrap();
+    let current_disk = fs::read(disk_file(&dir)).unwrap();
+
+    fs::write(disk_file(&dir), old_disk).unwrap();
+    for _restart in 0..2 {
+        // As after a burst of writes, flash is over its limit.
+        let tiers = Tiers::open(dir.path(), TierOptions { flash_blocks: Some(1), ..options() });
+        let mut restarted = Rig::of(tiers.unwrap(), rig.model.clone(), rig.counter);
+        restarted.poll(DISK);
+        restarted.settle();
+        restarted.tiers.close().unwrap();
+    }
+    fs::write(disk_file(&dir), current_disk).unwrap();
+    let mut restarted = Rig::open(dir.path(), rig.model, rig.counter);
+    (0..100).for_each(|number| restarted.read(block(number)));
+    restarted.settle();
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn discards_are_acknowledged_and_reach_a_disk_that_is_full() {
     let dir = directory();
