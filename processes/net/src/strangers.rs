@@ -21,6 +21,17 @@ impl<T> Strangers<T> {
     /// The one to end, if `limit` or more are still waiting. It is the oldest from the address that
     /// has the most, so a host that floods displaces only its own.
     pub fn displace(&mut self, limit: usize, is_waiting: impl Fn(&T) -> bool) -> Option<T> {
+        self.displace_sparing(limit, is_waiting, |_| false)
+    }
+
+    /// As [`Self::displace`], but passes over the handshakes that have begun, or a crowd would let
+    /// none finish. Where those are the majority they do give way, or they would let none begin.
+    pub fn displace_sparing(
+        &mut self,
+        limit: usize,
+        is_waiting: impl Fn(&T) -> bool,
+        has_begun: impl Fn(&T) -> bool,
+    ) -> Option<T> {
         if self.0.len() >= limit {
             self.0.retain(|(_, connection)| is_waiting(connection));
         }
@@ -32,7 +43,58 @@ impl<T> Strangers<T> {
             *counts.entry(run[0].0).or_insert(0) += run.len();
         }
         let most = counts.values().max()?;
-        let oldest = self.0.iter().position(|(from, _)| counts[from] == *most)?;
+        let (begun, fresh): (Vec<_>, Vec<_>) = (0..self.0.len())
+            .filter(|&at| counts[&self.0[at].0] == *most)
+            .partition(|&at| has_begun(&self.0[at].1));
+        let oldest = if begun.len() > fresh.len() { begun[0] } else { fresh[0] };
         Some(self.0.remove(oldest).1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    const PLACES: usize = 512;
+
+    /// How many handshakes of two steps finish, if each round has 16 new callers and 4 steps.
+    fn finished_in(rounds: usize, hosts: usize) -> usize {
+        let (mut strangers, mut turns) = (Strangers::default(), VecDeque::new());
+        let mut steps: Vec<u8> = Vec::new();
+        for _ in 0..rounds {
+            for _ in 0..16 {
+                let displaced =
+                    strangers.displace_sparing(PLACES, |&it| steps[it] < 2, |&it| steps[it] > 0);
+                turns.retain(|&it| Some(it) != displaced);
+                let caller: usize = steps.len();
+                strangers.push(Ipv4Addr::from((caller / 8 % hosts) as u32).into(), caller);
+                turns.push_back(caller);
+                steps.push(0);
+            }
+            for caller in Vec::from_iter(turns.drain(..4)) {
+                steps[caller] += 1;
+                turns.extend((steps[caller] < 2).then_some(caller));
+            }
+        }
+        steps.iter().filter(|&&it| it == 2).count()
+    }
+
+    #[test]
+    fn handshakes_finish_while_a_crowd_dials_faster_than_they_are_served() {
+        for hosts in [1, 20, 500] {
+            // The steps of 400 rounds are enough for 800.
+            let finished = finished_in(400, hosts);
+            assert!(finished >= 400, "{finished} finished with {hosts} hosts");
+        }
+    }
+
+    #[test]
+    fn handshakes_that_stall_make_way_for_a_new_caller() {
+        let mut strangers = Strangers::default();
+        (0..PLACES).for_each(|it| strangers.push(Ipv4Addr::LOCALHOST.into(), it));
+        assert_eq!(strangers.displace_sparing(PLACES, |_| true, |&it| it < PLACES - 1), Some(0));
     }
 }

@@ -79,6 +79,8 @@ pub(super) struct Link<T> {
     pub sent_lately: usize,
     /// It is in the queue for a turn.
     pub queued: bool,
+    /// It has had a turn.
+    pub was_served: bool,
 }
 
 impl<T> Link<T> {
@@ -107,6 +109,7 @@ impl<T> Link<T> {
             blocked: false,
             sent_lately: 0,
             queued: false,
+            was_served: false,
         }
     }
 

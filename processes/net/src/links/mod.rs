@@ -168,6 +168,11 @@ impl<T: Copy> Links<T> {
         self.table.get(id).map(|link| link.tag)
     }
 
+    /// Whether a link has had a turn, which a silent one never has.
+    pub fn was_served(&self, id: LinkId) -> bool {
+        self.table.get(id).is_some_and(|link| link.was_served)
+    }
+
     /// The address of a link's other end.
     pub fn remote_address(&self, id: LinkId) -> Option<SocketAddr> {
         self.table.get(id)?.socket.as_ref()?.remote_address().ok()

@@ -91,7 +91,7 @@ impl<T: Copy> Links<T> {
 
     fn begin_turn(&mut self, id: LinkId, inbox: &mut Inbox) -> Result<(), NetError> {
         let Some(link) = self.table.live(id) else { return Ok(()) };
-        link.queued = false;
+        (link.queued, link.was_served) = (false, true);
         link.is_throttled = link.account.is_some_and(|it| self.accounts.is_throttled(it));
         let (limit, most) = (link.frame_limit(), link.read_limit());
         if let Some(socket) = &mut link.socket {

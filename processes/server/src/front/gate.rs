@@ -52,7 +52,10 @@ impl Gate {
 
     fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
         let is_waiting = |&link: &LinkId| links.tag(link) == Some(Remote::Stranger);
-        if let Some(displaced) = self.strangers.displace(MAX_STRANGERS, is_waiting) {
+        let has_begun = |&link: &LinkId| links.was_served(link);
+        if let Some(displaced) =
+            self.strangers.displace_sparing(MAX_STRANGERS, is_waiting, has_begun)
+        {
             links.refuse(displaced, &Full::OF_STRANGERS.to_string());
         }
         let link = links.accept(socket, Remote::Stranger);
