@@ -1,6 +1,6 @@
 //! Where a process can be dialled.
 
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::{fmt, io};
 
@@ -34,10 +34,27 @@ impl Address {
         let (host, port) = split(&self.0).expect("checked when it was parsed");
         match self.0.parse::<SocketAddr>() {
             Ok(literal) if literal.ip().is_loopback() => literal,
-            Ok(SocketAddr::V6(_)) => (std::net::Ipv6Addr::UNSPECIFIED, port).into(),
-            // Many machines map their own name to loopback, so no other name is looked up.
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            // Many machines map their own name to loopback, so no other name means that.
             _ if host.eq_ignore_ascii_case("localhost") => (Ipv4Addr::LOCALHOST, port).into(),
             _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        }
+    }
+
+    /// What its owner binds: [`Self::listen_on`], with IPv6 too if the name has no other address.
+    /// It looks the host up, which may block.
+    pub fn to_bind(&self) -> SocketAddr {
+        self.to_bind_if_at(self.resolve().ok())
+    }
+
+    fn to_bind_if_at(&self, found: Option<SocketAddr>) -> SocketAddr {
+        let usual = self.listen_on();
+        match found {
+            // A machine may map its own name to `::1` even with IPv6 switched off.
+            Some(SocketAddr::V6(at)) if usual.ip().is_unspecified() && !at.ip().is_loopback() => {
+                (Ipv6Addr::UNSPECIFIED, usual.port()).into()
+            }
+            _ => usual,
         }
     }
 
@@ -64,9 +81,7 @@ impl Address {
         match self.listen_on() {
             own if !own.ip().is_unspecified() => own.into(),
             SocketAddr::V4(own) => SocketAddr::from((Ipv4Addr::LOCALHOST, own.port())).into(),
-            SocketAddr::V6(own) => {
-                SocketAddr::from((std::net::Ipv6Addr::LOCALHOST, own.port())).into()
-            }
+            SocketAddr::V6(own) => SocketAddr::from((Ipv6Addr::LOCALHOST, own.port())).into(),
         }
     }
 }
@@ -118,5 +133,24 @@ impl ToSocketAddrs for Address {
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_name_that_others_dial_over_ipv6_listens_on_it() {
+        for (address, found, bound) in [
+            ("store:7400", "[fd00::1]:7400", "[::]:7400"),
+            ("store:7400", "10.0.0.5:7400", "0.0.0.0:7400"),
+            ("store:7400", "[::1]:7400", "0.0.0.0:7400"),
+            ("store:7400", "unknown", "0.0.0.0:7400"),
+            ("localhost:7400", "[fd00::1]:7400", "127.0.0.1:7400"),
+        ] {
+            let address: Address = address.parse().unwrap();
+            assert_eq!(address.to_bind_if_at(found.parse().ok()).to_string(), bound, "{found}");
+        }
     }
 }

@@ -56,7 +56,7 @@ pub fn run(file: &ClusterFile, id: u32, data: &Path) -> Result<(), Error> {
     let (directory, found) = Directory::open(file, id, data)?;
     let credential = file.credential_of(Role::Coordinator(id))?;
     credential.follow_file()?;
-    let listener = ClosedPort::claim(address.listen_on())
+    let listener = ClosedPort::claim(address.to_bind())
         .and_then(ClosedPort::listen)
         .map_err(|cause| Error::Listen { address: address.clone(), cause })?;
     let open_files = raise_open_files_limit()?;

@@ -28,7 +28,7 @@ const TCP_DELACK_MAX_US: (c_int, c_int) = (libc::IPPROTO_TCP, 46);
 /// The kernel takes no less than two of its ticks, of which it has 100 to 1,000 a second.
 const SHORT_TIMERS: [c_int; 2] = [5_000, 20_000];
 
-/// Looks up `host:port`, which may block. IPv4 comes first, as servers listen on `0.0.0.0`.
+/// Looks up `host:port`, which may block. IPv4 comes first, as a server listens on it if it can.
 pub fn look_up(address: &str) -> io::Result<SocketAddr> {
     let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     found.ok_or_else(|| io::Error::other(format!("{address} has no IP address")))
@@ -52,6 +52,10 @@ impl ClosedPort {
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
         sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+        if address.is_ipv6() {
+            // Whatever the host's default, as the owner of a name dials itself over IPv4.
+            sockopt::set_ipv6_v6only(&socket, false)?;
+        }
         net::bind(&socket, &address)?;
         Ok(Self(socket))
     }

@@ -59,7 +59,7 @@ pub fn run_until(
     data: &Path,
     stop: impl AsFd,
 ) -> Result<(), ServerError> {
-    let address = file.server(id)?.address.listen_on();
+    let address = file.server(id)?.address.to_bind();
     let directories = Directories::open(file, id, data)?;
     match start::start(file, id, address, directories, stop.as_fd())? {
         Some(front) => front.run(),

@@ -63,7 +63,7 @@ fn serve(
     address: &Address,
     read: impl FnMut() -> Reading + Send + 'static,
 ) -> io::Result<()> {
-    let listener = TcpListener::bind(address.listen_on())?;
+    let listener = TcpListener::bind(address.to_bind())?;
     let state = Mutex::new((read, None::<(Instant, Reading)>));
     let (tokens, is_open) = (file.metrics_tokens.clone(), file.open_metrics);
     http::serve(listener, move |Request { path, token }| {
