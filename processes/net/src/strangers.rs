@@ -63,16 +63,14 @@ mod tests {
     /// How many handshakes of two steps finish, if each round has 16 new callers and 4 steps.
     fn finished_in(rounds: usize, hosts: usize) -> usize {
         let (mut strangers, mut turns) = (Strangers::default(), VecDeque::new());
-        let mut steps: Vec<u8> = Vec::new();
-        for _ in 0..rounds {
-            for _ in 0..16 {
+        let mut steps = vec![0u8; rounds * 16];
+        for round in 0..rounds {
+            for caller in round * 16..(round + 1) * 16 {
                 let displaced =
                     strangers.displace_sparing(PLACES, |&it| steps[it] < 2, |&it| steps[it] > 0);
                 turns.retain(|&it| Some(it) != displaced);
-                let caller: usize = steps.len();
                 strangers.push(Ipv4Addr::from((caller / 8 % hosts) as u32).into(), caller);
                 turns.push_back(caller);
-                steps.push(0);
             }
             for caller in Vec::from_iter(turns.drain(..4)) {
                 steps[caller] += 1;
