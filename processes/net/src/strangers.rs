@@ -38,16 +38,26 @@ impl<T> Strangers<T> {
         if self.0.len() < limit {
             return None;
         }
-        let mut counts = HashMap::new();
-        for run in self.0.chunk_by(|a, b| a.0 == b.0) {
-            *counts.entry(run[0].0).or_insert(0) += run.len();
-        }
+        let counts = self.count_by_host();
         let most = counts.values().max()?;
         let (begun, fresh): (Vec<_>, Vec<_>) = (0..self.0.len())
             .filter(|&at| counts[&self.0[at].0] == *most)
             .partition(|&at| has_begun(&self.0[at].1));
         let oldest = if begun.len() > fresh.len() { begun[0] } else { fresh[0] };
         Some(self.0.remove(oldest).1)
+    }
+
+    /// Whether one address has more than half of them.
+    pub fn are_mostly_from_one_host(&self) -> bool {
+        self.count_by_host().values().any(|count| 2 * count > self.0.len())
+    }
+
+    fn count_by_host(&self) -> HashMap<IpAddr, usize> {
+        let mut counts = HashMap::new();
+        for run in self.0.chunk_by(|a, b| a.0 == b.0) {
+            *counts.entry(run[0].0).or_insert(0) += run.len();
+        }
+        counts
     }
 }
 
@@ -87,6 +97,15 @@ mod tests {
             let finished = finished_in(400, hosts);
             assert!(finished >= 400, "{finished} finished with {hosts} hosts");
         }
+    }
+
+    #[test]
+    fn a_crowd_is_told_from_one_hosts_flood() {
+        let mut strangers = Strangers::default();
+        (0..256).for_each(|it| strangers.push(Ipv4Addr::from(it / 8).into(), ()));
+        assert!(!strangers.are_mostly_from_one_host());
+        (0..257).for_each(|_| strangers.push(Ipv4Addr::LOCALHOST.into(), ()));
+        assert!(strangers.are_mostly_from_one_host());
     }
 
     #[test]

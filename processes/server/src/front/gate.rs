@@ -34,7 +34,14 @@ impl Gate {
     pub fn accept(&mut self, links: &mut Links<Remote>) -> std::io::Result<()> {
         for _ in 0..ACCEPTS_PER_ROUND {
             match self.listener.accept() {
-                Ok((socket, origin)) => self.let_in(socket, origin, links),
+                Ok((socket, origin)) => {
+                    let has_displaced = self.let_in(socket, origin, links);
+                    // A crowd that is refused only dials again, so it waits in the kernel's queue.
+                    // One host's flood must not fill that, and is turned away at full speed.
+                    if has_displaced && !self.strangers.are_mostly_from_one_host() {
+                        break;
+                    }
+                }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     self.knocked = false;
@@ -50,17 +57,18 @@ impl Gate {
         self.knocked |= self.jammed;
     }
 
-    fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) {
+    /// Tells whether it took the place of another.
+    fn let_in(&mut self, socket: TcpStream, origin: SocketAddr, links: &mut Links<Remote>) -> bool {
         let is_waiting = |&link: &LinkId| links.tag(link) == Some(Remote::Stranger);
         let has_begun = |&link: &LinkId| links.was_served(link);
-        if let Some(displaced) =
-            self.strangers.displace_sparing(MAX_STRANGERS, is_waiting, has_begun)
-        {
+        let displaced = self.strangers.displace_sparing(MAX_STRANGERS, is_waiting, has_begun);
+        if let Some(displaced) = displaced {
             links.refuse(displaced, &Full::OF_STRANGERS.to_string());
         }
         let link = links.accept(socket, Remote::Stranger);
         self.strangers.push(origin.ip(), link);
         self.origins.note(link, origin);
+        displaced.is_some()
     }
 }
 

@@ -1,0 +1,18 @@
+# 310: a restarted server that 500 nodes dialled never rejoined
+
+**How it showed.** Three servers with 8 lanes each shared one core. One was restarted, and the cluster was not whole after 40 s.
+
+**Cause.** The server accepted 16 connections for every 4 steps of a handshake. Once 512 waited, each displaced the oldest, which
+had had one of its two steps at most. The refused nodes dialled again at once.
+
+**Fix.** A handshake that has begun is passed over when one must give way, unless such are the majority. And a full server accepts one
+connection in a round, so a crowd waits in the kernel's queue. If one address holds most places, it accepts at full speed.
+
+**Test.** `handshakes_finish_while_a_crowd_dials_faster_than_they_are_served` models the rounds: 20 of a possible 800 finish without the first
+part. `a_crowd_is_told_from_one_hosts_flood` covers only the second part's condition. On real processes, in one run each on a busy
+machine, the cluster was whole after 11 s, and after 18 s when all three servers were restarted.
+
+**What failed.** The first part alone took 19 s for one server, and over 40 s for three. Accepting nothing while any handshake waits was
+rejected on reading: callers that send a byte at a time could keep the door shut.
+
+**Cost.** A flood from several hosts is turned away more slowly, so it fills the kernel's queue sooner. Nodes back off no more than before.
