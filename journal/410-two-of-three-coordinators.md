@@ -33,6 +33,5 @@ Stops, crashes and old disks that race among five coordinators lost nothing (`st
   The old process woke, left its outdated state with that peer, and the two made a majority. Now a majority must have found the new process
   (`a_replacement_votes_only_once_a_majority_refuses_the_process_before_it`). The cost: one of three waits until both others can dial it.
 
-If the address later leads back to the old process, its peers take it back, and it votes on what it has in memory. That needs no deposit, and is open:
-`a_replaced_process_that_gets_its_address_back_does_not_vote` is expected to fail. No fix has been tried. Peers could refuse a run that they have seen replaced, but a late answer
-could then shut the new one out, so a refused process must also recover again.
+If the address later led back to the old process, its peers took it back, and it voted on what it had in memory. That needs no deposit: see
+[163](163-replaced-coordinator-votes-again.md).

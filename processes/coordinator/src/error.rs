@@ -11,6 +11,11 @@ use onecopy_cluster::{Address, DataDirError, FileError, Gone};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum Error {
+    #[error(
+        "another process took this coordinator's address, so its state is outdated; \
+         start it again only if that one has stopped"
+    )]
+    Replaced,
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

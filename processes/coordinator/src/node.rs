@@ -47,7 +47,7 @@ pub struct Node {
     pub lead_moved: Mutex<tokio::time::Instant>,
     pub proposals: Proposals,
     pub runs: Runs,
-    pub vetted: Vetted,
+    pub vetted: Arc<Vetted>,
     pub deposits: Deposits,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
@@ -86,7 +86,7 @@ impl Node {
             lead_moved: Mutex::new(tokio::time::Instant::now()),
             proposals: Proposals::default(),
             runs: Runs::default(),
-            vetted: Vetted::default(),
+            vetted: Arc::default(),
             deposits: Deposits::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
@@ -104,6 +104,7 @@ impl Node {
             image = successor.wait_for(Option::is_some) => {
                 Ok(image.ok().and_then(|it| it.clone()).expect("`self` has the sender"))
             }
+            () = self.vetted.until_replaced(self.run) => Err(Error::Replaced),
             Err(error) = self.take_part() => Err(error),
             never = succession::look_out(self) => match never {},
         }
@@ -146,7 +147,7 @@ impl Node {
     }
 
     pub fn peer(&self, entry: &CoordinatorEntry) -> Peer {
-        Peer::new(&self.credential, entry, self.sender())
+        Peer::new(&self.credential, entry, self.sender(), &self.vetted)
     }
 
     pub fn sender(&self) -> Sender {

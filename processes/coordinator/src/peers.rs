@@ -1,5 +1,6 @@
 //! Requests between coordinators, both the asking and the answering.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use onecopy_auth::Credential;
@@ -28,7 +29,10 @@ use crate::ledger::Ledger;
 use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::recovery::{self, Progress};
+use crate::vetting::Vetted;
 use crate::{leading, vetting};
+
+pub const REPLACED: &str = "the process there has been replaced";
 
 /// Comes with every request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ pub struct Sender {
     pub generation: u64,
 }
 
-/// The comments name the answers.
+/// The comments name the answers. Each follows the run of the process that gives it.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// [`Appended`].
@@ -68,6 +72,8 @@ pub enum Request {
     Withdraw,
     /// Nothing. The asker wants the lead.
     PassLead,
+    /// Nothing. This run has been replaced.
+    Dismiss(u64),
 }
 
 /// An [`AppendResult`] that can travel.
@@ -98,7 +104,7 @@ pub enum Response {
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     loop {
         let (sender, request) = framed.receive(MAX_REPLY).await?;
-        framed.reply(answer(node, sender, request).await?).await?;
+        framed.reply((node.run, answer(node, sender, request).await?)).await?;
     }
 }
 
@@ -154,6 +160,10 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             leading::pass_lead(node, raft()?, sender.id).await;
             Response::Considered(())
         }
+        Request::Dismiss(run) => {
+            node.vetted.dismiss(run);
+            Response::Considered(())
+        }
         Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {
@@ -171,15 +181,32 @@ pub struct Peer {
     credential: Credential,
     pub entry: CoordinatorEntry,
     sender: Sender,
+    vetted: Arc<Vetted>,
     line: Option<Line>,
 }
 
 impl Peer {
-    pub fn new(credential: &Credential, entry: &CoordinatorEntry, sender: Sender) -> Self {
-        Self { credential: credential.clone(), entry: entry.clone(), sender, line: None }
+    pub fn new(
+        credential: &Credential,
+        entry: &CoordinatorEntry,
+        sender: Sender,
+        vetted: &Arc<Vetted>,
+    ) -> Self {
+        let vetted = Arc::clone(vetted);
+        Self { credential: credential.clone(), entry: entry.clone(), sender, vetted, line: None }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
+        let (run, answer) = self.exchange(request).await?;
+        if self.vetted.is_replaced(run) {
+            let _ = self.exchange::<()>(Request::Dismiss(run)).await;
+            self.line = None;
+            return Err(rejected(REPLACED));
+        }
+        Ok(answer)
+    }
+
+    async fn exchange<T: DeserializeOwned>(&mut self, request: Request) -> Result<(u64, T), Ended> {
         let exchange = async {
             // It is put back only after a whole exchange, so no answer can pass for the next one's.
             let mut line = match self.line.take() {
@@ -209,7 +236,7 @@ impl RaftNetworkFactory<Types> for Dialler {
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
         let peer = self.0.iter().find(|peer| peer.entry.id == target);
         let peer = peer.expect("recovery ends only with an address for every voter");
-        Peer::new(&peer.credential, &peer.entry, peer.sender)
+        Peer::new(&peer.credential, &peer.entry, peer.sender, &peer.vetted)
     }
 }
 

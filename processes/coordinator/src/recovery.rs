@@ -30,7 +30,8 @@ use crate::framed::Ended;
 use crate::image::Image;
 use crate::ledger::{Command, Ledger};
 use crate::node::Node;
-use crate::peers::{Peer, Request};
+use crate::peers::{Peer, REPLACED, Request, rejected};
+use crate::vetting::Sightings;
 use crate::{deposits, succession};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -60,6 +61,7 @@ pub struct Progress {
     contradicts: bool,
     vote: Vote,
     last: LogId,
+    sightings: Sightings,
 }
 
 impl Progress {
@@ -88,6 +90,7 @@ impl Progress {
             contradicts: asker.is_some_and(|mark| image.contradicts(mark)),
             vote: image.vote,
             last: image.last(),
+            sightings: node.vetted.sightings(),
         }
     }
 }
@@ -326,7 +329,10 @@ pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Pr
         let differs = format!("it takes the coordinators to be {:?}", progress.voters);
         return Err(failed(peer, &Ended::Rejected(differs)));
     }
-    node.vetted.note(peer.entry.id, progress.run);
+    node.vetted.note(peer.entry.id, progress.run, &own.sightings, &progress.sightings);
+    if node.vetted.is_replaced(progress.run) {
+        return Err(failed(peer, &rejected(REPLACED)));
+    }
     Ok(progress)
 }
 

@@ -93,7 +93,8 @@ pub async fn look_out(node: &Node) -> Infallible {
 /// Takes the image of a peer that knows better who the coordinators are. If that descends from
 /// ours, it is no worse than an old disk.
 pub async fn follow(node: &Node, peer: &Peer, generation: u64) {
-    let mut peer = Peer::new(&node.credential, &peer.entry, Sender { generation, ..node.sender() });
+    let sender = Sender { generation, ..node.sender() };
+    let mut peer = Peer::new(&node.credential, &peer.entry, sender, &node.vetted);
     if let Ok(image) = peer.ask(Request::Image).await
         && recovery::check_descent(node, &image).is_ok()
     {

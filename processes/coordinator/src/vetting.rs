@@ -3,27 +3,73 @@
 //! A copy of a coordinator, or of the whole cluster, has the same credentials. So the first request
 //! of each process makes us dial its address. The same process must answer there, and neither of
 //! us may have committed what the other's history rules out.
+//!
+//! A process whose address another has taken lacks what that one has promised. It never counts
+//! again, even if the address leads back to it, and it exits when it hears so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_protocol::guard::Guard;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::node::Node;
 use crate::peers::Sender;
 use crate::recovery::{self, Progress};
 
-/// By id, the process that last answered at its address and was in our history.
+/// The processes that have answered at the coordinators' addresses. Coordinators tell each other.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sightings {
+    /// The ids of the runs that are not known to be replaced.
+    standing: BTreeMap<u64, u32>,
+    replaced: BTreeSet<u64>,
+}
+
 #[derive(Default)]
-pub struct Vetted(Mutex<BTreeMap<u32, u64>>);
+pub struct Vetted {
+    /// By id, the process that last answered at its address and was in our history.
+    found: Mutex<BTreeMap<u32, u64>>,
+    sightings: watch::Sender<Sightings>,
+}
 
 impl Vetted {
-    pub fn note(&self, id: u32, run: u64) {
-        self.0.lock().insert(id, run);
+    pub fn sightings(&self) -> Sightings {
+        self.sightings.borrow().clone()
+    }
+
+    /// `run` has answered as `id`, and `told` what it knows. It replaces only those that were known
+    /// `before` it was asked, so a late answer from a dead process cannot shut its successor out.
+    pub fn note(&self, id: u32, run: u64, before: &Sightings, told: &Sightings) {
+        let earlier = before.standing.iter().filter(|&(&it, &of)| of == id && it != run);
+        self.sightings.send_modify(|Sightings { standing, replaced }| {
+            replaced.extend(&told.replaced);
+            if !replaced.contains(&run) {
+                self.found.lock().insert(id, run);
+                replaced.extend(earlier.map(|(&it, _)| it));
+            }
+            standing.extend(told.standing.iter().chain([(&run, &id)]));
+            standing.retain(|it, _| !replaced.contains(it));
+            if !Guard::MajorityVetsSuccessor.holds() {
+                replaced.clear();
+            }
+        });
+    }
+
+    pub fn dismiss(&self, run: u64) {
+        self.sightings.send_modify(|it| _ = it.replaced.insert(run));
+    }
+
+    pub fn is_replaced(&self, run: u64) -> bool {
+        self.sightings.borrow().replaced.contains(&run)
+    }
+
+    pub async fn until_replaced(&self, run: u64) {
+        let _ = self.sightings.subscribe().wait_for(|it| it.replaced.contains(&run)).await;
     }
 
     fn has(&self, sender: Sender) -> bool {
-        self.0.lock().get(&sender.id) == Some(&sender.run)
+        !self.is_replaced(sender.run) && self.found.lock().get(&sender.id) == Some(&sender.run)
     }
 }
 

@@ -60,7 +60,7 @@ impl Line {
             if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));
             }
-            Ok(postcard::to_stdvec(&answer).unwrap())
+            Ok(postcard::to_stdvec(&(run, answer)).unwrap())
         });
         Ok(postcard::from_bytes(&answer.await??).unwrap())
     }

@@ -81,6 +81,15 @@ pub fn start(id: u32) {
     if !with(|world| std::mem::replace(&mut world.machine(id).is_running, true)) {
         scheduler::spawn(Owner::Process(id), async move {
             let Err(error) = process(id).await;
+            // Without a second process in its place, this would shut a sound coordinator out.
+            let has_twin = with(|world| {
+                let played = world.machines[&id].plays.unwrap_or(id);
+                world.machines.values().any(|it| it.plays == Some(played))
+            });
+            if matches!(error, Error::Replaced) && has_twin {
+                scheduler::spawn(Owner::Harness, async move { crash(id) });
+                return;
+            }
             with(|world| world.broken(format!("coordinator {id} stopped by itself: {error}")));
         });
     }

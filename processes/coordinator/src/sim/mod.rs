@@ -288,11 +288,17 @@ fn a_replacement_votes_only_once_a_majority_refuses_the_process_before_it() {
     always(restarts::replaced_while_frozen);
 }
 
-// A known issue: a peer takes back any process that it finds at the address.
+#[test]
+fn a_replaced_process_that_gets_its_address_back_does_not_vote() {
+    always(restarts::address_goes_back);
+    always(restarts::address_goes_back_after_a_restart);
+}
+
+// A known issue: only running coordinators remember which processes were replaced.
 #[test]
 #[should_panic(expected = "lost: set 0 lacks the volume")]
-fn a_replaced_process_that_gets_its_address_back_does_not_vote() {
-    play(restarts::address_goes_back, 0, None).unwrap();
+fn a_process_that_was_replaced_before_all_restarted_does_not_vote() {
+    play(restarts::address_goes_back_after_a_cold_start, 0, None).unwrap();
 }
 
 #[test]
@@ -312,6 +318,8 @@ fn recovery_covers_every_vote_and_entry_that_may_have_been_promised() {
 fn each_guard_of_a_restart_is_missed_when_it_is_off() {
     needs(Guard::DepositServesOnce, "lost", restarts::second_successor);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::replaced_while_frozen);
+    needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back);
+    needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back_after_a_restart);
     needs(Guard::EndedSetStaysEnded, "lost", restarts::ended_set);
     needs(Guard::ImageFollowsCommit, "electable", restarts::forgotten_vote);
     needs(Guard::RecoveryKeepsHighestVote, "votes again", restarts::highest_vote);

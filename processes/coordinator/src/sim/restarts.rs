@@ -101,17 +101,27 @@ pub async fn crash_in_bare_majority() {
 
 /// A frozen coordinator is replaced at its address, but one peer still finds the old host there.
 pub async fn replaced_while_frozen() {
-    wake_replaced(false).await;
+    wake_replaced(false, 0).await;
 }
 
 /// Every peer finds the replacement, until that fails and the address leads to the old host again.
 pub async fn address_goes_back() {
-    wake_replaced(true).await;
+    wake_replaced(true, 0).await;
+}
+
+/// The same, but the peer that it reaches has restarted since, and knows of it only from the others.
+pub async fn address_goes_back_after_a_restart() {
+    wake_replaced(true, 1).await;
+}
+
+/// The same, but all three have restarted at once.
+pub async fn address_goes_back_after_a_cold_start() {
+    wake_replaced(true, 3).await;
 }
 
 /// The replacement helps to commit what one peer misses. Then the old process wakes, reaches only
 /// that peer, and is restarted in good order.
-async fn wake_replaced(all_find_it: bool) {
+async fn wake_replaced(all_find_it: bool, restarts: usize) {
     let ids = calm(3).await;
     let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
     let followers = Vec::from_iter(ids.into_iter().filter(|&id| id != leader));
@@ -126,6 +136,10 @@ async fn wake_replaced(all_find_it: bool) {
     });
     machine::start(replacement);
     sleep(SETTLING * 3).await;
+    if restarts > 0 {
+        [keeper, leader, replacement][..restarts].iter().for_each(|&it| restart_on(it, disk(it)));
+        sleep(SETTLING * 3).await;
+    }
     [leader, replacement].into_iter().for_each(|other| cut(keeper, other));
     let _ = timeout(HEALING, operators::create_volume()).await;
     [leader, replacement].into_iter().for_each(machine::crash);

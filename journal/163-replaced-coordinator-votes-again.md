@@ -1,0 +1,32 @@
+# A replaced coordinator voted again when its address led back to it
+
+A coordinator was frozen, and another process took its address. The replacement helped to commit a volume that one peer missed. Then the address led to the old
+host again, and the old process woke. It and that peer made a majority, and the volume was lost.
+
+A peer took any process that it found at the address. It also never checked who answered its own requests, so it counted the old process's vote without any dial back.
+
+## The fix
+
+- A coordinator remembers the runs that have answered at each address. When another run answers there, the earlier ones are replaced for good.
+- An answer replaces only runs that were known before its request was sent. So a late answer from a dead process cannot shut its successor out.
+- Coordinators pass on what they know with their progress, so one that restarts learns it again before it votes.
+- Each answer names its run. Neither a request nor an answer of a replaced run counts.
+- A process that hears that it was replaced exits. Started again, it catches up like any other. Recovering in place was not tried.
+
+`a_replaced_process_that_gets_its_address_back_does_not_vote` shows it in the coordinators' simulator, also after the peer has restarted. Without `MajorityVetsSuccessor`
+both scripts lose the volume. Every script fails if a coordinator exits as replaced though no second process plays its part.
+
+## What it cost
+
+Answers between coordinators begin with the run, `Progress` carries the known runs, and `Dismiss` is a new request. Nothing on disk changes. Each restart adds about 10 bytes to
+`Progress`, until the set changes or all stop at once. If an address leads to a copy for a moment, the original exits, and must be started again.
+
+## Still open
+
+The runs are known only in memory. If all the running coordinators restart at once while the old process is frozen, none remembers it. If its address then leads back to it, it votes.
+`a_process_that_was_replaced_before_all_restarted_does_not_vote` shows the loss, and is expected to fail.
+
+Two fixes are left to try. The runs could be kept in the log, which changes its format. Or two voters that know of no run in common could refuse each other, which needs a proof
+that sound ones always share one.
+
+No test covers whether a replaced process can promise a server a lease before it exits.
