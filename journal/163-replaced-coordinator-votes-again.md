@@ -16,6 +16,10 @@ A peer took any process that it found at the address. It also never checked who 
 `a_replaced_process_that_gets_its_address_back_does_not_vote` shows it in the coordinators' simulator, also after the peer has restarted. Without `MajorityVetsSuccessor`
 both scripts lose the volume. Every script fails if a coordinator exits as replaced though no second process plays its part.
 
+More seeds showed a race in the deposits, in which no run was refused. A request of the stopped process reached its keeper after one of the next process. The keeper counted a third
+process and dropped the deposit, so the coordinator waited for the dead one. A keeper now ignores the depositor's late requests
+(`a_late_request_of_the_stopped_process_does_not_void_its_deposit`).
+
 ## What it cost
 
 Answers between coordinators begin with the run, `Progress` carries the known runs, and `Dismiss` is a new request. Nothing on disk changes. Each restart adds about 10 bytes to

@@ -52,6 +52,10 @@ impl Deposits {
     pub fn note(&self, sender: Sender) {
         let mut accounts = self.0.lock();
         let Account { run, changes, deposit } = accounts.entry(sender.id).or_default();
+        // The depositor has stopped, so this was sent earlier, and leads to no vote.
+        if deposit.as_ref().is_some_and(|(_, it)| it.run == sender.run) {
+            return;
+        }
         *changes += u64::from(std::mem::replace(run, sender.run) != sender.run);
         deposit.take_if(|(left_at, _)| *changes > *left_at + 1 && Guard::DepositServesOnce.holds());
     }

@@ -271,6 +271,11 @@ fn one_that_stopped_in_good_order_makes_a_majority_again_after_the_set_has_chang
     always(restarts::bare_majority_of_later_set);
 }
 
+#[test]
+fn a_late_request_of_the_stopped_process_does_not_void_its_deposit() {
+    assert_eq!(play(restarts::bare_majority_of_later_set, 386, None).err(), None);
+}
+
 // A known issue: nothing tells its disk from one that was set back, so it waits for the dead one.
 #[test]
 #[should_panic(expected = "no progress")]
