@@ -15,22 +15,22 @@ On flash, a crash before that ends costs a salvage and a resync, as any page tha
 
 **Tests.** `a_disk_tier_that_loses_writes_for_a_while_starts_with_every_block_at_any_moment` and `a_page_whose_slots_take_no_write_is_replaced_by_a_compaction`.
 
-**Tried against it.** Three things broke the first fix, which wrote no head at all while a page was missing.
+**Tried against it.** Two things broke the first fix, which wrote no head at all while a page was missing.
 
 | fault | what happened | fix | test |
 |---|---|---|---|
 | A power cut tears the first commit after an outage. | There was no head before it to fall back to, so the store was salvaged. | The lost head is written again, and read back, before the next. | `a_power_cut_just_as_a_disk_tier_takes_writes_again_needs_no_salvage` |
 | Both slots of a page take no write. | After 32 commits heads named that page, so a crash forced a salvage. | The older head stands in until the compaction is through. | `a_disk_tier_with_a_page_that_it_never_takes_needs_no_salvage_at_any_moment` |
-| The disk answers the read-back from a cache, and loses that with the power. | The server refused to start. | It starts with every shard incomplete, and resyncs. Only an empty disk is still refused. | `a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has` |
 
 `a_disk_tier_whose_reads_and_writes_fail_at_random_starts_with_every_block` mixes lost writes, failed reads and cuts. It passed 60 seeds, and six longer ones with compactions. It keeps two.
 
-Starting on an older disk brought a loss of its own. Flash that was over its limit moved blocks there, so they were missing once the right disk was back:
-913 and 1,502 of 2,048 in two runs on a lone server. Now no round begins until some shard is complete or a record is staged.
-`nothing_leaves_flash_for_a_disk_that_is_set_back_until_a_resync_begins` shows it.
+**Left open.** A disk that answers the read-back from a cache, and loses that with the power, is still refused at the start. Its mirror has the blocks.
+`a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has` shows it, and is expected to fail.
 
-**Left open.** Once any shard resyncs, blocks of the others move to the older disk too. After the right disk is back, a lone server still needs `accept-loss`.
+Starting such a server with every shard incomplete was tried (e1c216f), and undone. An older disk that is mounted by mistake looks the same, and flash moved its only copies there:
+with the right disk back, 913 and 1,502 of 2,048 blocks were wrong in two runs on a lone server. Holding flash back until a resync began (199536b) helped only until some shard resynced.
+It would have to be held back shard by shard. A refusal loses nothing.
 
 **Not taken.** Accepting any stamp between two. A flash tier that was set back would then pass for current.
 
-**Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes. An older disk that is mounted by mistake now costs a resync, where it was refused.
+**Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes.

@@ -94,21 +94,3 @@ fn a_lost_or_stale_flash_device_gives_no_old_block() {
     cluster.settle();
     cluster.onecopy("audit").ok();
 }
-
-#[test]
-fn a_server_whose_disk_tier_went_back_starts_and_gives_no_old_block() {
-    let (mut cluster, volume) = tiered_pair();
-    let disk = cluster.data_dir(server(0)).join("disk/blocks");
-    cluster.kill(server(0));
-    let stale = fs::read(&disk).unwrap();
-    cluster.restart(server(0)).unwrap();
-    cluster.settle();
-    fill(&volume, ALL, 1, Placement::Uncached);
-    cluster.settle();
-    cluster.kill(server(0));
-    fs::write(&disk, stale).unwrap();
-    cluster.restart(server(0)).unwrap();
-    cluster.settle();
-    cluster.kill(server(1));
-    assert_holds(&volume, ALL, 1);
-}

@@ -139,9 +139,10 @@ fn a_flash_device_that_is_lost_or_set_back_leaves_no_shard_complete() {
 }
 
 #[test]
-fn a_disk_that_is_missing_is_refused_and_can_be_put_back() {
+fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
     let dir = directory();
     let mut rig = Rig::filled(dir.path(), 100);
+    let old_disk = fs::read(disk_file(&dir)).unwrap();
     rig.write(0..100);
     rig.tiers.close().unwrap();
     let current_disk = fs::read(disk_file(&dir)).unwrap();
@@ -149,56 +150,12 @@ fn a_disk_that_is_missing_is_refused_and_can_be_put_back() {
         matches!(Tiers::open(dir.path(), options), Err(StoreError::DiskBehindFlash { .. }))
     };
 
+    fs::write(disk_file(&dir), old_disk).unwrap();
+    assert!(is_refused(options()));
     fs::remove_file(disk_file(&dir)).unwrap();
     assert!(is_refused(options()) && is_refused(TierOptions::default()));
     fs::write(disk_file(&dir), current_disk).unwrap();
     Rig::open(dir.path(), rig.model, rig.counter).assert_contents();
-}
-
-#[test]
-fn a_disk_that_is_set_back_leaves_no_shard_complete_and_can_be_put_back() {
-    let dir = directory();
-    let mut rig = Rig::filled(dir.path(), 100);
-    let old_disk = fs::read(disk_file(&dir)).unwrap();
-    rig.write(0..100);
-    rig.tiers.close().unwrap();
-    let current_disk = fs::read(disk_file(&dir)).unwrap();
-    let start_on = |disk| {
-        fs::write(disk_file(&dir), disk).unwrap();
-        let mut restarted = Rig::open(dir.path(), rig.model.clone(), rig.counter);
-        restarted.settle();
-        assert!(shards().all(|shard| !restarted.tiers.state(shard).complete));
-        restarted
-    };
-
-    drop(start_on(old_disk));
-    let mut restarted = start_on(current_disk);
-    (0..100).for_each(|number| restarted.read(block(number)));
-    restarted.settle();
-}
-
-#[test]
-fn nothing_leaves_flash_for_a_disk_that_is_set_back_until_a_resync_begins() {
-    let dir = directory();
-    let mut rig = Rig::filled(dir.path(), 100);
-    let old_disk = fs::read(disk_file(&dir)).unwrap();
-    rig.write(0..100);
-    rig.tiers.close().unwrap();
-    let current_disk = fs::read(disk_file(&dir)).unwrap();
-
-    fs::write(disk_file(&dir), old_disk).unwrap();
-    for _restart in 0..2 {
-        // As after a burst of writes, flash is over its limit.
-        let tiers = Tiers::open(dir.path(), TierOptions { flash_blocks: Some(1), ..options() });
-        let mut restarted = Rig::of(tiers.unwrap(), rig.model.clone(), rig.counter);
-        restarted.poll(DISK);
-        restarted.settle();
-        restarted.tiers.close().unwrap();
-    }
-    fs::write(disk_file(&dir), current_disk).unwrap();
-    let mut restarted = Rig::open(dir.path(), rig.model, rig.counter);
-    (0..100).for_each(|number| restarted.read(block(number)));
-    restarted.settle();
 }
 
 #[test]

@@ -95,9 +95,6 @@ impl Backing {
             }
             backing.torn.entry(shard).or_default().push(torn);
         }
-        if flash.shards().any(|shard| flash.state(shard).complete) {
-            backing.share.accept_disk();
-        }
         backing.share.count(backing.residents.len());
         backing
     }
@@ -167,7 +164,6 @@ impl Backing {
 
     /// Notes a caller's record, with its block and whether that has bytes.
     pub fn note_staged(&mut self, ticket: Ticket, block: Option<(ShardId, BlockAddr, bool)>) {
-        self.share.accept_disk();
         if let Some((shard, addr, has_bytes)) = block {
             let was_resident = self.residents.contains_key(&addr);
             let resident = self.admit(shard, addr, has_bytes);

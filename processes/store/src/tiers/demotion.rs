@@ -59,7 +59,7 @@ impl Backing {
 
     /// The lanes with the most on flash make room, and any whose writes wait for it.
     fn wants_round(&self, flash: &Store) -> bool {
-        if self.next_round.is_some() || !self.share.is_disk_accepted() {
+        if self.next_round.is_some() {
             return false;
         }
         if self.disk.is_full() {

@@ -65,7 +65,7 @@ impl Tiers {
         Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })
     }
 
-    /// `None` if the disk is blank, though flash has dropped blocks for one.
+    /// `None` if the disk is not the one that flash has dropped blocks for.
     pub(crate) fn pair(mut flash: Store, mut disk: Store, options: TierOptions) -> Option<Self> {
         if !pairing::reconcile(&mut flash, &mut disk) {
             return None;

@@ -47,18 +47,16 @@ pub fn has_disk(flash: &Store) -> bool {
     flash.stamp(Round) != Stamp::default()
 }
 
-/// Returns false if the disk is blank though flash has dropped blocks for one, as the right one may just
-/// not be mounted. If either has lost something, every shard is marked incomplete, so that none is
-/// served before a resync.
+/// Returns false if the disk is not the one that flash has dropped blocks for. If either has lost
+/// something else, every shard is marked incomplete, so that none is served before a resync.
 pub fn reconcile(flash: &mut Store, disk: &mut Store) -> bool {
     let (found, reached, round) = (disk.stamp(Reached), flash.stamp(Reached), flash.stamp(Round));
     let is_match = found == reached || [round, round.ended()].contains(&found) && round > reached;
-    if found < reached && found == Stamp::default() && !disk.is_salvaged() {
+    if found < reached && !disk.is_salvaged() {
         return false;
     }
     let is_flash_behind = flash.is_salvaged() || !is_match && found > reached;
-    let is_disk_behind = disk.is_salvaged() || found < reached;
-    if !is_flash_behind && !is_disk_behind {
+    if !is_flash_behind && !disk.is_salvaged() {
         return true;
     }
     tracing::warn!("one tier lacks something that the other relies on; resyncing from the mirrors");

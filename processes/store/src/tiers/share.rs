@@ -22,18 +22,13 @@ pub struct Cache {
     line: Mutex<VecDeque<usize>>,
     /// A copy of that first lane.
     first: AtomicUsize,
-    /// Zero until some shard is complete, or a resync or an accepted loss has staged a record. The
-    /// wrong disk may be mounted till then, and what moved there would be missing from the right one.
-    is_disk_accepted: AtomicUsize,
 }
 
 impl Cache {
     pub fn new(lanes: usize) -> Arc<Self> {
-        let [residents, disk_reads, first, is_disk_accepted] =
-            [0, 0, NOBODY, 0].map(AtomicUsize::new);
+        let [residents, disk_reads, first] = [0, 0, NOBODY].map(AtomicUsize::new);
         let credits = Vec::from_iter((0..lanes).map(|_| AtomicUsize::new(0)));
-        let line = Mutex::default();
-        Arc::new(Self { lanes, residents, disk_reads, credits, line, first, is_disk_accepted })
+        Arc::new(Self { lanes, residents, disk_reads, credits, line: Mutex::default(), first })
     }
 }
 
@@ -59,16 +54,6 @@ impl Share {
             change => self.cache.residents.fetch_add(change, Relaxed).wrapping_add(change),
         };
         (self.counted, self.others) = (own, total - own);
-    }
-
-    pub fn accept_disk(&self) {
-        if !self.is_disk_accepted() {
-            self.cache.is_disk_accepted.store(1, Relaxed);
-        }
-    }
-
-    pub fn is_disk_accepted(&self) -> bool {
-        self.cache.is_disk_accepted.load(Relaxed) != 0
     }
 
     pub fn note_disk_read(&self) {
