@@ -16,6 +16,7 @@ use rand::Rng;
 use tokio::time::{sleep, timeout};
 
 use super::host::{self, visit};
+use super::machine::Machine;
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{HEALING, any_size, faults, machine, operators, repeat, start};
@@ -244,6 +245,37 @@ pub async fn old_copy() {
     }
     (0..disks.len() as u32).for_each(machine::start);
     operators::create_volume().await;
+    sleep(SETTLING).await;
+    with(|world| _ = world.verdict.get_or_insert(Ok(())));
+}
+
+/// A frozen coordinator is replaced, and the replacement helps to end a term while one peer is cut
+/// off. Then the old process wakes and reaches no coordinator, but the deposed primary reaches it.
+pub async fn replaced_giver() {
+    with(|world| (world.pace.1, world.may_part) = (0.0, true));
+    start(3).await;
+    let holders = Holders::default();
+    keep_asking(&holders);
+    let primary = add_holder(&holders).await.borrow().primary;
+    sleep(SETTLING).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let ([old, behind], replacement) = ([1, 2].map(|step| (leader + step) % 3), 3);
+    let isolate = |id| {
+        with(|it| it.cuts.extend((0..=replacement).flat_map(|other| [(id, other), (other, id)])));
+    };
+    with(|world| {
+        world.machine(old).frozen = true;
+        let file = world.machines[&old].file.clone();
+        world.machines.insert(replacement, Machine { plays: Some(old), ..Machine::new(file) });
+        world.routes.extend([leader, behind].map(|from| ((from, old), replacement)));
+    });
+    isolate(old);
+    machine::start(replacement);
+    sleep(SETTLING * 3).await;
+    isolate(behind);
+    write_off(primary).await;
+    sleep(SETTLING).await;
+    with(|world| world.machine(old).frozen = false);
     sleep(SETTLING).await;
     with(|world| _ = world.verdict.get_or_insert(Ok(())));
 }

@@ -338,6 +338,13 @@ fn no_majority_leases_a_term_that_has_ended() {
     always(leases::snapshot);
 }
 
+// A known issue: only another coordinator can tell a process that it was replaced.
+#[test]
+#[should_panic(expected = "leased after its end")]
+fn a_replaced_process_that_reaches_no_peer_gives_no_lease() {
+    play(leases::replaced_giver, 0, None).unwrap();
+}
+
 #[test]
 fn a_lone_primarys_lease_outlasts_an_election() {
     always(leases::elections);
