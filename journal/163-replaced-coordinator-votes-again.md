@@ -33,4 +33,15 @@ The runs are known only in memory. If all the running coordinators restart at on
 Two fixes are left to try. The runs could be kept in the log, which changes its format. Or two voters that know of no run in common could refuse each other, which needs a proof
 that sound ones always share one.
 
-No test covers whether a replaced process can promise a server a lease before it exits.
+A replaced process also promises leases until a peer tells it that it was replaced. With a peer that missed the end of a term, it makes a majority for the deposed primary.
+`a_replaced_process_that_reaches_no_peer_gives_no_lease` shows it, and is expected to fail. It failed on 40 of 40 seeds, also when the old process could reach that peer,
+and on none when it stayed frozen. No fix was tried. Each promise could name its run and those that its giver knows as replaced, so that a server counts none of them.
+
+## Tried against it
+
+Sets of three and five ran as real processes for about a minute, twice each, while volumes were created. They went through bursts of kills and restarts, pauses, empty disks,
+41 restarts of all and 68 changes of the set. No coordinator exited as replaced, and all 1,689 acknowledged volumes remained.
+
+A copy at another address disturbed nothing. When the address led to it for half a second, the original exited, and rejoined once it was started again.
+
+`Progress` would need over 13 million restarts, with no change of the set and no stop of all, to pass a frame's 128 MiB.
