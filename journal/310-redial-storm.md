@@ -16,3 +16,8 @@ machine, the cluster was whole after 11 s, and after 18 s when all three servers
 rejected on reading: callers that send a byte at a time could keep the door shut.
 
 **Cost.** A flood from several hosts is turned away more slowly, so it fills the kernel's queue sooner. Nodes back off no more than before.
+
+**Tried against it.** With all 500 nodes at one address, the cluster was whole after 11 s, and after 21 s when all three servers were restarted.
+3,000 stalled hellos a second, from 3 or 600 addresses, kept out neither a restarted partner, a node nor `status`. With the cluster on one
+core and hellos from 3 or 30 addresses as fast as two cores sent them, the flooded server still rejoined and no write failed. But the cost
+showed: a new node's slowest write took 0.7 to 1.0 s, against 0.3 to 0.4 s at 317d1f6, and the last `status` said "unavailable" in 2 runs of 4, against none.

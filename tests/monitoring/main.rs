@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod ipv6;
 mod prometheus;
 mod top;
 

@@ -11,11 +11,11 @@ mod metrics;
 mod server;
 
 use std::io;
-use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use onecopy_auth::TokenDigest;
 use onecopy_cluster::{Address, ClusterFile, Role};
+use onecopy_net::socket::ClosedPort;
 use parking_lot::Mutex;
 
 use crate::http::{Request, Response};
@@ -63,7 +63,8 @@ fn serve(
     address: &Address,
     read: impl FnMut() -> Reading + Send + 'static,
 ) -> io::Result<()> {
-    let listener = TcpListener::bind(address.to_bind())?;
+    let listener = ClosedPort::claim(address.to_bind())?.listen()?;
+    listener.set_nonblocking(false)?;
     let state = Mutex::new((read, None::<(Instant, Reading)>));
     let (tokens, is_open) = (file.metrics_tokens.clone(), file.open_metrics);
     http::serve(listener, move |Request { path, token }| {
