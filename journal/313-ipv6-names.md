@@ -11,7 +11,8 @@ Every other process listens as before, so a machine without IPv6 opens no such s
 
 **Tried against it.** With `bindv6only=1`, the metrics port of an IPv6-only name refused the IPv4 callers that it used to answer. It is now
 opened like the other ports: `a_metrics_port_on_ipv6_answers_ipv4_callers_whatever_the_hosts_default`.
-A mute name server delays each look-up by the resolver's 10 s: a coordinator with a name for both addresses listened after 20 s instead of at once.
+A mute name server delayed each look-up by the resolver's 10 s: a coordinator with a name for both addresses listened after 20 s instead of at once.
+Each now gets 1 s: `a_look_up_that_is_slow_to_answer_is_not_waited_for`.
 
 **Still open.** A process whose IPv6-only name is unknown at its start stays on IPv4 until it is restarted:
 `a_process_is_reached_at_an_ipv6_name_that_was_unknown_at_its_start`. Listening on both families for every name would end that and the delay.

@@ -2,10 +2,15 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
-use std::{fmt, io};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fmt, io, thread};
 
 use onecopy_net::socket;
 use serde::{Deserialize, Serialize};
+
+/// A mute name server must not hold up a start.
+const OWN_NAME_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A host name or an IP address, and a port. A name is looked up at every dial.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,9 +47,15 @@ impl Address {
     }
 
     /// What its owner binds: [`Self::listen_on`], with IPv6 too if the name has no other address.
-    /// It looks the host up, which may block.
+    /// It looks the host up, which may block for a second.
     pub fn to_bind(&self) -> SocketAddr {
-        self.to_bind_if_at(self.resolve().ok())
+        self.to_bind_by(Self::resolve)
+    }
+
+    fn to_bind_by(&self, resolve: fn(&Self) -> io::Result<SocketAddr>) -> SocketAddr {
+        let ((answer, answers), address) = (mpsc::channel(), self.clone());
+        thread::spawn(move || answer.send(resolve(&address)));
+        self.to_bind_if_at(answers.recv_timeout(OWN_NAME_PATIENCE).ok().and_then(Result::ok))
     }
 
     fn to_bind_if_at(&self, found: Option<SocketAddr>) -> SocketAddr {
@@ -139,6 +150,16 @@ impl fmt::Display for Address {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_look_up_that_is_slow_to_answer_is_not_waited_for() {
+        let address: Address = "store:7400".parse().unwrap();
+        let bound = address.to_bind_by(|_| {
+            thread::sleep(60 * OWN_NAME_PATIENCE);
+            Ok("[fd00::1]:7400".parse().unwrap())
+        });
+        assert_eq!(bound.to_string(), "0.0.0.0:7400");
+    }
 
     #[test]
     fn only_a_name_that_others_dial_over_ipv6_listens_on_it() {
