@@ -14,4 +14,7 @@ at the device, so a disk whose writes hang is still noticed.
 
 **Tried against it.** The case had no false hang, with one lane or eight, on a busy machine.
 
+**Still open.** One of three later runs had no false hang, but 82 changes of members with eight lanes, on a busy machine. That was not traced. Time in the server's own queue
+still counts as the disk's lag, which may be the cause. The case stays in `tests/known_issues`.
+
 **Cost.** Flash can go over its limit by ten more blocks a second for each waiting lane.

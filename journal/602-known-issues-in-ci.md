@@ -2,7 +2,7 @@
 
 **Expected failures.** Each open bug has a row in the README and a test in `tests/known_issues/cases.txt`. Where a deterministic test can show it,
 that is marked `should_panic`, so its fix cannot pass unnoticed. The others are scripts on real processes, which depend on timing. Their runner reports
-one that passes or breaks, and fails only if the README and the list disagree, so that chance cannot block CI.
+one that passes or breaks, and fails only if the README and the list disagree, so that chance cannot block CI. Those of 424, 426 and 430 show their bug only in some runs.
 
 **Still to do.** These are faults of the tests, so they have no row in the README.
 

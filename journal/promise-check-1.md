@@ -111,3 +111,8 @@ the tests that are expected to fail show further gaps, which were not staged her
 | PG3 PG4 | held | a copied and a foreign directory; a cold restore, and `pg_basebackup` refused |
 | UP1 UP2 | held | two upgrades with power cuts, and case 304; case 506. At b4ce007 both older releases are refused, and 0.2.0 leaves the store untouched. |
 | UP3 | not checked | 115 is open in part. |
+
+## Since this check
+
+The rig's frozen spoiling was read by a second reader, and is as strict: it spoils as many slots, and only rules out damage behind a pass that has ended.
+At d3a6272, the last change to the simulated rules, 100,000 seeds passed: 40,000, 15,000, 20,000, 10,000 and 15,000 from the starts of the five ranges. The longest wait under P6 was 4.86 s.
