@@ -32,7 +32,7 @@ fn a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_decla
     supervise(&mut cluster);
     cluster.kill(server(1));
     write(&cluster, "v", 2);
-    let (_node, inside) = reader(&rack, 2);
+    let (node, inside) = reader(&rack, 2);
 
     route.cut();
     Control::new(cluster.file()).declare_lost(ServerId(0), true).unwrap();
@@ -40,6 +40,8 @@ fn a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_decla
     assert!(inside.read(1).is_err(), "the server answers a read");
     assert!(inside.write(2, &pattern(2, 3)).is_err(), "the server acknowledges a write");
 
+    // It stays cut from server 1, and no shard is handed back to a server that no node reaches.
+    drop((inside, node));
     cluster.kill(server(0));
     cluster.set_cluster_file(server(0), usual);
     supervise(&mut cluster);

@@ -87,8 +87,9 @@ fn a_shrink_that_slept() {
 #[test]
 fn a_benchmark_that_cleans_up() {
     let cluster = TestCluster::start(2);
+    // Its node runs on while it is stopped, and must still be running when the deletion has synced.
     let bench = cluster
-        .onecopy("bench --workload ram-hits --size 8MiB --nodes 1 --cache 1MiB --duration 2s")
+        .onecopy("bench --workload ram-hits --size 8MiB --nodes 1 --cache 1MiB --duration 30s")
         .spawn();
     let first = || cluster.onecopy("volume list").json()[0]["name"].as_str().map(str::to_owned);
     eventually("it has begun", || first().is_some());
