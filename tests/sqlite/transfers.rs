@@ -127,7 +127,18 @@ fn transfers_conserve_the_total_through_faults_of_servers_and_of_sqlite() {
 fn transfers_conserve_the_total_while_eviction_notices_are_lost_and_late() {
     let (cluster, mut shell) = bank("");
     let file = lossy::cluster_file(&cluster);
-    check_transfers(&mut shell, &file, |load| (0..20).for_each(|_| load.await_transfers()));
+    check_transfers(&mut shell, &file, |load| {
+        (0..20).for_each(|_| load.await_transfers());
+        // Accounts that all the workers read are lent, and never evicted. A reader that outdoes them
+        // is granted those blocks.
+        let (before, mut auditor) = (cluster.total("late_notices"), Shell::open(&file));
+        eventually("a notice comes late", || {
+            let total = auditor.run("SELECT sum(balance) FROM accounts;");
+            assert_eq!(total, (ACCOUNTS * 100).to_string());
+            cluster.total("late_notices") > before
+        });
+        load.await_transfers();
+    });
     let status = cluster.onecopy("status").json();
     let refused = status["servers"].as_array().unwrap().iter().map(|it| &it["late_notices"]);
     assert!(refused.map(|count| count.as_u64().unwrap()).sum::<u64>() > 0, "{status}");
