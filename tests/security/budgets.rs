@@ -1,6 +1,7 @@
 //! What one credential can make a server or a coordinator hold, while others want to be served.
 
 use std::net::TcpStream;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 use std::{io, thread};
 
@@ -21,6 +22,12 @@ use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, file_for, issue};
 
 const FIRST: ServerId = ServerId(0);
+
+/// Tests that hold thousands of connections take turns, as they share one limit on open files.
+fn take_descriptors() -> MutexGuard<'static, ()> {
+    static DESCRIPTORS: Mutex<()> = Mutex::new(());
+    DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 pub fn reader(cluster: &TestCluster, name: &str) -> ClusterFile {
     raise_open_files_limit().unwrap();
@@ -90,6 +97,7 @@ fn crowd(file: &ClusterFile, entry: ShardEntry, scan: &[u8], count: u64) -> Vec<
 
 #[test]
 fn unfinished_frames_pin_bounded_memory_at_a_server_and_time_out() {
+    let _turn = take_descriptors();
     let cluster = cluster_with_volumes();
     let (file, pid) = (reader(&cluster, "reports"), cluster.pid(server(0)).unwrap());
     let before = peak_memory_kib(pid);
@@ -111,6 +119,7 @@ fn unfinished_frames_pin_bounded_memory_at_a_server_and_time_out() {
 
 #[test]
 fn unread_replies_pin_bounded_memory_at_a_server() {
+    let _turn = take_descriptors();
     let cluster = cluster_with_volumes();
     let (file, (entry, scan)) = (reader(&cluster, "reports"), scan_of_a_block(&cluster));
     let pid = cluster.pid(server(entry.primary.unwrap().server.0)).unwrap();
@@ -147,6 +156,7 @@ fn nodes_that_share_a_credential_and_fall_behind_get_every_answer() {
 
 #[test]
 fn a_credential_that_has_every_place_at_a_server_gives_way_to_others() {
+    let _turn = take_descriptors();
     let cluster = cluster_with_volumes();
     let (greedy, other) = (reader(&cluster, "greedy"), reader(&cluster, "other"));
     let callers: [fn(u64) -> Caller; 2] = [|id| node(id, 1), |_| Caller::Admin];
@@ -178,6 +188,7 @@ pub fn link(file: &ClusterFile, credential: &Credential) -> Option<Wire> {
 
 #[test]
 fn a_coordinator_bounds_a_credentials_memory_and_places_and_ends_a_stalled_frame() {
+    let _turn = take_descriptors();
     let cluster = cluster_with_volumes();
     let (file, pid) = (reader(&cluster, "greedy"), cluster.pid(Role::Coordinator(0)).unwrap());
     let greedy = file.client_credential().unwrap();
