@@ -17,6 +17,7 @@ const RECORDS_PER_SLOT: usize = 6;
 /// How many slots are compared for one eviction. They lie far apart, since neighbours are often
 /// filled together and could all be in use.
 const SAMPLE: usize = 48;
+const CHUNK: usize = 4096;
 /// What the forecast has seen counts half after so many steps.
 const HALF_LIFE: f32 = 80.0;
 /// A block's reads fade once in so many steps.
@@ -40,8 +41,9 @@ pub struct RamPolicy {
     shadow: Shadow,
     duel: Duel,
     slots: usize,
-    /// Slot `n` is in sample `n % samples.len()`, so that a sample takes only three cache lines.
-    samples: Vec<[Rank; SAMPLE]>,
+    /// By slot, in chunks, so that more slots move none. Samples that follow each other share
+    /// their cache lines.
+    ranks: Vec<Box<[Rank; CHUNK]>>,
     hand: usize,
     evictions: usize,
     evictions_per_step: usize,
@@ -53,6 +55,10 @@ pub struct RamPolicy {
     proven_gap: u8,
 }
 
+fn new_chunk() -> Box<[Rank; CHUNK]> {
+    Box::new([Rank::default(); CHUNK])
+}
+
 impl RamPolicy {
     /// A policy for slots that are numbered below `slots`.
     pub fn new(slots: usize) -> Self {
@@ -62,7 +68,7 @@ impl RamPolicy {
             shadow: Shadow::new(slots),
             duel: Duel::new(slots),
             slots,
-            samples: vec![[Rank::default(); SAMPLE]; slots.div_ceil(SAMPLE).max(1)],
+            ranks: vec![new_chunk(); slots.div_ceil(CHUNK)],
             hand: 0,
             evictions: 0,
             evictions_per_step: slots.div_ceil(STEPS_PER_TURNOVER).max(1),
@@ -75,15 +81,7 @@ impl RamPolicy {
 
     /// From now on slots are numbered below `slots`. The history keeps its size.
     pub fn resize(&mut self, slots: usize) {
-        // Samples may be up to a quarter short, so that small steps seldom lay them out anew.
-        let room = self.samples.len() * SAMPLE;
-        if slots > room || 4 * slots < 3 * room {
-            let samples = (slots + slots / 8).div_ceil(SAMPLE).max(1);
-            let ranks =
-                Vec::from_iter((0..self.slots.min(slots) as u32).map(|it| self.rank_of(it)));
-            (self.samples, self.hand) = (vec![[Rank::default(); SAMPLE]; samples], 0);
-            (0..).zip(ranks).for_each(|(slot, rank)| self.place(slot, rank));
-        }
+        self.ranks.resize_with(slots.div_ceil(CHUNK), new_chunk);
         self.slots = slots;
         self.evictions_per_step = slots.div_ceil(STEPS_PER_TURNOVER).max(1);
         self.shadow.resize(slots);
@@ -146,13 +144,12 @@ impl RamPolicy {
     }
 
     fn least_below(&mut self, bar: u64, may_go: impl Fn(u32) -> bool) -> Option<u32> {
-        let stride = self.samples.len();
-        self.hand = if self.hand + 1 == stride { 0 } else { self.hand + 1 };
+        let stride = self.slots.div_ceil(SAMPLE).max(1);
+        self.hand = if self.hand + 1 >= stride { 0 } else { self.hand + 1 };
         let slot_at = |place: usize| (place * stride + self.hand) as u32;
-        let sample = &self.samples[self.hand][..(self.slots - self.hand).div_ceil(stride)];
         let mut least = bar;
-        for (place, &rank) in sample.iter().enumerate() {
-            let rank = self.rank(rank, place as u8);
+        for place in 0..(self.slots - self.hand).div_ceil(stride) {
+            let rank = self.rank(self.rank_of(slot_at(place)), place as u8);
             if rank < least && may_go(slot_at(place)) {
                 least = rank;
             }
@@ -162,14 +159,12 @@ impl RamPolicy {
 
     /// Records which block a slot holds.
     pub fn place(&mut self, slot: u32, rank: Rank) {
-        let stride = self.samples.len() as u32;
-        self.samples[(slot % stride) as usize][(slot / stride) as usize] = rank;
+        self.ranks[slot as usize / CHUNK][slot as usize % CHUNK] = rank;
     }
 
     /// What [`Self::place`] recorded.
     pub fn rank_of(&self, slot: u32) -> Rank {
-        let stride = self.samples.len() as u32;
-        self.samples[(slot % stride) as usize][(slot / stride) as usize]
+        self.ranks[slot as usize / CHUNK][slot as usize % CHUNK]
     }
 
     /// How often a block was read, for a server that takes it over with [`Self::inherit`].

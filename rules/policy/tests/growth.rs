@@ -26,9 +26,8 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-// A known issue: at 192 GiB that takes so long that the lane loses its shards.
+// At 192 GiB that would take so long that the lane loses its shards.
 #[test]
-#[should_panic(expected = "laid out anew")]
 fn one_more_slot_never_lays_out_all_the_others() {
     const SLOTS: usize = 1 << 18;
     let mut policy = RamPolicy::new(SLOTS);
