@@ -36,8 +36,9 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
 fn sweep(file: &ClusterFile, shrunk: &Volume, revision: u64) -> Result<()> {
     let (volume, progress) = (crate::block::open_again(file, shrunk)?, progress(None)?);
     Lister::new(file, PATIENCE)?.each_shard(|lister, shard| {
+        let mut clear_to = None;
         loop {
-            let left = lister.past_end(shard, shrunk.id, revision)?;
+            let left = lister.past_end((shard, shrunk.id), revision, &mut clear_to)?;
             if left.is_empty() {
                 return Ok(());
             }

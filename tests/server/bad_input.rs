@@ -105,8 +105,13 @@ fn well_formed_nonsense_is_answered_or_ignored() {
         Query::Digests(shard),
         Query::Checksums(shard, (u16::MAX, addr)),
         Query::Checksums(shard, (0, addr)),
-        Query::PastEnd { shard, volume: VolumeId(1), volumes_revision: 0 },
-        Query::PastEnd { shard: ShardId(0), volume: VolumeId(u32::MAX), volumes_revision: 0 },
+        Query::PastEnd { shard, volume: VolumeId(1), volumes_revision: 0, after: None },
+        Query::PastEnd {
+            shard: ShardId(0),
+            volume: VolumeId(u32::MAX),
+            volumes_revision: 0,
+            after: Some(addr),
+        },
     ];
     for query in queries {
         tool.send(&query);

@@ -10,6 +10,7 @@ mod lifecycle;
 mod partners;
 mod pressure;
 mod relay;
+mod shrink;
 mod small_disk;
 mod thrift;
 mod wire;

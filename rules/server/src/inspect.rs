@@ -63,10 +63,10 @@ impl Server {
             Query::Digests(shard) | Query::Owed { shard, .. } => {
                 Answer::Unavailable(format!("shard {shard} is not stored here"))
             }
-            Query::PastEnd { shard, volume, volumes_revision } => {
+            Query::PastEnd { shard, volume, volumes_revision, after } => {
                 let is_informed = self.host.volumes.revision >= volumes_revision;
                 is_informed
-                    .then(|| self.past_end(io, shard, volume))
+                    .then(|| self.past_end(io, (shard, volume), after))
                     .flatten()
                     .unwrap_or_else(|| not_ready(shard))
             }

@@ -14,7 +14,6 @@ use crate::{Server, ServerIo};
 const STEP: usize = 32;
 
 impl Server {
-    /// Discarded blocks count towards the page, so that a call's work is bounded.
     pub(crate) fn stored(
         &self,
         io: &ServerIo<'_>,
@@ -24,27 +23,28 @@ impl Server {
     ) -> Option<Answer> {
         self.host.volumes.by_id.get(&volume)?;
         self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
-        let page = Vec::from_iter(walk(io.disk, shard, volume, blocks, after).take(PAGE));
-        Some(blocks_answer(&page, page.get(PAGE - 1).map(|it| it.addr)))
+        Some(page_of(walk(io.disk, shard, volume, blocks, after)))
     }
 
     /// `None` while the answer could still change without another request.
     pub(crate) fn past_end(
         &self,
         io: &ServerIo<'_>,
-        shard: ShardId,
-        volume: VolumeId,
+        (shard, volume): (ShardId, VolumeId),
+        after: Option<BlockAddr>,
     ) -> Option<Answer> {
         let end = self.host.volumes.by_id.get(&volume).map_or(u64::MAX, |it| it.blocks);
         let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= end;
         self.primary(shard)
             .filter(|it| it.duty(io.now) == Duty::Serving && !it.is_writing(is_past))?;
-        let left = walk(io.disk, shard, volume, end..u64::MAX, None).filter(|it| !it.discarded);
-        Some(blocks_answer(&Vec::from_iter(left.take(PAGE)), None))
+        Some(page_of(walk(io.disk, shard, volume, end..u64::MAX, after)))
     }
 }
 
-fn blocks_answer(page: &[Stored], last: Option<BlockAddr>) -> Answer {
+/// Discarded blocks count towards the page, so that a call's work is bounded.
+fn page_of(blocks: impl Iterator<Item = Stored>) -> Answer {
+    let page = Vec::from_iter(blocks.take(PAGE));
+    let last = page.get(PAGE - 1).map(|it| it.addr);
     let rows = page.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version)).collect();
     let digest = page.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
     Answer::Blocks { rows, last, digest }

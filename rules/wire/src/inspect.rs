@@ -31,7 +31,7 @@ pub enum Query {
     Versions(Vec<BlockAddr>),
     /// A shard's region digests, to compare mirrors. Answered by [`Answer::Digests`].
     Digests(ShardId),
-    /// Up to [`PAGE`] blocks past a volume's end that hold data. Answered by [`Answer::Blocks`].
+    /// A page of the blocks past a volume's end that hold data. Answered by [`Answer::Blocks`].
     PastEnd {
         /// A shard that the server leads.
         shard: ShardId,
@@ -39,6 +39,8 @@ pub enum Query {
         volume: VolumeId,
         /// The revision of the volumes that shrank it.
         volumes_revision: u64,
+        /// Where the page before ended.
+        after: Option<BlockAddr>,
     },
     /// A page of the blocks in a range that hold data. Answered by [`Answer::Blocks`].
     Stored {

@@ -138,14 +138,22 @@ impl Lister {
         Err(ListError::Unsteady(left[0]).into())
     }
 
-    /// Some of a shard's blocks that hold data past the end of a volume that has shrunk.
+    /// Some of a shard's blocks that hold data past the end of a volume that has shrunk, or none if
+    /// none is left. `clear_to` starts as `None`, and moves past each page that has no data.
     pub fn past_end(
         &mut self,
-        shard: ShardId,
-        volume: VolumeId,
+        (shard, volume): (ShardId, VolumeId),
         volumes_revision: u64,
+        clear_to: &mut Option<BlockAddr>,
     ) -> Result<Vec<(BlockAddr, Version)>, ListError> {
-        Ok(self.ask(shard, volume, &Query::PastEnd { shard, volume, volumes_revision })?.rows)
+        loop {
+            let query = Query::PastEnd { shard, volume, volumes_revision, after: *clear_to };
+            let Page { rows, last, .. } = self.ask(shard, volume, &query)?;
+            if !rows.is_empty() || last.is_none() {
+                return Ok(rows);
+            }
+            *clear_to = last;
+        }
     }
 
     fn term(&self, shard: ShardId) -> Term {
