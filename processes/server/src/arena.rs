@@ -1,5 +1,6 @@
 //! The memory of storage RAM.
 
+use std::path::Path;
 use std::{fs, io, thread};
 
 use memmap2::{Advice, MmapMut};
@@ -16,6 +17,9 @@ pub fn allocate(bytes: u64, lanes: usize) -> io::Result<(RamPool, Vec<Arena>)> {
     // Linux would grant the mapping, and kill some process once it is touched.
     if let Some(available) = available_bytes().filter(|&available| available < bytes) {
         return Err(io::Error::other(format!("only {} MiB are available", available >> 20)));
+    }
+    if let Some(limit) = cgroup_limit(Path::new("/")).filter(|&limit| limit <= bytes) {
+        return Err(io::Error::other(format!("its cgroup allows only {} MiB", limit >> 20)));
     }
     // Neighbouring mappings merge, so huge pages also span small ones that are touched afterwards.
     let (mut pool, mut arenas) = RamPool::new(bytes as usize / BLOCK_SIZE, lanes, map)?;
@@ -50,9 +54,45 @@ fn available_bytes() -> Option<u64> {
     Some(line.strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
 }
 
+/// The lowest limit on the memory of this process's cgroup and of those above it.
+fn cgroup_limit(root: &Path) -> Option<u64> {
+    let groups = fs::read_to_string(root.join("proc/self/cgroup")).ok()?;
+    let limit_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (mount, name) = match controllers {
+            "" => ("sys/fs/cgroup", "memory.max"),
+            "memory" => ("sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        let files = Path::new(group).ancestors().map(|it| root.join(mount).join(it).join(name));
+        files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    };
+    groups.lines().filter_map(limit_of).min()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lowest_limit_of_a_cgroup_and_its_ancestors_counts() {
+        let limit = |groups: &str, files: &[(&str, &str)]| {
+            let root = tempfile::tempdir().unwrap();
+            let files = files.iter().map(|(path, text)| (format!("sys/fs/cgroup/{path}"), *text));
+            for (path, text) in files.chain([("proc/self/cgroup".into(), groups)]) {
+                let path = root.path().join(path);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, format!("{text}\n")).unwrap();
+            }
+            cgroup_limit(root.path())
+        };
+        let nested = [("a/b/c/memory.max", "max"), ("a/b/memory.max", "9"), ("a/memory.max", "7")];
+        assert_eq!(limit("0::/a/b/c", &nested), Some(7));
+        assert_eq!(limit("0::/other", &nested), None);
+        // A container may see its own group at the top, under the host's name for it.
+        let top = [("memory/memory.limit_in_bytes", "5")];
+        assert_eq!(limit("5:cpu:/x\n4:memory:/docker/id\n0::/", &top), Some(5));
+    }
 
     #[test]
     fn holds_whole_blocks_only() {
