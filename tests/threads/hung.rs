@@ -2,10 +2,15 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 use std::{fs, io, ptr};
 
 use onecopy_client::Placement;
+use onecopy_cluster::Control;
 use onecopy_inspect::{ServerState, status};
+use onecopy_protocol::timing::DISK_PATIENCE;
+use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::{BlockAddr, LaneId, ServerId};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
 use crate::load::under_load;
@@ -56,12 +61,37 @@ impl Stopped {
         let mut stopped = None;
         eventually("it is caught waiting", || {
             let thread = Self::new(thread_named(cluster.pid(server(0)).unwrap(), name).unwrap());
-            let call = fs::read_to_string(format!("/proc/{}/syscall", thread.0)).unwrap();
-            let call = call.split(' ').next().and_then(|it| it.parse().ok());
-            stopped = call.is_some_and(|it| waits.contains(&it)).then_some(thread);
+            stopped = thread.call().is_some_and(|it| waits.contains(&it)).then_some(thread);
             stopped.is_some()
         });
         stopped.unwrap()
+    }
+
+    /// The thread that writes `map.seen`, in the sync for a new volume.
+    fn recording(cluster: &TestCluster) -> Self {
+        let thread = Self::idle(cluster, "map-feed", &[libc::SYS_futex]);
+        Control::new(cluster.file()).create_volume("later", 1024).unwrap();
+        eventually("it syncs", || {
+            // SAFETY: neither call is given memory to use.
+            unsafe {
+                libc::ptrace(libc::PTRACE_SYSCALL, thread.0, 0usize, 0usize);
+                libc::waitpid(thread.0, ptr::null_mut(), libc::__WALL);
+            }
+            thread.call() == Some(libc::SYS_fdatasync)
+        });
+        thread
+    }
+
+    /// The system call that it is in.
+    fn call(&self) -> Option<libc::c_long> {
+        let call = fs::read_to_string(format!("/proc/{}/syscall", self.0)).unwrap();
+        call.split(' ').next()?.parse().ok()
+    }
+
+    /// The thread ends with its process, and its tracer must collect it.
+    fn has_ended(&self) -> bool {
+        // SAFETY: it is given no memory to use.
+        unsafe { libc::waitpid(self.0, ptr::null_mut(), libc::__WALL | libc::WNOHANG) > 0 }
     }
 }
 
@@ -138,11 +168,7 @@ fn a_hung_lane_does_not_keep_a_server_from_stopping() {
     let stopped = Stopped::idle_lane(&cluster, 1);
     let pid = rustix::process::Pid::from_raw(cluster.pid(server(0)).unwrap() as i32).unwrap();
     crate::common::process::signal_process(pid, rustix::process::Signal::TERM);
-    // The thread ends with its process, and its tracer must collect it.
-    eventually("it has ended", || {
-        // SAFETY: it is given no memory to use.
-        unsafe { libc::waitpid(stopped.0, ptr::null_mut(), libc::__WALL | libc::WNOHANG) > 0 }
-    });
+    eventually("it has ended", || stopped.has_ended());
     eventually("it says why", || {
         cluster.reap().iter().any(|it| it.to_string().contains("lane 1 had hung"))
     });
@@ -161,4 +187,63 @@ fn a_lone_server_writes_on_while_it_cannot_record_the_map() {
     let _stopped = Stopped::idle(&cluster, "map-feed", &[libc::SYS_futex]);
     fill(&volume, 0..1024, 1, Placement::Uncached);
     assert_holds(&volume, 0..1024, 1);
+}
+
+fn keep_writing(cluster: &TestCluster, block: u64, time: Duration) {
+    let (volume, began) = (cluster.client(0).volume("db").unwrap(), Instant::now());
+    while began.elapsed() < time {
+        fill(&volume, block..block + 1, 0, Placement::Uncached);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_server_whose_record_of_the_map_hangs_leaves_service_and_comes_back() {
+    let mut cluster = cluster_of(2);
+    let volume = cluster.client(0).volume("db").unwrap();
+    fill(&volume, 0..1024, 0, Placement::Uncached);
+    let stopped = Stopped::recording(&cluster);
+    eventually("its partner has every shard", || {
+        let map = Control::new(cluster.file()).map().unwrap();
+        map.shards.iter().all(|entry| !entry.has_in_sync(ServerId(0)))
+    });
+    eventually("it says why", || report(&cluster, 0).state == ServerState::DiskHung);
+    fill(&volume, 0..1024, 1, Placement::Uncached);
+    drop(stopped);
+    cluster.settle();
+    assert_holds(&volume, 0..1024, 1);
+}
+
+#[test]
+fn a_last_copy_stays_in_service_while_its_record_of_the_map_hangs() {
+    let mut cluster = cluster_of(2);
+    cluster.kill(server(1));
+    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
+    let _stopped = Stopped::recording(&cluster);
+    keep_writing(&cluster, 0, 2 * DISK_PATIENCE);
+}
+
+#[test]
+fn a_lane_that_stays_hung_ends_its_server_once_no_other_has_a_last_copy() {
+    let mut cluster = cluster_of(2);
+    cluster.allow_error("lane 1 had hung");
+    let volume = cluster.client(0).volume("db").unwrap();
+    cluster.kill(server(1));
+    fill(&volume, 0..1024, 0, Placement::Uncached);
+    let map = Control::new(cluster.file()).map().unwrap();
+    let table = LaneTable::deal(ServerId(0), &map.shards, 2);
+    let shard_of = |block| map.locate(BlockAddr::new(volume.id(), block)).shard;
+    let block = (0..1024).find(|&it| table.lane_of(shard_of(it)) == LaneId(0)).unwrap();
+
+    let stopped = Stopped::idle_lane(&cluster, 1);
+    keep_writing(&cluster, block, Duration::from_secs(32));
+    assert!(!stopped.has_ended());
+    cluster.restart(server(1)).unwrap();
+    eventually("it has ended", || stopped.has_ended());
+    eventually("it says why", || {
+        cluster.reap().iter().any(|it| it.to_string().contains("lane 1 had hung"))
+    });
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    assert_holds(&volume, 0..1024, 0);
 }

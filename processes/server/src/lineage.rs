@@ -8,12 +8,13 @@ use std::thread;
 
 use onecopy_cluster::DataDirError;
 use onecopy_net::Waker;
+use onecopy_os::clock;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::last_known::LastKnown;
 use onecopy_store::{Label, Store, Tiers};
-use onecopy_wire::Serial;
 use onecopy_wire::history::{Epoch, HistoryId, Mark};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
+use onecopy_wire::{Serial, Time};
 use parking_lot::Mutex;
 
 use crate::ServerError;
@@ -39,6 +40,8 @@ pub struct Lineage {
     /// Wakes the thread that writes it.
     bell: OnceLock<SyncSender<()>>,
     failure: OnceLock<String>,
+    /// When each write that is under way began.
+    writes: Mutex<Vec<Time>>,
 }
 
 impl Lineage {
@@ -66,6 +69,7 @@ impl Lineage {
             bell,
             durable,
             failure,
+            writes: Mutex::default(),
         }))
     }
 
@@ -158,7 +162,7 @@ impl Lineage {
         let Some(file) = file else { return };
         let is_new_epoch = mark.is_some_and(|mark| known.enter(mark));
         if (is_news || is_new_epoch)
-            && let Err(error) = file.write(&self.directories.data, known, durably || is_new_epoch)
+            && let Err(error) = self.timed(|| file.write(&self.directories.data, known, durably || is_new_epoch))
             // The server must go on to hand over what its open files hold.
             && self.directories.check().is_ok()
         {
@@ -183,16 +187,31 @@ impl Lineage {
         self.failure.get().map_or(Ok(()), |why| Err(ServerError::BookmarkFailed(why.clone())))
     }
 
+    /// When the oldest write that is under way began. No change of the map reaches the lanes meanwhile.
+    pub fn writing_since(&self) -> Option<Time> {
+        self.writes.lock().iter().copied().min()
+    }
+
+    fn timed<T>(&self, write: impl FnOnce() -> T) -> T {
+        let began = clock::now();
+        self.writes.lock().push(began);
+        let result = write();
+        let mut writes = self.writes.lock();
+        let at = writes.iter().position(|&it| it == began).expect("it was listed");
+        writes.swap_remove(at);
+        result
+    }
+
     fn write(&self, mark: Mark, durably: bool) {
         let mut slot = self.bookmark.lock();
         let Some(bookmark) = slot.as_mut().filter(|_| self.failure.get().is_none()) else { return };
         let is_new_epoch = mark > bookmark.mark && mark.epoch != bookmark.mark.epoch;
         let durably = is_new_epoch || durably && !self.is_durable(mark);
         let path = || self.directories.data.path().join(bookmark::NAME);
-        let written = bookmark.advance(mark, durably);
+        let written = self.timed(|| bookmark.advance(mark, durably));
         let written = written.map_err(|cause| DataDirError::File { path: path(), cause });
-        match written.and_then(|()| if is_new_epoch { self.directories.bind(mark) } else { Ok(()) })
-        {
+        let bind = || if is_new_epoch { self.directories.bind(mark) } else { Ok(()) };
+        match written.and_then(|()| self.timed(bind)) {
             // The server must go on to hand over what its open files hold.
             Err(error) if self.directories.check().is_ok() => {
                 self.failure.get_or_init(|| error.to_string());

@@ -1,5 +1,8 @@
 //! The work that a server has given its disk, and whether the disk is still doing it.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,7 +14,8 @@ use onecopy_wire::peer::{DiskSpeed, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::disk::{Intact, ShardState, Ticket};
+use crate::Server;
+use crate::disk::{Intact, Queueing, ShardState, Ticket};
 use crate::failed_reads::FailedReads;
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
@@ -28,6 +32,8 @@ const READ_AHEAD_LAG: Duration = Duration::from_millis(100);
 /// The length of the population queue.
 const MAX_RELOADS: usize = 1024;
 
+/// A disk with less lag is prompt.
+const PROMPT: Duration = DISK_PATIENCE.checked_div(4).expect("4 is not zero");
 /// How long a disk that crawled is given no resync, since writes would wait for it again.
 const PROBATION: Duration = Duration::from_secs(5);
 
@@ -58,9 +64,19 @@ pub(crate) struct Device {
     /// The last ticket at each tick that saw a new one, until it is durable.
     unsynced: VecDeque<(Ticket, Time)>,
     /// How long its oldest work had waited at the last tick.
-    own_lag: Duration,
+    own_wait: Duration,
     /// The same, of any lane.
+    wait: Duration,
+    /// These leave out the time in the server's own queues, which load alone makes as long as it likes.
+    own_lag: Duration,
     lag: Duration,
+    /// Since when the server has been writing its record of the map, behind which all changes wait.
+    recording_since: Option<Time>,
+    queueing: Queueing,
+    /// The map counts on this lane for a copy.
+    is_in_sync: bool,
+    /// That of the last tick.
+    now: Time,
     probation_ends: Time,
     /// The disk may hold blocks of deleted volumes.
     pub purge_due: bool,
@@ -107,7 +123,7 @@ impl Device {
     }
 
     pub fn has_time_ahead(&self) -> bool {
-        self.loads.len() < READ_AHEAD_BELOW && self.lag < READ_AHEAD_LAG
+        self.loads.len() < READ_AHEAD_BELOW && self.wait < READ_AHEAD_LAG
     }
 
     /// How many blocks the population queue holds.
@@ -137,10 +153,18 @@ impl Device {
             self.unsynced.push_back((self.staged, now));
         }
         while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable).is_some() {}
-        let loads = self.loads.values().map(|&(_, began)| began);
-        let oldest = loads.chain(self.unsynced.front().map(|&(_, staged)| staged)).min();
-        self.own_lag = oldest.map_or(Duration::ZERO, |began| stalls.waited(began));
-        self.lag = self.own_lag.max(elsewhere.lag);
+        let read = self.loads.values().map(|&(_, began)| began).min();
+        let write = self.unsynced.front().map(|&(_, staged)| staged);
+        let waited = |since: Option<Time>, not_before: Time| {
+            since.map_or(Duration::ZERO, |since| stalls.waited(since.max(not_before)))
+        };
+        self.own_wait = waited(read, Time::ZERO).max(waited(write, Time::ZERO));
+        self.own_lag = waited(read, self.queueing.reads_until)
+            .max(waited(write, self.queueing.writes_until))
+            .max(waited(self.recording_since, Time::ZERO));
+        (self.wait, self.lag) =
+            (self.own_wait.max(elsewhere.wait), self.own_lag.max(elsewhere.lag));
+        self.now = now;
         if self.lag > DISK_PATIENCE {
             self.probation_ends = now + PROBATION;
         }
@@ -154,25 +178,41 @@ impl Device {
         }
     }
 
-    /// Whether it is so much quicker than a crawling disk that load alone cannot be the cause.
+    /// Whether it is so much quicker than a crawling disk that load alone cannot be the cause. One
+    /// that has just crawled too may only have finished its share first.
     pub fn is_prompt(&self) -> bool {
-        self.lag < DISK_PATIENCE / 4
+        self.lag < PROMPT && self.now >= self.probation_ends
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.
+    ///
+    /// A record of the map that hangs counts only in a lane that has no copy in sync. Until then it
+    /// is lag, so that a prompt partner drops the server, and no last copy stops.
     pub fn check_progress(&mut self, stalls: &Stalls, elsewhere: DiskHealth) -> bool {
         let stuck = |has_work, moved| has_work && stalls.waited(moved) > DISK_PATIENCE;
         self.is_stuck = Guard::HungDiskFails.holds()
             && (stuck(self.staged > self.durable, self.writes_moved)
                 || stuck(!self.loads.is_empty(), self.loads_moved));
-        let is_hung = self.is_stuck || elsewhere.is_stuck;
+        let cannot_record =
+            self.recording_since.is_some_and(|since| stuck(!self.is_in_sync, since));
+        let is_hung = self.is_stuck || elsewhere.is_stuck || cannot_record;
         std::mem::replace(&mut self.is_hung, is_hung) != is_hung
     }
 
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
     pub fn health(&self) -> DiskHealth {
         let fails_reads = self.failed_reads.fails_now;
-        DiskHealth { lag: self.own_lag, is_stuck: self.is_stuck, fails_reads }
+        DiskHealth { wait: self.own_wait, lag: self.own_lag, is_stuck: self.is_stuck, fails_reads }
+    }
+}
+
+impl Server {
+    /// What only the process knows of its disk: the store's queues, and since when it has been
+    /// writing its record of the map, if it is. Say so before each tick.
+    pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
+        let (me, device) = (self.host.me.server, &mut self.host.device);
+        (device.queueing, device.recording_since) = (queueing, recording_since);
+        device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
     }
 }
 

@@ -10,7 +10,7 @@ use onecopy_wire::inspect::Damage;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
-use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
+use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Time, Version, VolumeId};
 
 /// A staged record's place in the order of all records since the store opened. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -150,6 +150,15 @@ impl<'a> Loaded<'a> {
             Self::Damaged | Self::Unreadable => None,
         }
     }
+}
+
+/// Up to these times, work has waited because there is much of it, and not for a slow device.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queueing {
+    /// For reads.
+    pub reads_until: Time,
+    /// For records, which queue only while a flash cache makes room.
+    pub writes_until: Time,
 }
 
 /// A crash-safe store of blocks. No method blocks or fails; results come later, as events.

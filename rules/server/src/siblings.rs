@@ -50,6 +50,8 @@ pub(crate) struct Hearing {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DiskHealth {
     /// How long its oldest work has waited.
+    pub wait: Duration,
+    /// The same, without the time in the server's own queues.
     pub lag: Duration,
     pub is_stuck: bool,
     pub fails_reads: bool,
@@ -116,6 +118,7 @@ impl Siblings {
     pub fn disk(&self) -> DiskHealth {
         let reports = self.fresh().filter(|_| Guard::LanesShareDiskHealth.holds());
         reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
+            wait: worst.wait.max(report.disk.wait),
             lag: worst.lag.max(report.disk.lag),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,

@@ -254,6 +254,8 @@ impl Lane {
         self.review_marks(now);
         let reports = self.process.mailboxes.iter().filter_map(|it| it.report.load_full());
         reports.for_each(|report| self.machine.server.on_report(report));
+        let recording_since = self.process.lineage.writing_since();
+        self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
         self.machine.apply(Server::tick);
         if let Some(mut pool) = self.process.ram_pool.try_lock() {
             self.machine.server.share_ram(&mut pool);

@@ -3,6 +3,7 @@
 mod loader;
 mod queue;
 mod slow_tier;
+mod throughput;
 
 use std::io;
 use std::sync::Arc;

@@ -16,14 +16,16 @@ pub struct Reads {
     /// As many as the lane has requests in flight. Most hold no buffer yet.
     waiting: VecDeque<FinishedRead>,
     in_service: usize,
+    /// When each read that the device has is due.
+    at_device: VecDeque<Time>,
     /// By the time they are due.
     loaded: VecDeque<FinishedRead>,
 }
 
 impl Reads {
     pub fn new(slow_tier: Arc<SlowTier>, loader: Loader) -> Self {
-        let (waiting, loaded) = Default::default();
-        Self { slow_tier, loader, waiting, in_service: 0, loaded }
+        let (waiting, at_device, loaded) = Default::default();
+        Self { slow_tier, loader, waiting, in_service: 0, at_device, loaded }
     }
 
     /// Queues a read that needs no device. `buffer` has the bytes of a block that has any.
@@ -42,6 +44,8 @@ impl Reads {
         loop {
             while let Some(read) = self.loader.next_loaded() {
                 read.pinned.into_iter().for_each(&mut unpin);
+                let at = self.at_device.iter().position(|&due| due == read.due);
+                self.at_device.remove(at.expect("it went to the device"));
                 self.hold(read);
             }
             if !self.can_admit() {
@@ -51,7 +55,10 @@ impl Reads {
             {
                 (read.due, self.in_service) = (self.slow_tier.enter(now), self.in_service + 1);
                 match read.pinned {
-                    Some(slot) => self.loader.add(read, slot, buffers.take()),
+                    Some(slot) => {
+                        self.at_device.push_back(read.due);
+                        self.loader.add(read, slot, buffers.take());
+                    }
                     None => self.hold(read),
                 }
             }
@@ -72,11 +79,19 @@ impl Reads {
     pub fn take(&mut self, now: Time) -> Option<FinishedRead> {
         let read = self.loaded.pop_front_if(|read| read.due <= now)?;
         self.in_service -= 1;
+        if read.pinned.is_some() {
+            self.slow_tier.throughput.note_read(now);
+        }
         Some(read)
     }
 
     pub fn deadline(&self) -> Option<Time> {
         if self.can_admit() { Some(Time::ZERO) } else { self.loaded.front().map(|read| read.due) }
+    }
+
+    /// Until when the device has kept up: it was getting through its reads, and held none of this lane's.
+    pub fn kept_up_until(&self) -> Time {
+        self.at_device.iter().copied().fold(self.slow_tier.throughput.since(), Time::min)
     }
 
     pub fn is_busy(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use onecopy_wire::Time;
 
+use super::throughput::Throughput;
 use crate::sync::atomic::Ordering::Relaxed;
 use crate::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -15,12 +16,13 @@ pub struct SlowTier {
     next: CachePadded<AtomicUsize>,
     /// When each place is free again.
     places: Box<[AtomicU64]>,
+    pub throughput: Throughput,
 }
 
 impl SlowTier {
     pub fn new(floor: Duration, depth: usize) -> Self {
         let places = (0..depth.max(1)).map(|_| AtomicU64::new(0)).collect();
-        Self { floor, next: AtomicUsize::new(0).into(), places }
+        Self { floor, next: AtomicUsize::new(0).into(), places, throughput: Throughput::new() }
     }
 
     pub fn depth(&self) -> usize {

@@ -74,7 +74,7 @@ pub struct Store {
     taken_in: Option<Intact>,
     releases: Releases,
     spares: Spares,
-    reads: Reads,
+    pub(crate) reads: Reads,
     /// The state of a shard that has no record.
     blank: ShardState,
     needs_rereading: bool,

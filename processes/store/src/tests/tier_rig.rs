@@ -25,7 +25,7 @@ pub fn options() -> TierOptions {
 
 pub struct Rig {
     pub tiers: Tiers,
-    now: Time,
+    pub now: Time,
     pub model: Model,
     pub durable: Model,
     pub in_doubt: Vec<(Ticket, Change)>,

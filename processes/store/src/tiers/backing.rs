@@ -253,9 +253,14 @@ impl Backing {
         None
     }
 
+    /// Whether the oldest record that has yet to be reported is durable on flash.
+    pub fn is_holding_back(&self, flash: &Store) -> bool {
+        self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
+    }
+
     /// A full disk sets no pace: writes are refused then, and discards must get through.
     fn may_acknowledge(&self, flash: &Store) -> bool {
-        self.unacknowledged.front().is_some_and(|&ticket| ticket <= flash.durable())
+        self.is_holding_back(flash)
             && (self.credit > 0 || !self.is_over_limit(flash) || self.disk.is_full())
     }
 }

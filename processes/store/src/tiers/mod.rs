@@ -18,14 +18,14 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use onecopy_os::durable;
-use onecopy_server_rules::disk::{Disk, Ticket};
+use onecopy_server_rules::disk::{Disk, Queueing, Ticket};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use self::backing::Backing;
 use self::share::{Cache, Share};
 use crate::device::FILE_NAME;
-use crate::reads::Owner;
+use crate::reads::{Owner, Reads};
 use crate::sync::thread;
 use crate::{FinishedRead, Store, StoreError, StoreOptions, Watch};
 
@@ -128,6 +128,17 @@ impl Tiers {
     /// See [`Store::durable`]. It is held back while flash is over its limit, which slows writers.
     pub fn durable(&self) -> Ticket {
         self.backing.as_ref().map_or(self.flash.durable(), |backing| backing.acknowledged)
+    }
+
+    /// Which waits so far were spent in the store's own queues, behind a device that kept up.
+    pub fn queueing(&self) -> Queueing {
+        let reading = self.stores().map(|store| &store.reads).filter(|reads| reads.is_busy());
+        let held_back = self.backing.as_ref().filter(|it| it.is_holding_back(&self.flash));
+        Queueing {
+            reads_until: reading.map(Reads::kept_up_until).min().unwrap_or(Time::ZERO),
+            // Each block that leaves flash is read back from the disk.
+            writes_until: held_back.map_or(Time::ZERO, |it| it.disk.reads.kept_up_until()),
+        }
     }
 
     /// Starts to read whatever bytes a block has, even under a hole or in dispute: those on flash,
