@@ -75,6 +75,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         | ToServer::Answer { .. }
         | ToServer::Present(_)
         | ToServer::Pass(_)
+        | ToServer::Echo(_)
         | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
         | ToServer::Witness { .. }

@@ -66,8 +66,12 @@ pub enum Fault {
     HangUp(Host, Host),
     /// One of a host's connections goes silent for good, in one direction or both.
     Silence(Host),
-    /// Limits a host to this many bytes a second each way. `None` ends that.
+    /// Limits a host to this many bytes a second each way. `None` ends that, and the next two.
     Narrow(Host, Option<u32>),
+    /// A host's link takes this many milliseconds longer each way.
+    Delay(Host, u64),
+    /// A host's link drops every packet that is as large as a block.
+    DropLarge(Host),
     /// A host changes a bit in this many of each hundred blocks that it sends.
     Garble(Host, u8),
     /// A node sends its last eviction's notice again.
@@ -218,6 +222,8 @@ impl Sim {
             Fault::Narrow(host, rate) => {
                 world.machine_mut(host).card = rate.map(Card::limited_to).unwrap_or_default();
             }
+            Fault::Delay(host, millis) => world.machine_mut(host).card.delay = ms(millis),
+            Fault::DropLarge(host) => world.machine_mut(host).card.drops_large = true,
             Fault::Garble(host, percent) => {
                 world.machine_mut(host).garbling = f64::from(percent) / 100.0
             }

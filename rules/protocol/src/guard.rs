@@ -84,6 +84,16 @@ pub enum Guard {
     ReclaimNeedsVersion,
     /// 14: a mirror leaves the map before a write commits without it.
     DropMirrorInMap,
+    /// 14: a server that hears nobody gives no silent partner up.
+    DeafServerProposesNothing,
+    /// 14: one whose nodes echo no block waits for its partner to go first.
+    BadLinkDefers,
+    /// 14: a partner that answers too late for a lease has failed.
+    LatePartnerFails,
+    /// 14: only a server whose own link is prompt says so.
+    OnlyPromptServerJudges,
+    /// 14: a node that cannot reach a primary hears from its successor.
+    ComplaintGetsEntry,
     /// 15: a deposed primary voids what it has in RAM.
     DeposedEmptiesRam,
     /// 16: a resync copy never overwrites a live write.
@@ -94,6 +104,8 @@ pub enum Guard {
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.
     HandOverEndsSessions,
+    /// 17: the lead goes to the server that every node reaches.
+    LeadFollowsNodes,
     /// 18: after a restart of both, the disk that is further ahead leads.
     FurthestDiskLeads,
     /// 18: a disk that is behind the floor or a node's memory does not lead.

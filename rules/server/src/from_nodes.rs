@@ -2,7 +2,7 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::session::{Reply, Request, ToNode, ToServer};
-use onecopy_wire::{NodeId, NodeLane, Time};
+use onecopy_wire::{NodeId, NodeLane, ShardId, Time};
 
 use crate::host::Cx;
 use crate::nodes::{Caller, Sender};
@@ -125,9 +125,20 @@ impl Shards {
             }
             ToServer::CannotReach(server, shards) => {
                 cx.host.partners.note_complaint(cx.now, sender.node, server, &shards);
+                self.tell_of_takeovers(cx, sender.conn, &shards);
             }
+            ToServer::Echo(_) => cx.host.echoes.note_answer(cx.now, sender.conn),
             // The process around this machine passes these on to the tool that asked.
             ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
+        }
+    }
+
+    /// A node that cannot reach a partner may not hear from the coordinators who leads now.
+    fn tell_of_takeovers(&self, cx: &mut Cx<'_>, conn: ConnId, shards: &[ShardId]) {
+        let led = self.by_id.values().filter(|it| it.primary().is_some()).map(|it| it.entry);
+        let entries = Vec::from_iter(led.filter(|entry| shards.contains(&entry.shard)));
+        if !entries.is_empty() && Guard::ComplaintGetsEntry.holds() {
+            cx.net.to_node(conn, &ToNode::Entries(entries));
         }
     }
 

@@ -59,11 +59,15 @@ impl Shards {
             reported_role: it.reported_role(cx),
             damage: cx.disk.damage(it.entry.shard),
         });
+        let partner = &cx.host.partners.links[&peer];
         Beat {
             shards: shards.collect(),
             sent: cx.now,
+            answers: partner.last_beat,
             nodes_heard: cx.host.nodes_heard(),
-            misses_you: cx.host.partners.links[&peer].is_missed(&cx.host.stalls),
+            misses_you: partner.is_missed(&cx.host.stalls),
+            misses_several: cx.host.has_several_bad_links(),
+            node_misses_you: partner.has_complaints(),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
             disk_full,
@@ -84,7 +88,9 @@ impl Shards {
         match message {
             PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
             PeerMessage::Leased { asked, roster_revision, shards } => {
-                cx.host.partners.link_mut(peer).pace.note_round_trip(cx.now - asked);
+                let partner = cx.host.partners.link_mut(peer);
+                partner.answered = partner.answered.max(asked);
+                partner.pace.note_round_trip(cx.now - asked);
                 for (shard, term) in shards {
                     if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
                     {

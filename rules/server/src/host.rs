@@ -23,6 +23,7 @@ use crate::partners::Partners;
 use crate::presence::Presence;
 use crate::primary::Staged;
 use crate::ram::Ram;
+use crate::reach::Echoes;
 use crate::siblings::Siblings;
 use crate::witness::FloorReports;
 use crate::{Arena, ServerNet};
@@ -50,6 +51,7 @@ pub(crate) struct Host {
     pub staged: AheadBuffer<Staged>,
     pub device: Device,
     pub nodes: Nodes,
+    pub echoes: Echoes,
     pub contests: Contests,
     pub partners: Partners,
     pub floor_reports: FloorReports,
@@ -95,6 +97,7 @@ impl Host {
             staged: AheadBuffer::default(),
             device: Device::new(),
             nodes: Nodes::default(),
+            echoes: Echoes::default(),
             contests: Contests::default(),
             partners: Partners::default(),
             floor_reports: FloorReports::default(),
@@ -114,6 +117,7 @@ impl Host {
         self.siblings.tick(now);
         self.device.measure_lag(now, &self.stalls, self.siblings.disk());
         self.nodes.tick(now);
+        self.echoes.tick(now, &self.stalls);
         self.floor_reports.is_due = true;
         self.review_due = true;
     }

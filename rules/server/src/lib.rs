@@ -40,6 +40,7 @@ mod presence;
 mod primary;
 mod purpose;
 mod ram;
+mod reach;
 mod repair;
 mod rereading;
 mod shard;

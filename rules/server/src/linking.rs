@@ -74,9 +74,10 @@ impl Shards {
         if hang_changed && host.device.is_hung {
             tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
         }
-        let mut useless = Vec::new();
+        let (mut useless, is_prompt) = (Vec::new(), host.is_prompt());
         for (&peer, partner) in &mut host.partners.links {
             partner.expire_complaints(cx.now);
+            partner.measure_lag(cx.now, &host.stalls, is_prompt);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
             if partner.link.is_some() && (hang_changed || partner.silence(&host.stalls) > REDIAL) {
                 useless.push(peer);
@@ -84,6 +85,10 @@ impl Shards {
         }
         if host.hearing().any(|it| it.is_in_doubt) {
             cx.probe_nodes();
+        }
+        // A partner that has hung up says nothing of this server's link.
+        if cx.host.hearing().any(|it| it.is_missed || it.is_in_doubt && it.speaker.is_some()) {
+            cx.try_reach();
         }
         for peer in useless {
             cx.net.close_peer(peer);

@@ -73,6 +73,8 @@ struct Connection {
     sender: Sender,
     /// When it last spoke.
     heard: Time,
+    /// When it was last asked for an echo.
+    tried: Time,
     /// What it was last told for being quiet.
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
@@ -161,9 +163,10 @@ impl Nodes {
             self.last_of_others = before;
         }
         let sender = Sender { node, lane, conn, listed, connected: self.time, account: None };
+        let (heard, tried, told) = (now, Time::ZERO, self.time);
         self.connections.insert(
             conn,
-            Connection { sender, heard: now, told: self.time, told_deletion: 0, has_asked: false },
+            Connection { sender, heard, tried, told, told_deletion: 0, has_asked: false },
         );
     }
 
@@ -225,6 +228,16 @@ impl Nodes {
 
     pub fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
         Some(self.connections.get(&conn)?.heard)
+    }
+
+    /// Takes the free connections that spoke lately in turn, those with a limited credential last.
+    pub fn next_to_try(&mut self, now: Time, is_free: impl Fn(ConnId) -> bool) -> Option<ConnId> {
+        let all = self.connections.iter_mut();
+        let free = all.filter(|(conn, it)| now - it.heard < LATELY && is_free(**conn));
+        let (&conn, it) =
+            free.min_by_key(|(conn, it)| (it.sender.account.is_some(), it.tried, **conn))?;
+        it.tried = now;
+        Some(conn)
     }
 
     pub fn ids(&self) -> Vec<NodeId> {

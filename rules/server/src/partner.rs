@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::timing::{SUSPECT, Stalls};
+use onecopy_protocol::timing::{LEASE, REDIAL, SUSPECT, Stalls, after_drift};
 use onecopy_wire::peer::{Beat, DiskSpeed, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
@@ -17,6 +17,11 @@ const DOUBT: Duration = Duration::from_millis(250);
 /// How long a node's complaint counts. It must lapse before the node ceases to count as heard
 /// lately, or one that has got through and gone quiet would still depose the server.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(500);
+/// A link is slow once the last heartbeat that it has answered is this old, and for a while after.
+const SLOW: Duration = Duration::from_millis(500);
+const SLOW_MEMORY: Duration = Duration::from_secs(2);
+/// How long a partner gets no resync after it was too late, and no shard after a node has missed it.
+const PROBATION: Duration = Duration::from_secs(5);
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
 pub(crate) type ReportedRoles = BTreeMap<ServerId, ReportedRole>;
@@ -31,6 +36,14 @@ pub(crate) struct Partner {
     pub link_changed: Time,
     /// When its last message arrived.
     pub heard: Time,
+    /// When the last heartbeat on the present link left it, by its clock.
+    pub last_beat: Time,
+    /// When the last heartbeat that it has answered was sent.
+    pub answered: Time,
+    pub is_slow: bool,
+    slow_until: Time,
+    /// Until when it gets no resync.
+    late_until: Time,
     pub beat_sent: Time,
     pub beat_due: bool,
     /// The revision of this server's roster that the link has carried.
@@ -40,6 +53,10 @@ pub(crate) struct Partner {
     pub nodes_heard: u32,
     /// Since when it has said that it does not hear this server.
     pub missed_since: Option<Time>,
+    /// Its last word, on any link, was that it misses this server and no other.
+    blames_me: bool,
+    /// It hears from a node that cannot reach this server.
+    pub passes_on_complaint: bool,
     pub disk_full: bool,
     pub fails_reads: bool,
     pub disk_speed: DiskSpeed,
@@ -49,6 +66,8 @@ pub(crate) struct Partner {
     pub pace: Pace,
     /// The nodes that cannot reach it, and when each last said so.
     complaints: FxHashMap<NodeId, Time>,
+    /// Until when it is handed no shard, as a node has missed it while it ran.
+    avoided_until: Time,
 }
 
 impl Partner {
@@ -59,6 +78,7 @@ impl Partner {
     /// The link has come up, with this process at its other end, or gone down.
     pub fn set_link(&mut self, now: Time, link: Option<Member>) {
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
+        (self.last_beat, self.passes_on_complaint) = (Time::ZERO, false);
         (self.roster_sent, self.missed_since, self.fit_to_lead) = (None, None, false);
         self.leaving_since = None;
     }
@@ -78,10 +98,13 @@ impl Partner {
     }
 
     pub fn note_beat(&mut self, now: Time, beat: &mut Beat) {
+        let has_confessed = beat.misses_several || self.missed_since.is_some() && !self.blames_me;
+        self.blames_me = beat.misses_you && !has_confessed;
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
-        self.fails_reads = beat.fails_reads;
+        (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
+        (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
         if let Some(roster) = beat.roster.take() {
             self.roster = roster.into();
@@ -92,12 +115,25 @@ impl Partner {
         self.leaving_since.is_some()
     }
 
-    pub fn can_take_resync(&self) -> bool {
-        self.disk_speed == DiskSpeed::Normal && !self.is_leaving()
+    pub fn can_take_resync(&self, now: Time) -> bool {
+        self.disk_speed == DiskSpeed::Normal && !self.is_leaving() && now >= self.late_until
     }
 
     pub fn note_complaint(&mut self, now: Time, node: NodeId) {
         self.complaints.insert(node, now);
+        // A node may take this long to find a server that has come back.
+        if self.link.is_some() && self.heard - self.link_changed > REDIAL + SUSPECT {
+            self.avoided_until = now + PROBATION;
+        }
+    }
+
+    pub fn has_complaints(&self) -> bool {
+        !self.complaints.is_empty()
+    }
+
+    /// Whether every node reaches it, and has for a while.
+    pub fn is_reached(&self, now: Time) -> bool {
+        !self.has_complaints() && now >= self.avoided_until
     }
 
     pub fn expire_complaints(&mut self, now: Time) {
@@ -113,15 +149,37 @@ impl Partner {
         self.silence(stalls) > DOUBT
     }
 
+    /// The age of the last heartbeat that it has answered on the present link.
+    fn lag(&self, stalls: &Stalls) -> Duration {
+        self.link.map_or(Duration::ZERO, |_| stalls.waited(self.answered.max(self.link_changed)))
+    }
+
+    /// Whether it speaks, but answers so late that no primary on this link has a lease.
+    pub fn is_too_late(&self, stalls: &Stalls) -> bool {
+        self.live(stalls).is_some() && self.lag(stalls) > after_drift(LEASE)
+    }
+
+    /// Only a server that is prompt itself holds the lag against its partner.
+    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, is_prompt: bool) {
+        if self.lag(stalls) > SLOW && !self.is_missed(stalls) {
+            self.slow_until = now + SLOW_MEMORY;
+        }
+        if is_prompt && self.is_too_late(stalls) {
+            self.late_until = now + PROBATION;
+        }
+        self.is_slow = now < self.slow_until;
+    }
+
     pub fn hearing(&self, server: ServerId, stalls: &Stalls) -> Hearing {
         let is_missed = self.is_missed(stalls);
         let has_just_gone = self.link.is_none() && stalls.waited(self.link_changed) < SUSPECT;
+        let had_faded = self.blames_me || self.link_changed - self.heard > SUSPECT;
         Hearing {
             server,
             speaker: self.speaker(stalls),
-            is_missed,
-            has_faded: is_missed || self.link.is_none() && self.link_changed - self.heard > SUSPECT,
-            is_in_doubt: is_missed || has_just_gone || self.missed_since.is_some(),
+            is_missed: is_missed || self.is_slow,
+            has_faded: is_missed || had_faded && self.heard <= self.link_changed,
+            is_in_doubt: is_missed || self.is_slow || has_just_gone || self.missed_since.is_some(),
         }
     }
 

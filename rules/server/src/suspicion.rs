@@ -10,10 +10,14 @@ use onecopy_wire::peer::DiskSpeed;
 use onecopy_wire::{Member, ServerId, ShardId, Time};
 
 use crate::host::Host;
+use crate::partner::Partner;
+use crate::reach::Reach;
 use crate::siblings::{Hearing, LaneReport};
 
 /// How much longer a server waits that is likely the one cut off.
 const DEFERENCE: Duration = Duration::from_millis(500);
+/// How long a partner may be silent if this server's own link is bad. It outlasts an election.
+const SELF_DOUBT: Duration = Duration::from_millis(2750);
 
 impl Host {
     /// The process of a shard's other server, if it is linked and speaks.
@@ -52,29 +56,59 @@ impl Host {
     /// Whether to carry on without this process. A wrong yes costs a resync, and nothing else.
     pub fn has_failed(&self, shard: ShardId, member: Member) -> bool {
         let partner = self.partners.of(shard, member.server);
+        let hearing = partner.hearing(member.server, &self.stalls);
         // A server that hears a link end is not deaf, but silence may be its own fault.
         let hears_no_node = self.nodes_heard() == 0;
         let defers = match partner.link {
-            Some(_) => hears_no_node || spans_servers(self.hearing().filter(|it| it.is_missed)),
-            None => hears_no_node && partner.nodes_heard > 0,
+            Some(_) => {
+                hears_no_node || self.has_several_bad_links() || self.reach() > Reach::Prompt
+            }
+            None => {
+                hearing.has_faded && self.reach() > Reach::Prompt
+                    || hears_no_node && partner.nodes_heard > 0
+            }
         };
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
+        let silence = self.stalls.waited(partner.heard);
         match partner.link {
             Some(linked) if linked != member => true,
-            _ if self.hears_nobody() => false,
+            _ if hearing.has_faded && self.hears_nobody() => false,
+            _ if hearing.has_faded && self.is_to_blame(partner) && silence <= SELF_DOUBT => false,
             Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
-            Some(_) => self.stalls.waited(partner.heard) > SUSPECT + grace,
+            Some(_) if partner.is_too_late(&self.stalls) && self.is_prompt() => true,
+            Some(_) => silence > SUSPECT + grace,
             None => self.stalls.waited(partner.link_changed) >= grace,
         }
     }
 
-    /// Whether every node and all of several partners are silent. Then this server is likely the
-    /// deaf one, and has nobody to serve if it is not.
+    /// Whether its own link is shown to be sound, so that a slow one is the partner's fault.
+    pub fn is_prompt(&self) -> bool {
+        let is_sound = self.reach() == Reach::Prompt && !self.has_several_bad_links();
+        (is_sound || !Guard::OnlyPromptServerJudges.holds()) && Guard::LatePartnerFails.holds()
+    }
+
+    fn reach(&self) -> Reach {
+        self.echoes.reach
+    }
+
+    pub fn has_several_bad_links(&self) -> bool {
+        spans_servers(self.hearing().filter(|it| it.is_missed))
+    }
+
+    /// Whether its nodes show the same trouble as this partner.
+    fn is_to_blame(&self, partner: &Partner) -> bool {
+        let reach = self.reach();
+        (reach == Reach::Lost || reach == Reach::Slow && partner.is_slow)
+            && Guard::BadLinkDefers.holds()
+    }
+
+    /// Whether it hears no node, and no partner well. Then this server is likely the deaf one, and
+    /// has nobody to serve if it is not.
     fn hears_nobody(&self) -> bool {
         self.nodes_heard() == 0
-            && spans_servers(self.hearing())
-            && self.hearing().all(|it| it.has_faded)
+            && self.hearing().all(|it| it.speaker.is_none() || it.is_in_doubt)
+            && Guard::DeafServerProposesNothing.holds()
     }
 
     fn listeners(&self) -> impl Iterator<Item = &LaneReport> {

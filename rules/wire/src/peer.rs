@@ -85,10 +85,16 @@ pub enum Supply<'a> {
 pub struct Beat {
     /// The sender's clock.
     pub sent: Time,
+    /// The `sent` of the last heartbeat that this link has brought it.
+    pub answers: Time,
     /// How many database nodes it has heard lately.
     pub nodes_heard: u32,
     /// It has missed the receiver's last heartbeats.
     pub misses_you: bool,
+    /// Its links with several servers are bad, so the fault is likely its own.
+    pub misses_several: bool,
+    /// A node tells it that it cannot reach the receiver.
+    pub node_misses_you: bool,
     /// Rises whenever the roster changes.
     pub roster_revision: u64,
     /// Every node that it could answer or that holds its grants, if this link has not had them yet.

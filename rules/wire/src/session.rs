@@ -83,6 +83,8 @@ pub enum ToServer<'a> {
         /// It is now in the node's cache.
         is_kept: bool,
     },
+    /// Answers [`ToNode::Echo`].
+    Echo(#[serde(borrow)] Bytes<'a>),
 }
 
 impl ToServer<'_> {
@@ -306,6 +308,10 @@ pub enum ToNode<'a> {
     /// A roll call with this number, for this dial by another of the node's lanes. Answered by
     /// [`ToServer::Sibling`], or by [`ToServer::Present`] if the node has made no such dial.
     SiblingCall(u64, u64),
+    /// The server wonders whether its link carries blocks. Answered by [`ToServer::Echo`].
+    Echo(#[serde(borrow)] Bytes<'a>),
+    /// Answers [`ToServer::CannotReach`], with those of the shards that this server leads.
+    Entries(Vec<ShardEntry>),
 }
 
 /// The time for which a session's frames are readable.

@@ -4,11 +4,17 @@ use std::time::Duration;
 
 use onecopy_wire::Time;
 
+const LARGE: usize = 1400;
+
 /// The default has no limit.
 #[derive(Default)]
 pub struct Card {
     pub inbound: Lane,
     pub outbound: Lane,
+    /// Added to every packet, each way.
+    pub delay: Duration,
+    /// A large packet never gets through, nor does anything behind it on its connection.
+    pub drops_large: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -20,7 +26,11 @@ pub struct Lane {
 impl Card {
     pub fn limited_to(bytes_per_s: u32) -> Self {
         let lane = Lane { time_per_byte: Duration::from_secs(1) / bytes_per_s, ..Lane::default() };
-        Self { inbound: lane, outbound: lane }
+        Self { inbound: lane, outbound: lane, ..Self::default() }
+    }
+
+    pub fn drops(&self, bytes: usize) -> bool {
+        self.drops_large && bytes > LARGE
     }
 }
 

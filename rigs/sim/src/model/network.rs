@@ -261,8 +261,12 @@ impl World {
         let [receiver, sender] = [to, to.far()].map(|end| self.network.host_of(end));
         let leaving = self.machine_mut(sender).card.outbound.pass(now, size(&packet));
         let entering = self.machine_mut(receiver).card.inbound.pass(now, size(&packet));
-        let flight = hold + leaving.max(entering) + self.dice.around(self.config.network_delay);
+        let cards = [receiver, sender].map(|host| &self.machine(host).card);
+        let is_dropped = cards.iter().any(|card| card.drops(size(&packet)));
+        let held = hold + cards[0].delay + cards[1].delay;
+        let flight = held + leaving.max(entering) + self.dice.around(self.config.network_delay);
         let socket = &mut self.network.sockets[to.0];
+        socket.deaf |= is_dropped;
         if socket.deaf {
             return;
         }

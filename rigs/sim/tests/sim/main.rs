@@ -2,6 +2,8 @@
 
 #[cfg(debug_assertions)]
 mod attachments;
+#[cfg(debug_assertions)]
+mod bad_links;
 mod caches;
 #[cfg(debug_assertions)]
 mod clocks;

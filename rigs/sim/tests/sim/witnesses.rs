@@ -184,13 +184,16 @@ fn with_no_witness_in_reach_only_a_pairs_first_write_waits_and_the_floor_catches
 
 #[test]
 fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_over() {
-    needs(Guard::TakeoverOutrunsFloor, Progress, || {
+    let scenario = || {
         let mut sim = busy(config(), Load { burst_gap: ms(2), ..Load::default() })?;
         sim.inject(&[Detour(S1, 400), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
         let has_taken_over = sim.run_until(ms(4500), |sim| sim.in_sync()[0] == S1)?;
         ensure(has_taken_over, Progress, || "most nodes still wait for the primary".into())?;
         sim.finish()
-    });
+    };
+    scenario().unwrap();
+    // As in a move, when the primary does not hand the shard over by itself.
+    Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
 }
 
 /// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.

@@ -203,6 +203,10 @@ impl<F: Frames + ?Sized> Node<F> {
                 let (asked, volumes_revision) = (io.now, self.volumes.revision);
                 io.net.send(server, &ToServer::Renew { asked, volumes_revision });
             }
+            ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(bytes)),
+            ToNode::Entries(shards) => {
+                self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })
+            }
             ToNode::Volumes(volumes) => {
                 self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
             }

@@ -78,13 +78,8 @@ impl Primary {
         // A partner that none of this server's nodes has found may be a copy, at another address.
         let is_found =
             !partner.roster.is_empty() || partner.nodes_heard > 0 || cx.host.nodes_heard() == 0;
-        // The server that can read should lead, except in a move, which only the first can make.
-        let fails_reads = cx.host.device.failed_reads.is_failing;
-        let should_lead = match fails_reads != partner.fails_reads && entry.newcomer.is_none() {
-            true => fails_reads,
-            false => entry.home[0] == self.partner,
-        };
-        let is_wanted = (should_lead && partner.fit_to_lead && is_found
+        let is_fit = partner.fit_to_lead && !partner.is_slow && is_found;
+        let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
             || cx.leaves_to(self.shard, self.partner))
             && !partner.is_shunned()
             && self.has_mirror(cx)
@@ -107,6 +102,23 @@ impl Primary {
             Step::Listing(_) | Step::Releasing | Step::Draining => return,
         };
         cx.host.review_due = true;
+    }
+
+    /// The server that can read should lead, or else the one that every node reaches, or else the
+    /// first. Only the first can make a move.
+    fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        let partner = cx.host.partners.of(self.shard, self.partner);
+        let fails_reads = cx.host.device.failed_reads.is_failing;
+        let is_first = entry.home[0] == self.partner;
+        if entry.newcomer.is_some() {
+            is_first
+        } else if fails_reads != partner.fails_reads {
+            fails_reads
+        } else if Guard::LeadFollowsNodes.holds() {
+            partner.is_reached(cx.now) && (is_first || partner.passes_on_complaint)
+        } else {
+            is_first
+        }
     }
 
     pub(super) fn send_warm_list(&mut self, cx: &mut Cx<'_>) {

@@ -1,0 +1,180 @@
+//! Links that fail by halves. With no failure excused, no call may fail or wait for over 5 s.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::Progress;
+use onecopy_sim::{Config, Fault, Host, Load, Sim, Verdict, ensure, ms};
+use onecopy_wire::ServerId;
+use onecopy_wire::session::Placement;
+
+use crate::guards::needs;
+use crate::script::*;
+
+const N0: Host = Host::Node(0);
+const TIMINGS: u64 = 8;
+
+/// Two servers that each lead a shard, and the one of them that is to fail.
+fn pair(config: Config) -> (Config, Host) {
+    let homes = [[0, 1], [1, 0]].map(|home| home.map(ServerId)).to_vec();
+    let bad = [S0, S1][config.seed as usize % 2];
+    (Config { homes, inspections: 0.02, ..config }, bad)
+}
+
+/// Far more than a narrow link carries.
+fn heavy() -> Load {
+    Load { blocks: 200, skew: 1, mix: [4, 0, 4, 0, 0, 0], callers: 32, ..Load::default() }
+}
+
+fn cuts_to(sim: &Sim, deaf: Host) -> Vec<Fault> {
+    sim.hosts().filter(|&other| other != deaf).map(|other| Cut(other, deaf)).collect()
+}
+
+fn cuts_from(sim: &Sim, mute: Host) -> Vec<Fault> {
+    sim.hosts().filter(|&other| other != mute).map(|other| Cut(mute, other)).collect()
+}
+
+fn has_last_copy(sim: &Sim, server: Host) -> bool {
+    let mut shards = sim.map().shards.iter();
+    shards.any(|entry| entry.in_sync().all(|member| Host::from(member.server) == server))
+}
+
+/// The faults last for longer than a server is on probation, and the bad one never wins a shard.
+fn outlast(mut sim: Sim, bad: Host, faults: &[Fault]) -> Verdict {
+    sim.inject(faults)?;
+    let has_won = sim.run_until(ms(12_000), |sim| has_last_copy(sim, bad))?;
+    ensure(!has_won, Progress, || format!("{bad:?} has thrown its partner out"))?;
+    sim.finish()
+}
+
+/// Both servers' proposals have to wait for the next leader.
+fn outlast_with_election(config: Config, faults: impl Fn(&Sim, Host) -> Vec<Fault>) -> Verdict {
+    let (config, bad) = pair(config);
+    let mut sim = busy(config, Load::default())?;
+    sim.inject(&[Crash(Host::Coordinators)])?;
+    sim.inject_after(ms(1700), Start(Host::Coordinators));
+    let faults = faults(&sim, bad);
+    outlast(sim, bad, &faults)
+}
+
+#[test]
+fn a_deaf_server_does_not_win_after_an_election() {
+    let scenario = || for_each_timing(TIMINGS, |config| outlast_with_election(config, cuts_to));
+    scenario().unwrap();
+    // As for a server whose nodes fell silent before it could try one.
+    Guard::BadLinkDefers.without(|| needs(Guard::DeafServerProposesNothing, Progress, scenario));
+}
+
+#[test]
+fn a_mute_server_does_not_win_after_an_election() -> Verdict {
+    for_each_timing(TIMINGS, |config| outlast_with_election(config, cuts_from))
+}
+
+#[test]
+fn a_server_that_drops_large_packets_does_not_win_after_an_election() {
+    needs(Guard::BadLinkDefers, Progress, || {
+        for_each_timing(TIMINGS, |it| outlast_with_election(it, |_, bad| vec![DropLarge(bad)]))
+    });
+}
+
+#[test]
+fn neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs() {
+    let scenario = |config: Config| {
+        let is_deaf = config.seed % 4 < 2;
+        let (config, bad) = pair(Config { nodes: 1, ..config });
+        let mut sim = Sim::healthy(config)?;
+        let cuts = if is_deaf { cuts_to(&sim, bad) } else { cuts_from(&sim, bad) };
+        sim.inject(&[Close(0)])?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&cuts)?;
+        let has_won = sim.run_until(ms(8000), |sim| has_last_copy(sim, bad))?;
+        ensure(!has_won, Progress, || format!("{bad:?} has thrown its partner out"))?;
+        // No connection with a mute server can be made, though this network lets a hello through.
+        sim.inject(&[Cut(N0, bad), Start(N0)])?;
+        sim.set_load(Some(Load::default()));
+        outlast(sim, bad, &[])
+    };
+    needs(Guard::DeafServerProposesNothing, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn a_node_that_is_cut_from_the_coordinators_hears_of_a_takeover_from_the_new_primary() {
+    needs(Guard::ComplaintGetsEntry, Progress, || {
+        let mut sim = busy(config(), Load::default())?;
+        outlast_cut(&mut sim, &[Cut(Host::Coordinators, N0), PowerCut(S0)])?;
+        sim.finish()
+    });
+}
+
+fn outlast_cut(sim: &mut Sim, faults: &[Fault]) -> Verdict {
+    sim.inject(faults)?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.run_for(ms(12_000))
+}
+
+#[test]
+fn a_shard_is_led_by_the_server_that_every_node_reaches_and_keeps_its_mirror() {
+    needs(Guard::LeadFollowsNodes, Progress, || {
+        let mut sim = busy(config(), Load::default())?;
+        let before = sim.totals().map_changes;
+        outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)])?;
+        assert_eq!((sim.in_sync(), sim.totals().map_changes - before), (vec![S1, S0], 1));
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_node_whose_link_comes_and_goes_does_not_move_the_lead_each_time() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    sim.run_for(ms(3000))?;
+    let before = sim.totals().map_changes;
+    for _ in 0..5 {
+        sim.inject(&[Cut(N0, S0)])?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.run_for(ms(1500))?;
+        sim.inject(&[Rejoin(N0)])?;
+        sim.run_for(ms(1500))?;
+    }
+    let changes = sim.totals().map_changes - before;
+    assert!(changes <= 5, "{changes} changes of the lead in five cuts");
+    sim.finish()
+}
+
+#[test]
+fn one_of_two_servers_whose_link_is_narrow_or_delayed_is_the_one_that_leaves() {
+    for fault in [|bad| Narrow(bad, Some(125_000)), |bad| Delay(bad, 600)] {
+        needs(Guard::LatePartnerFails, Progress, || {
+            for_each_timing(TIMINGS, |config| {
+                let (config, bad) = pair(config);
+                outlast(busy(config, heavy())?, bad, &[fault(bad)])
+            })
+        });
+    }
+}
+
+#[test]
+fn writes_do_not_wait_for_a_server_that_is_refilled_through_a_narrow_link() {
+    needs(Guard::LatePartnerFails, Progress, || {
+        for_each_timing(TIMINGS, |config| {
+            let mut sim = busy(Config { inspections: 0.02, ..config }, heavy())?;
+            sim.inject(&[EmptyDisk(1)])?;
+            sim.run_for(ms(3000))?;
+            outlast(sim, S1, &[Narrow(S1, Some(60_000)), Start(S1)])
+        })
+    });
+}
+
+#[test]
+fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
+    needs(Guard::OnlyPromptServerJudges, Progress, || {
+        for_each_timing(TIMINGS, |config| {
+            let mut sim = busy(pair(config).0, Load::default())?;
+            sim.excuse(&OUTAGE);
+            // By degrees, as a sudden delay is a silence.
+            for millis in [100, 200, 300] {
+                sim.inject(&[Delay(S0, millis), Delay(S1, millis)])?;
+                sim.run_without_failover(ms(4000))?;
+            }
+            sim.finish()
+        })
+    });
+}
