@@ -27,7 +27,7 @@ const PROBE_A_LATE_NAME: &str = r#"
     (: <>/dev/tcp/store.invalid/7300) && echo reached || echo refused"#;
 
 /// What `script` prints, or `None` if this user may not make the namespaces.
-fn on_own_host(script: &str) -> Option<String> {
+pub fn on_own_host(script: &str) -> Option<String> {
     let dir = scratch();
     let run = |script: &str| {
         let mut command = Command::new("unshare");
@@ -49,9 +49,7 @@ fn a_metrics_port_on_ipv6_answers_ipv4_callers_whatever_the_hosts_default() {
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
 }
 
-// A known issue: a process chooses its address families once, at its start.
 #[test]
-#[should_panic(expected = "not reached at its name")]
 fn a_process_is_reached_at_an_ipv6_name_that_was_unknown_at_its_start() {
     let seen = on_own_host(PROBE_A_LATE_NAME);
     assert_eq!(seen.as_deref(), Some("reached\n"), "not reached at its name");

@@ -46,10 +46,13 @@ impl Address {
         }
     }
 
-    /// What its owner binds: [`Self::listen_on`], with IPv6 too if the name has no other address.
+    /// What its owner binds: [`Self::listen_on`], with IPv6 too unless the name has another address.
     /// It looks the host up, which may block for a second.
     pub fn to_bind(&self) -> SocketAddr {
-        self.to_bind_by(Self::resolve)
+        match self.0.parse::<SocketAddr>() {
+            Ok(_) => self.listen_on(),
+            Err(_) => self.to_bind_by(Self::resolve),
+        }
     }
 
     fn to_bind_by(&self, resolve: fn(&Self) -> io::Result<SocketAddr>) -> SocketAddr {
@@ -60,13 +63,15 @@ impl Address {
 
     fn to_bind_if_at(&self, found: Option<SocketAddr>) -> SocketAddr {
         let usual = self.listen_on();
-        match found {
+        let may_be_dialled_over_ipv6 = match found {
             // A machine may map its own name to `::1` even with IPv6 switched off.
-            Some(SocketAddr::V6(at)) if usual.ip().is_unspecified() && !at.ip().is_loopback() => {
-                (Ipv6Addr::UNSPECIFIED, usual.port()).into()
-            }
-            _ => usual,
+            Some(at) => at.is_ipv6() && !at.ip().is_loopback(),
+            None => socket::has_ipv6(),
+        };
+        if usual.ip().is_unspecified() && may_be_dialled_over_ipv6 {
+            return (Ipv6Addr::UNSPECIFIED, usual.port()).into();
         }
+        usual
     }
 
     /// Whether only its own machine can dial it.
@@ -156,18 +161,23 @@ mod tests {
         let address: Address = "store:7400".parse().unwrap();
         let bound = address.to_bind_by(|_| {
             thread::sleep(60 * OWN_NAME_PATIENCE);
-            Ok("[fd00::1]:7400".parse().unwrap())
+            Ok("10.0.0.5:7400".parse().unwrap())
         });
-        assert_eq!(bound.to_string(), "0.0.0.0:7400");
+        assert_eq!(bound, address.to_bind_if_at(None));
     }
 
     #[test]
-    fn only_a_name_that_others_dial_over_ipv6_listens_on_it() {
+    fn only_a_name_that_others_may_dial_over_ipv6_listens_on_it() {
         for (address, found, bound) in [
             ("store:7400", "[fd00::1]:7400", "[::]:7400"),
             ("store:7400", "10.0.0.5:7400", "0.0.0.0:7400"),
             ("store:7400", "[::1]:7400", "0.0.0.0:7400"),
-            ("store:7400", "unknown", "0.0.0.0:7400"),
+            (
+                "store:7400",
+                "unknown",
+                if socket::has_ipv6() { "[::]:7400" } else { "0.0.0.0:7400" },
+            ),
+            ("localhost:7400", "unknown", "127.0.0.1:7400"),
             ("localhost:7400", "[fd00::1]:7400", "127.0.0.1:7400"),
         ] {
             let address: Address = address.parse().unwrap();

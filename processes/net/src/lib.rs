@@ -30,6 +30,7 @@ mod error;
 mod framer;
 pub mod handshake;
 mod links;
+mod names;
 mod poller;
 pub mod socket;
 mod strangers;

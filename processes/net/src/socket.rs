@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::NetError;
+pub use crate::names::look_up;
 
 /// Room for every node of a large cluster to dial at once. The kernel may cap it.
 const BACKLOG: i32 = 4096;
@@ -28,18 +29,17 @@ const TCP_DELACK_MAX_US: (c_int, c_int) = (libc::IPPROTO_TCP, 46);
 /// The kernel takes no less than two of its ticks, of which it has 100 to 1,000 a second.
 const SHORT_TIMERS: [c_int; 2] = [5_000, 20_000];
 
-/// Looks up `host:port`, which may block. IPv4 comes first, as a server listens on it if it can.
-pub fn look_up(address: &str) -> io::Result<SocketAddr> {
-    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| io::Error::other(format!("{address} has no IP address")))
-}
-
 /// [`look_up`], with an error that names the address.
 pub fn resolve(address: &str) -> Result<SocketAddr, NetError> {
     look_up(address).map_err(|error| NetError::Unresolved {
         address: address.to_owned(),
         cause: error.to_string(),
     })
+}
+
+/// Whether this kernel has IPv6 at all.
+pub fn has_ipv6() -> bool {
+    net::socket_with(AddressFamily::INET6, SocketType::STREAM, SocketFlags::CLOEXEC, None).is_ok()
 }
 
 /// A port that is ours but still closed, so that a dial fails at once instead of waiting.
