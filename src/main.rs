@@ -14,6 +14,7 @@ mod file_lock;
 mod global;
 mod host;
 mod init;
+mod log;
 mod loss;
 mod lost_blocks;
 mod manual;
@@ -29,16 +30,14 @@ mod top;
 mod up;
 mod volume;
 
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use onecopy_cluster::Role;
 use onecopy_wire::ServerId;
 use rustix::process::{Resource, Rlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 use crate::global::Global;
 
@@ -190,13 +189,16 @@ fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
     forbid_core_dumps();
     let is_service = matches!(command, Command::Server(_) | Command::Coordinator(_));
-    log_to_stderr(if is_service { "warn,onecopy=info,openraft=off" } else { "warn" });
-    match run(command, &global) {
-        Ok(()) => ExitCode::SUCCESS,
+    log::start(if is_service { "warn,onecopy=info,openraft=off" } else { "warn" });
+    let detached =
+        if is_service || matches!(command, Command::Nbd(_)) { log::detach() } else { Ok(()) };
+    match detached.context("cannot start a thread").and_then(|()| run(command, &global)) {
+        Ok(()) => {
+            log::end(String::new());
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            // Threads that still run may log nothing after the cause, which is looked for last.
-            std::mem::forget(io::stderr().lock());
-            output::remark(format!("error: {error:#}"));
+            log::end(format!("error: {error:#}\n"));
             ExitCode::FAILURE
         }
     }
@@ -208,14 +210,4 @@ fn forbid_core_dumps() {
     setrlimit(Resource::Core, none).expect("a limit can always be lowered");
     // The kernel ignores that limit if it pipes dumps to a program. Without /proc it is all we have.
     let _ = std::fs::write("/proc/self/coredump_filter", "0");
-}
-
-fn log_to_stderr(usual_filter: &str) {
-    let filter = EnvFilter::try_from_env("ONECOPY_LOG").unwrap_or_else(|_| usual_filter.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
 }

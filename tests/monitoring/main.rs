@@ -4,6 +4,7 @@
 mod common;
 mod ipv6;
 mod prometheus;
+mod side_services;
 mod top;
 
 use std::fs;
