@@ -4,7 +4,8 @@ groups:
   - name: onecopy
     rules:
       - alert: OnecopyShardsNotServing
-        expr: (sum(onecopy_server_shards{duty="serving"}) or vector(0)) < max(onecopy_shards)
+        # With no server and no leader, nobody gives the total.
+        expr: (sum(onecopy_server_shards{duty="serving"}) or vector(0)) < (max(onecopy_shards) or vector(1))
         for: 30s
         labels: { severity: critical }
         annotations:

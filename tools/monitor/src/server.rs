@@ -101,6 +101,7 @@ fn add_state(metrics: &mut Metrics, status: &ServerStatus) {
     let nodes = status.nodes.iter().filter(|node| node.connected).count() as u64;
     let bytes = |blocks| blocks * BLOCK_SIZE as u64;
     for (name, help, level) in [
+        ("shards", "The cluster's shards", status.shard_count.into()),
         ("ram_capacity_bytes", "Its cache RAM", bytes(status.ram_capacity)),
         ("ram_used_bytes", "Cache RAM that holds blocks", bytes(status.ram_used)),
         ("ram_held_bytes", "The size of those blocks, uncompressed", bytes(status.ram_blocks)),
