@@ -96,3 +96,19 @@ fn a_last_copy_is_not_ok_to_stop() {
     cluster.settle();
     cluster.onecopy("ok-to-stop 1").ok();
 }
+
+#[test]
+fn running_partners_and_nodes_follow_a_server_to_its_new_address() {
+    let (mut cluster, volume) = filled(3);
+    cluster.terminate(server(2)).unwrap();
+    let (mut file, port) = (cluster.file().clone(), Port::claim_any(1).unwrap().remove(0));
+    file.servers[2].address = port.address().into();
+    cluster.set_file(file).unwrap();
+    cluster.onecopy("update-servers --yes").ok();
+    cluster.restart(server(2)).unwrap();
+    cluster.settle();
+    // Some shards are then on the server that moved, and on no other.
+    cluster.kill(server(0));
+    assert_holds(&volume, 0..BLOCKS, 0);
+    fill(&volume, 0..BLOCKS, 1, Placement::Evict);
+}

@@ -1,6 +1,6 @@
 //! The cluster file: who is where, and the servers' settings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
@@ -86,6 +86,9 @@ pub struct ClusterFile {
     /// The revocations that [`Self::as_of`] took from a map. They are no part of the text.
     #[serde(skip)]
     pub revoked: BTreeSet<Serial>,
+    /// Each server's address in the last map that it learnt from. No part of the text either.
+    #[serde(skip)]
+    pub mapped_addresses: BTreeMap<ServerId, String>,
 }
 
 fn default_credentials() -> PathBuf {
@@ -143,6 +146,7 @@ impl ClusterFile {
             coordinators: (0..).zip(coordinators).map(coordinator).collect(),
             servers: (0..).zip(servers).map(server).collect(),
             revoked: BTreeSet::new(),
+            mapped_addresses: BTreeMap::new(),
         }
     }
 
@@ -196,13 +200,20 @@ impl ClusterFile {
         Ok(map)
     }
 
-    /// Adds the servers that have joined since it was written. Its own addresses stand.
+    /// Adds the servers that have joined since it was written. Its own addresses stand, until it
+    /// sees the map move a server: a running process does not read its file again.
     pub fn learn_servers(&mut self, servers: &Servers) {
-        let known: BTreeSet<_> = self.servers.iter().map(|entry| entry.id).collect();
-        for (&id, info) in servers.by_id.iter().filter(|(id, _)| !known.contains(id)) {
-            if let Ok(address) = info.address.parse() {
-                let domain = info.domain.clone();
-                self.servers.push(ServerEntry { domain, ..ServerEntry::new(id, address) });
+        for (&id, info) in &servers.by_id {
+            let before = self.mapped_addresses.insert(id, info.address.clone());
+            let has_moved = before.is_some_and(|it| !it.is_empty() && it != info.address);
+            let Ok(address) = info.address.parse() else { continue };
+            match self.servers.iter_mut().find(|entry| entry.id == id) {
+                Some(entry) if has_moved => entry.address = address,
+                Some(_) => {}
+                None => {
+                    let domain = info.domain.clone();
+                    self.servers.push(ServerEntry { domain, ..ServerEntry::new(id, address) });
+                }
             }
         }
     }

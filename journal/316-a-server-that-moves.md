@@ -1,0 +1,13 @@
+# 316: a server that moved to another address never rejoined
+
+**How it showed.** After the runbook's recipe, 16 of 24 shards kept one copy. Only restarting the partners would have cured it, which `ok-to-stop` rightly refused.
+
+**Cause.** A running process kept the addresses of the file that it had read at its start, whatever the map said later.
+
+**Fix.** The file's address still wins at the start, since a host may reach a server by a way of its own. When a running server or node sees the map change an address, it takes the new one.
+
+**Test.** `running_partners_and_nodes_follow_a_server_to_its_new_address`.
+
+**Cost.** A process that had a way of its own to that server dials the map's address until it is restarted.
+
+Found by: a tester of the operator's tools.
