@@ -91,3 +91,19 @@ fn one_that_has_just_vanished_without_hanging_up_is_declared_lost() {
     tool.ok(DECLARE);
     assert_eq!(read_all(&rig), BLOCKS.map(|_| Ok(Outcome::Read(1))));
 }
+
+#[test]
+fn status_warns_of_a_coordinator_that_is_cut_from_the_other_two() {
+    let rig = Rig::start(2);
+    let cut = if rig.leader() == Coordinator(0) { Coordinator(1) } else { Coordinator(0) };
+    rig.switch.harm(Harm::Cut, move |from, to| {
+        matches!((from, to), (Coordinator(_), Coordinator(_))) && (from == cut || to == cut)
+    });
+    assert!(within_a_minute(|| {
+        let status = rig.cli.json("status");
+        let mut warnings = status["warnings"].as_array().unwrap().iter();
+        warnings.any(|it| it["code"] == "coordinator-cut-off") && status["settled"] == false
+    }));
+    rig.switch.heal();
+    rig.cli.settle().unwrap();
+}

@@ -109,7 +109,7 @@ pub fn status(file: &ClusterFile) -> Status {
             let (widened, census) = widen(file, census);
             return Status::of(&widened, census, coordinators, None);
         };
-        if current != *file {
+        if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
             census = Census::take(&current, PATIENCE);
         }
         Status::of(&current, census, coordinators, map)
@@ -136,7 +136,9 @@ impl Status {
         let info = |id: &ServerId| map.as_ref()?.servers.by_id.get(id);
         let is_draining = |id: &ServerId| info(id).is_some_and(|info| info.is_draining);
         let any = |state| coordinators.iter().any(|coordinator| coordinator.state == state);
-        let coordinated = any(CoordinatorState::Leader) && !any(CoordinatorState::Recovering);
+        let coordinated = any(CoordinatorState::Leader)
+            && !any(CoordinatorState::Recovering)
+            && !any(CoordinatorState::NoMajority);
         let mut status = Self {
             verdict,
             healthy,

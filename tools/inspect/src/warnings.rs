@@ -104,11 +104,20 @@ const COORDINATOR_TROUBLES: [Trouble<CoordinatorState>; 2] = [
     ),
 ];
 
+/// Worth a warning only beside a leader. Without one it is true of them all.
+const OUT_OF_THE_MAJORITY: Trouble<CoordinatorState> = (
+    CoordinatorState::NoMajority,
+    "coordinator-cut-off",
+    "running, but out of the majority",
+    "stop no other coordinator; check its log, its credential and the network",
+);
+
 /// Every warning, the worst first.
 pub fn warnings(status: &Status) -> Vec<Warning> {
     let servers = status.servers.iter().map(|it| (it.id.0, it.state, it.problem.as_deref()));
     let coordinators =
         status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
+    let coordinators = Vec::from_iter(coordinators);
     let mut all = Vec::from_iter(not_serving(status));
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
@@ -116,7 +125,10 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(damage::rereading_warning(status));
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
-    all.extend(troubled("coordinator", &Vec::from_iter(coordinators), &COORDINATOR_TROUBLES));
+    all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));
+    if status.has_leader() {
+        all.extend(troubled("coordinator", &coordinators, &[OUT_OF_THE_MAJORITY]));
+    }
     all.extend(refused_map(status));
     all.extend(copied(status));
     all.extend(placement::warnings(status));
