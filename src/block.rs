@@ -28,6 +28,8 @@ pub struct WriteFlags {
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
     /// Leave the block in storage RAM, as a database does that writes a page to evict it
+    // The next read is then a RAM hit; not measured for this command. Off, as it takes RAM from the
+    // databases. Use it to watch a block move. See journal/population.md.
     #[arg(long)]
     evict: bool,
 }

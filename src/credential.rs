@@ -25,6 +25,8 @@ pub enum Command {
         #[arg(value_parser = parse_serial)]
         serial: Serial,
         /// Take the serial on trust, for when the list is lost or out of date
+        // Revokes without the authority's list; no gain was measured. Off, as a mistyped serial
+        // would pass for a revocation. Use it if the list lacks it. See journal/authentication.md.
         #[arg(long)]
         unlisted: bool,
     },
@@ -43,6 +45,9 @@ pub enum Recipient {
         #[arg(value_parser = parse_name)]
         volumes: Vec<String>,
         /// They may not write
+        // Bounds what a stolen key can harm; no gain was measured. Off, as a database writes. Turn
+        // it on for reports and backups. See journal/authentication.md and
+        // journal/caller-budgets.md.
         #[arg(long)]
         read_only: bool,
     },

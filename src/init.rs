@@ -27,6 +27,8 @@ pub struct Options {
     #[arg(long, value_name = "HOST[:PORT],..", value_delimiter = ',')]
     coordinators: Vec<String>,
     /// Serve metrics to other machines too, and not only on loopback
+    // Lets one Prometheus scrape every host; no gain was measured. Off, as the token travels in the
+    // clear. Turn it on inside a trusted network. See journal/metrics.md.
     #[arg(long)]
     expose_metrics: bool,
     #[command(flatten)]

@@ -19,9 +19,13 @@ pub struct Options {
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
     /// Go ahead without asking
+    // Lets a script go on; no gain was measured. Off, as the step cannot be undone. Give it after a
+    // `--dry-run`. See journal/declaring-a-server-lost.md.
     #[arg(long, short)]
     yes: bool,
     /// Give up writes though a partner's disk is missing, and may hold more of them
+    // Ends the wait for a partner; no gain was measured. Off, as that disk may have the newest
+    // blocks. Use it only if it is gone for good. See journal/merging-disks.md.
     #[arg(long)]
     force: bool,
 }
@@ -31,6 +35,8 @@ pub struct DeclareOptions {
     #[command(flatten)]
     options: Options,
     /// Let shards that only it held go on from their outdated mirrors, losing acknowledged writes
+    // Brings stopped shards back; no gain was measured. Off, as writes are lost. Use it only if the
+    // server's disk is gone for good. See journal/declaring-a-server-lost.md.
     #[arg(long)]
     accept_data_loss: bool,
 }

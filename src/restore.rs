@@ -54,10 +54,14 @@ pub struct PlanOptions {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// Go on despite the risks that it names, such as losing the writes that no surveyed disk has
+    // Gives a plan where none is safe; no gain was measured. Off, as writes may be lost. Use it
+    // once every disk that survives is surveyed. See journal/145-restore-names-no-risk.md.
     #[arg(long)]
     accept_data_loss: bool,
     /// Take disks that last ran under different starts of the coordinators. One from a copy of the
     /// cluster would overwrite the original's blocks
+    // Admits a disk whose kinship cannot be shown; no gain was measured. Off, as a copy's would
+    // win. Use it if the cluster was never cloned. See journal/143-restore-across-epochs.md.
     #[arg(long)]
     no_disk_is_a_copy: bool,
     /// What `restore survey` wrote, for every server

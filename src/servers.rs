@@ -52,6 +52,8 @@ pub struct DrainOptions {
 #[derive(clap::Args)]
 pub struct UpdateOptions {
     /// Go ahead without asking
+    // Lets a script go on; no gain was measured. Off, as an outdated file would move shards. Give
+    // it if the file is the current one. No entry of journal/ covers this flag.
     #[arg(long, short)]
     yes: bool,
 }

@@ -32,6 +32,8 @@ pub struct Options {
     #[arg(long, value_name = "K")]
     restore_from: Option<u32>,
     /// Do not ask first
+    // Lets a script go on; no gain was measured. Off, as the bytes may be older than the last
+    // write. Give it once you have seen them. See journal/133-recover-and-drained-servers.md.
     #[arg(long, requires = "restore_from")]
     yes: bool,
 }

@@ -28,12 +28,19 @@ pub struct Options {
     /// A new file, which will be sparse; a pipe or a device; or - for standard output
     image: PathBuf,
     /// Accept an image whose blocks are of different moments, if something writes meanwhile
+    // Needs no stop of the writers; the gain was not measured. Off, as the image may be of no
+    // moment. Use it with a database's own backup mode. See journal/export-and-import.md.
     #[arg(long)]
     fuzzy: bool,
     /// Put zeros in place of lost blocks, and list those. If there are any, it still exits 1
+    // Saves the rest of a damaged volume; no gain was measured. Off, as zeros could pass for data.
+    // Use it once `recover` has nothing. See journal/export-and-import.md and
+    // journal/reporting-damage.md.
     #[arg(long)]
     salvage: bool,
     /// Overwrite a block device without asking. With no terminal, that needs this
+    // Lets a script go on; no gain was measured. Off, as a wrong path would destroy a device. Give
+    // it where the path is certain. See journal/137-destroying-without-a-terminal.md.
     #[arg(long, short)]
     yes: bool,
 }

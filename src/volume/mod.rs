@@ -49,6 +49,9 @@ pub enum Command {
         #[arg(long = "size", value_name = "SIZE", value_parser = parse_blocks)]
         blocks: u64,
         /// Shrink without asking. With no terminal, a shrink needs this
+        // Lets a script go on; no gain was measured. Off, as a forgotten unit once emptied a
+        // volume. Give it only where data is meant to go. See
+        // journal/137-destroying-without-a-terminal.md.
         #[arg(long, short)]
         yes: bool,
     },
@@ -83,6 +86,9 @@ pub enum Command {
         /// The volume
         name: String,
         /// Do it even if the engine runs. It stops, and loses what it has not written
+        // Frees a volume whose engine cannot be stopped; no gain was measured. Off, as it ends a
+        // running database. Use it if that host is out of reach. See
+        // journal/exclusive-attachment.md.
         #[arg(long)]
         take_over: bool,
     },
@@ -95,6 +101,9 @@ pub enum Command {
         /// The volume
         name: String,
         /// Go ahead without asking. With no terminal, it needs this
+        // Lets a script go on; no gain was measured. Off, as a forgotten unit once emptied a
+        // volume. Give it only where data is meant to go. See
+        // journal/137-destroying-without-a-terminal.md.
         #[arg(long, short)]
         yes: bool,
     },
@@ -103,6 +112,9 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct CompressionFlags {
     /// Let its blocks be compressed in storage RAM. The time that takes can reveal their contents
+    // RAM held 1.35 to 1.8 times as many of PostgreSQL's pages, for 4 to 11 µs more a hit. Off, as
+    // the timing can leak a secret. Turn it on if no page mixes secrets with strangers' input. See
+    // journal/compressed-ram.md and journal/211-compression-by-default.md.
     #[arg(long)]
     compression: bool,
     /// The default

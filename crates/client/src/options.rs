@@ -27,6 +27,9 @@ pub enum Driver {
     #[default]
     Caller,
     /// Always the background thread.
+    // Keeps socket work off the callers; no steady gain was measured. Off, as a blocking hit took
+    // 20 µs against 17, and 39 µs of CPU against 16. Use it if callers must do no I/O. See
+    // journal/caller-driven-io.md.
     Background,
 }
 

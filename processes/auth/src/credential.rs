@@ -33,8 +33,12 @@ pub enum Encryption {
     #[default]
     Remote,
     /// All.
+    // Also hides loopback traffic. Off, as that never leaves the host, and a hit takes about 20%
+    // longer. Use it if a tunnel or proxy carries it further. See journal/authentication.md.
     Always,
     /// None, for a network on which nobody can read or change packets.
+    // Saves the cipher, which adds about 20% to a hit on loopback. Off, as blocks then travel in
+    // the clear. Use it only on such a network. See journal/authentication.md.
     Never,
 }
 

@@ -37,6 +37,8 @@ pub struct ClusterFile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub metrics_tokens: Vec<TokenDigest>,
     /// `/metrics` answers without a token.
+    // On, a scraper needs no token; no gain was measured. Off, as request rates are the owner's
+    // business. Turn it on if only trusted callers reach the ports. See journal/metrics.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub open_metrics: bool,
     /// Each server's cache RAM, in bytes.
@@ -45,12 +47,19 @@ pub struct ClusterFile {
     /// Each server's lanes. Without it, a server uses its share of its machine's cores.
     pub threads: Option<u32>,
     /// The least time that a read from flash takes. Zero leaves the device as it is.
+    // Lets a trial on tmpfs show what RAM saves on a real device. Off, as it only slows reads. Set
+    // it for benchmarks, whose figures use 250 µs. See journal/baseline.md.
     #[serde(default, with = "time_text")]
     pub flash_latency: Duration,
     /// How many bytes each server keeps on flash, with the rest on disk. Zero keeps all on flash.
+    // Saves flash: 64 MiB of it served where all-flash took 280. Off, as it needs a second device,
+    // and 90% of the slow reads then waited for that (p50 5.1 ms against 512 µs). Set it if the
+    // data outgrows the flash. See journal/flash-over-disk.md.
     #[serde(default, with = "size_text")]
     pub flash_cache: u64,
     /// The least time that a read from the disk behind flash takes.
+    // Lets a trial of `flash_cache` imitate a disk. Off, as it only slows reads. Set it for
+    // benchmarks, whose figures use 5 ms. See journal/flash-over-disk.md.
     #[serde(default, with = "time_text")]
     pub disk_latency: Duration,
     /// How long a process polls for more work before it sleeps.

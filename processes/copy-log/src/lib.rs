@@ -19,6 +19,9 @@ use serde::{Deserialize, Serialize};
 use onecopy_os::clock;
 
 /// The environment variable that names the directory for copy logs.
+// The logs show two copies that overlap for less than an audit's scan. Off, as they grow with every
+// copy; the cost was not measured. Set it in fault tests, as `chaos` does. See journal/audit.md and
+// journal/chaos.md.
 pub const ENV_VAR: &str = "ONECOPY_COPY_LOG";
 
 const EXTENSION: &str = "copies";

@@ -49,6 +49,8 @@ pub struct Options {
     #[arg(long, value_name = "T", value_parser = parse_time)]
     pub duration: Option<Duration>,
     /// Draw the blocks from this raw image of 8KiB pages [default: blocks that do not compress]
+    // Shows what compression gives, 1.35 to 1.8 times on PostgreSQL's pages. Off, as it needs an
+    // image. Give one to size RAM for your own data. See journal/compressed-ram.md.
     #[arg(long, value_name = "IMAGE")]
     pub pages: Option<PathBuf>,
     /// Without an image, make pages that compress as a database's do.
@@ -58,9 +60,13 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
     /// Keep the volume's blocks out of storage RAM
+    // Gives the baseline: 187 ms waited for 1,000 accesses against 119. Off, as that is not how a
+    // cluster runs. Use it to compare. See journal/figures-of-0.2.0.md.
     #[arg(long)]
     pub no_victim_cache: bool,
     /// Skip the audit that follows the run, while the nodes still hold their caches
+    // Saves the audit's time, which was not measured here. Off, as a second copy would go unseen.
+    // Use it in a series of timed runs. See journal/audit.md.
     #[arg(long)]
     pub no_audit: bool,
     /// Also report the RAM hits of all shards but those that this server leads at the start

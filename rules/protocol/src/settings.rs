@@ -6,6 +6,9 @@ use onecopy_wire::session::Demand;
 use serde::{Deserialize, Serialize};
 
 /// What a read does when another node holds the block.
+// The others are off, as they waited 205 to 228 ms for 1,000 accesses against 158. Only `Ram`
+// gained anything: a mean miss of 203 µs against 226, but half as many misses again. Pick one to
+// compare it on a workload of your own. See journal/sharing.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Sharing {
@@ -43,10 +46,17 @@ pub enum ReadAhead {
     #[default]
     Auto,
     /// In the node. An engine, or a node without a cache, has them staged.
+    // A cold volume reads at 10.4 µs a block against 23 to 71 staged. Off, as a node with a full
+    // core waited over twice as long. Use it if nodes mostly read in order. See
+    // journal/read-ahead.md.
     Fetch,
     /// At their servers.
+    // Spares the node: with a full core it waited under half as long as with `Fetch`. Off, as reads
+    // in order are slower. Use it if nodes are short of CPU. See journal/read-ahead.md.
     Stage,
     /// Nothing is read ahead.
+    // Saves up to 10% of the traces' flash reads. Not the default, as they then wait longer. Use it
+    // if flash is the limit and runs are short. See journal/read-ahead.md.
     Off,
 }
 
@@ -58,8 +68,14 @@ pub enum Population {
     #[default]
     ByLoad,
     /// The node ships the bytes, or the population is dropped.
+    // Never reads flash to populate; its gain over the default was within the noise. Off, as on a
+    // narrow network a miss took 34 to 38 ms against 1.2 at most. Use it to compare. See
+    // journal/population.md.
     Ship,
     /// The server reads them from flash.
+    // On a narrow network a miss took 0.16 to 0.31 ms against 0.39 to 1.2. Off, as with busy flash
+    // it took 37 ms against 16. Use it if only the network is ever short. See
+    // journal/population.md.
     Reload,
 }
 
@@ -68,6 +84,10 @@ pub enum Population {
 #[serde(rename_all = "kebab-case")]
 pub enum Fence {
     /// Once the last lease that it gave has run out.
+    // Leaves the roster of nodes out of the decision; no gain was measured. Off, as 0.1.0 then
+    // waited 1,208 ms after a kill, against 24 to 104 for 0.2.0 by default. Use it to compare, or
+    // to rule the fast fence out as a cause. See journal/takeover.md and
+    // journal/figures-of-0.2.0.md.
     Timed,
     /// Sooner, if every node that the old primary could answer refuses the old term.
     #[default]

@@ -14,8 +14,14 @@ pub enum Access {
     #[default]
     Exclusive,
     /// As `Exclusive`, but a living attachment is superseded.
+    // Lets a standby start without the old engine's consent; the gain was not measured. Off, as a
+    // second start by mistake would stop a healthy engine. Use it to fail over. See
+    // journal/exclusive-attachment.md.
     TakeOver,
     /// Any node. The engine asks [`super::EngineVolume::holds`] before each use of a buffer.
+    // Lets other nodes use the volume too; not measured. Off, as an engine that trusts its buffers
+    // would read old blocks. Use it if the engine asks each time. See
+    // journal/exclusive-attachment.md.
     Shared,
 }
 

@@ -27,6 +27,8 @@ mod unruly {
     use onecopy_client::{Block, EngineVolume, Eviction, Grant};
 
     /// Set, it drops a quarter of the notices, and holds one in twenty back.
+    // Shows that no answer depends on a notice; no gain to measure. Off, as it wastes storage RAM.
+    // Set it only in tests, on a debug build. See journal/postgresql.md.
     const SWITCH: &str = "ONECOPY_UNRULY_NOTICES";
     const DELAY: Duration = Duration::from_millis(100);
     const MOST_HELD: usize = 4096;
