@@ -36,6 +36,8 @@ const MAX_RELOADS: usize = 1024;
 const PROMPT: Duration = DISK_PATIENCE.checked_div(4).expect("4 is not zero");
 /// How long a disk that crawled is given no resync, since writes would wait for it again.
 const PROBATION: Duration = Duration::from_secs(5);
+/// For this long after it crawled, a disk leads only once it has been prompt for as long as a probation.
+const DISTRUST: Duration = Duration::from_secs(60);
 
 /// An unwritten block.
 pub(crate) static ZEROS: LazyLock<Content<'static>> = LazyLock::new(|| Content::of(&ZERO_BLOCK));
@@ -78,6 +80,9 @@ pub(crate) struct Device {
     /// That of the last tick.
     now: Time,
     probation_ends: Time,
+    distrust_ends: Time,
+    /// It asks for no hand-back before this.
+    leads_from: Time,
     /// The disk may hold blocks of deleted volumes.
     pub purge_due: bool,
 }
@@ -168,6 +173,11 @@ impl Device {
         if self.lag > DISK_PATIENCE {
             self.probation_ends = now + PROBATION;
         }
+        if self.lag > DISK_PATIENCE || self.lag >= PROMPT && now < self.distrust_ends {
+            // On probation it has no work, so that time proves nothing.
+            self.leads_from = self.probation_ends.max(now) + PROBATION;
+            self.distrust_ends = now + DISTRUST;
+        }
     }
 
     pub fn speed(&self, now: Time) -> DiskSpeed {
@@ -182,6 +192,12 @@ impl Device {
     /// that has just crawled too may only have finished its share first.
     pub fn is_prompt(&self) -> bool {
         self.lag < PROMPT && self.now >= self.probation_ends
+    }
+
+    /// Whether its shards may come back. Their calls would wait for the hand-over, and then for the
+    /// disk to crawl again.
+    pub fn is_fit_to_lead(&self) -> bool {
+        self.now >= self.leads_from
     }
 
     /// Looks at the disk's progress. Says whether it has begun or ceased to hang.

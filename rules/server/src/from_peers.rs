@@ -2,7 +2,7 @@
 
 use onecopy_protocol::timing::SUSPECT;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::peer::{Beat, DiskSpeed, MergeStep, PeerMessage, ShardBeat, ToMirror};
+use onecopy_wire::peer::{Beat, MergeStep, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ShardId};
 
 use crate::cursor::Cursor;
@@ -49,7 +49,7 @@ impl Shards {
         // A new process may not yet have met the partners that it must catch up with.
         let fit_to_lead = !disk_full
             && !is_leaving
-            && disk_speed == DiskSpeed::Normal
+            && cx.host.device.is_fit_to_lead()
             && cx.now - cx.host.started > SUSPECT
             && !self.by_id.values().any(|shard| shard.is_catching_up(cx))
             && !cx.host.siblings.fresh().any(|report| report.is_catching_up);

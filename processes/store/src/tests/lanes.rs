@@ -295,3 +295,19 @@ fn two_lanes_cannot_write_one_shard() {
         lane.stage_hole(ShardId(7), block(0), Version(1));
     }
 }
+
+// A known issue: a server that serves a last copy runs on with a hung lane.
+#[test]
+#[should_panic(expected = "never compacted")]
+fn the_journal_is_compacted_while_a_lane_hangs() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    let start = medium.image().newest_head().start.offset;
+    for _ in 0..200 {
+        (0..200).for_each(|number| lanes[0].set(number % 9, false));
+        now = now + Duration::from_millis(20);
+        lanes[..SHARDS - 1].iter_mut().for_each(|lane| lane.poll(now));
+        medium.take_steps();
+    }
+    assert_ne!(medium.image().newest_head().start.offset, start, "it is never compacted");
+}

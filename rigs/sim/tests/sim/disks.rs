@@ -180,3 +180,20 @@ fn two_disks_that_are_both_set_back_refuse_to_serve() -> Verdict {
     refuses(&mut Sim::healthy(config())?, &[0, 1], 0, false)?;
     refuses(&mut Sim::healthy(config())?, &[0, 1], 6000, true)
 }
+
+#[test]
+fn a_disk_that_crawled_gets_its_shards_back_only_once_it_stays_prompt() -> Verdict {
+    let mut sim = busy(config(), Load::default())?;
+    sim.inject(&[Crawl(0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S1])?;
+    for _ in 0..20 {
+        sim.inject(&[ResumeDisk(0)])?;
+        sim.run_for(ms(300))?;
+        sim.inject(&[StallSyncs(0)])?;
+        sim.run_for(ms(900))?;
+    }
+    assert_eq!(sim.in_sync(), [S1, S0]);
+    sim.inject(&[ResumeDisk(0)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+    sim.finish()
+}
