@@ -20,5 +20,12 @@ writer's id. A committer that is not among those has committed. The two numbers 
 `a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died` failed before, and `a_commit_that_never_arrived_fails_though_its_journal_is_gone`
 shows the other outcome.
 
-**Left.** If two more writers are ousted before it hears again, the outcome is unknown, and the error log says so. One block cannot name them all.
-`a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died` shows it.
+**More than one.** The control block names only the last of them, so a committer that had missed two more still failed though it had committed.
+Now the next breaker first copies that name into a ring in blocks 2 to 15, which the committer reads back.
+`a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died` failed before, and `a_commit_that_never_arrived_fails_though_two_later_writers_died`
+shows the other outcome. Breaking a writer's lock costs one more read and write.
+
+The ring holds 7,168, and each takes 3 s to oust, so it lasts about six hours of nothing but crashes. No finite record lasts for ever, and SQLite has no
+result for "unknown". So a `COMMIT` that was cut off for longer says so on standard error and never returns: `a_commit_whose_outcome_is_forgotten_gives_no_result`.
+
+Found by: a script that froze a committer.

@@ -1,6 +1,6 @@
 //! What COMMIT says is what happened.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -19,7 +19,7 @@ use crate::shell::{Shell, library, signal};
 fn committer(cluster_file: &Path, moment: &str) -> Process {
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("commits.py"), &library(), moment]);
-    python.stdin(Stdio::piped()).stdout(Stdio::piped());
+    python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     Process(python.env("ONECOPY_CLUSTER", cluster_file).spawn().unwrap())
 }
 
@@ -77,8 +77,13 @@ fn an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed() {
 }
 
 /// Cuts a committer off with `cut` as it empties its journal, until its lock is broken and the shard
-/// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and its answer.
-fn commit_in_doubt(cut: fn(&Detour), meanwhile: fn(&TestCluster)) -> (bool, String) {
+/// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and what
+/// `hear` gets from it.
+fn commit_in_doubt(
+    cut: fn(&Detour),
+    meanwhile: fn(&TestCluster),
+    hear: fn(Process) -> String,
+) -> (bool, String) {
     let (cluster, mut other) = bank("");
     let detour = Detour::new(&cluster);
     let mut committer = committer(&detour.file, "asks");
@@ -93,12 +98,12 @@ fn commit_in_doubt(cut: fn(&Detour), meanwhile: fn(&TestCluster)) -> (bool, Stri
     });
     meanwhile(&cluster);
     detour.release();
-    (has_committed, answer_of(committer))
+    (has_committed, hear(committer))
 }
 
 fn assert_lost_answer_is_learnt(meanwhile: fn(&TestCluster)) {
     loop {
-        let (has_committed, said) = commit_in_doubt(Detour::lose_answers, meanwhile);
+        let (has_committed, said) = commit_in_doubt(Detour::lose_answers, meanwhile, answer_of);
         assert_eq!(said == "committed\n", has_committed, "the answer is untrue: {said}");
         // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
         if has_committed {
@@ -121,10 +126,8 @@ fn a_commit_whose_answer_and_receipt_are_lost_stands_though_a_later_writer_died(
     assert_lost_answer_is_learnt(die_in_a_transaction);
 }
 
-/// A known issue: the control block names only the last writer that was ousted.
 #[test]
 #[ignore = "needs sqlite3 and python3"]
-#[should_panic(expected = "the answer is untrue: disk I/O error")]
 fn a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_died() {
     assert_lost_answer_is_learnt(|cluster| (0..2).for_each(|_| die_in_a_transaction(cluster)));
 }
@@ -132,6 +135,34 @@ fn a_commit_whose_answer_and_receipt_are_lost_stands_though_two_later_writers_di
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn a_commit_that_never_arrived_fails_though_its_journal_is_gone() {
-    let (has_committed, said) = commit_in_doubt(Detour::hold, |_| ());
+    let (has_committed, said) = commit_in_doubt(Detour::hold, |_| (), answer_of);
     assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_that_never_arrived_fails_though_two_later_writers_died() {
+    let two_die = |cluster: &TestCluster| (0..2).for_each(|_| die_in_a_transaction(cluster));
+    let (has_committed, said) = commit_in_doubt(Detour::hold, two_die, answer_of);
+    assert_eq!((has_committed, &*said), (false, "disk I/O error\n"));
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_whose_outcome_is_forgotten_gives_no_result() {
+    // As if so many had been ousted that their record had come round.
+    let forget = |cluster: &TestCluster| {
+        die_in_a_transaction(cluster);
+        cluster.client(0).volume("db").unwrap().discard(2).unwrap();
+    };
+    let hear = |mut committer: Process| {
+        let mut log = String::new();
+        BufReader::new(committer.0.stderr.take().unwrap()).read_line(&mut log).unwrap();
+        committer.0.kill().unwrap();
+        log + &answer_of(committer)
+    };
+    // Otherwise a renewal of the lock was held first, and the commit was never sent.
+    let mut tries = (0..3).map(|_| commit_in_doubt(Detour::hold, forget, hear).1);
+    let said = tries.find(|said| !said.contains("another took its lock")).unwrap();
+    assert!(said.ends_with("end this process, and look at the database\n"), "{said}");
 }

@@ -61,19 +61,8 @@ impl Holder {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ousted {
     pub count: u64,
-    /// The [`Holder::id`] of the latest.
+    /// The [`Holder::id`] of the latest. [`crate::ousted`] keeps those before it.
     pub last: u64,
-}
-
-impl Ousted {
-    /// Whether `id` has become one since `before`, if that can still be told.
-    pub fn has_gained(self, id: u64, before: Self) -> Option<bool> {
-        match self.count.wrapping_sub(before.count) {
-            0 => Some(false),
-            1 => Some(self.last == id),
-            _ => (self.last == id).then_some(true),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default)]

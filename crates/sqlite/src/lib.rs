@@ -14,5 +14,6 @@ mod error;
 mod ffi;
 mod lock;
 mod lock_entry;
+mod ousted;
 mod shared;
 mod vacancy;

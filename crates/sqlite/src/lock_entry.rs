@@ -3,6 +3,7 @@
 //! A holder trusts its entry for a while after writing it. Others remove an entry only after they
 //! have watched it stay the same for longer than that.
 
+use std::thread;
 use std::time::Duration;
 
 use onecopy_client::{Placement, Version, Volume, WriteOptions};
@@ -10,8 +11,9 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
-use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS, Ousted};
+use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result};
+use crate::ousted;
 
 const TRUST: Duration = Duration::from_millis(2400);
 const SILENCE: Duration = Duration::from_secs(3);
@@ -165,7 +167,7 @@ impl LockEntry {
             // What that writer has left on its way must end before its journal is rolled back.
             self.volume.settle()?;
             if self.length(File::Journal) > 0 {
-                ousted = Ousted { count: ousted.count.wrapping_add(1), last: writer.id };
+                ousted = ousted::add(&self.volume, ousted, writer.id)?;
             }
         }
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
@@ -186,13 +188,24 @@ impl LockEntry {
             Err(error) if empties_journal && error.is_outcome_unknown() => {
                 // This read is final. While the entry stands, nobody else changes the journal.
                 self.refresh_through(patient.as_ref())?;
-                match (self.mine(), self.control.ousted.has_gained(self.id, ousted)) {
-                    (Some(_), _) => Ok(self.control.lengths == lengths),
-                    (None, Some(is_ousted)) => Ok(!is_ousted),
-                    (None, None) => Err(error.into()),
+                if self.mine().is_some() {
+                    return Ok(self.control.lengths == lengths);
                 }
+                let volume = patient.as_ref().unwrap_or(&self.volume);
+                let is_ousted = ousted::includes(volume, self.id, ousted, self.control.ousted)?;
+                Ok(!is_ousted.unwrap_or_else(|| never_answer()))
             }
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+/// SQLite has no result for a commit that may or may not stand.
+fn never_answer() -> ! {
+    let message = "onecopy: a commit was cut off for so long that its outcome is unknown; \
+                   end this process, and look at the database\n";
+    let _ = rustix::io::write(rustix::stdio::stderr(), message.as_bytes());
+    loop {
+        thread::park();
     }
 }
