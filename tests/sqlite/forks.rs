@@ -23,11 +23,22 @@ fn a_child_is_refused_its_parents_connections_exits_quietly_and_can_open_its_own
     run(include_str!("forks.py"));
 }
 
-/// A known issue: the handle reads SQLite's private page, with no statement and no call to the VFS.
+fn assert_blob_is_refused(statements: &str) {
+    let read = run(&include_str!("inherited_blob.py").replace("STATEMENTS", statements));
+    assert!(read.is_empty(), "the child read {read}");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_child_is_refused_its_parents_blob_handle() {
+    assert_blob_is_refused("");
+    assert_blob_is_refused("BEGIN; INSERT INTO notes VALUES (randomblob(5000000))");
+}
+
+/// A known issue: the child cannot roll back, as that would undo the parent's local file too.
 #[test]
 #[ignore = "needs python3"]
 #[should_panic(expected = "the child read uncommitted")]
-fn a_child_is_refused_its_parents_blob_handle() {
-    let read = run(include_str!("inherited_blob.py"));
-    assert!(read.is_empty(), "the child read {read}");
+fn a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file() {
+    assert_blob_is_refused("BEGIN; CREATE TEMP TABLE scratch (body)");
 }

@@ -73,6 +73,21 @@ pub unsafe fn vet_exclusive_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> R
     if may_commit(db) { refuse_second_writer(&all, file) } else { Ok(()) }
 }
 
+/// Whether a database that is not a volume, even a temporary one, may be locked for writing.
+pub unsafe fn writes_local_file(db: *mut sqlite3) -> bool {
+    let is_written = |name: &CString| {
+        sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE
+            && database_in(file_of(db, name)).is_none()
+    };
+    names(db).is_none_or(|names| names.iter().any(is_written))
+}
+
+unsafe fn file_of(db: *mut sqlite3, name: &CStr) -> *mut sqlite3_file {
+    let mut file = ptr::null_mut::<sqlite3_file>();
+    sqlite3_file_control(db, name.as_ptr(), SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+    file
+}
+
 /// `COMMIT` returns to autocommit before its work, and `ROLLBACK` after.
 unsafe fn may_commit(db: *mut sqlite3) -> bool {
     sqlite3_get_autocommit(db) != 0
@@ -93,9 +108,8 @@ unsafe fn attached(db: *mut sqlite3, own: *mut sqlite3_file) -> Result<Vec<Attac
         return Ok(Vec::new());
     }
     let lasting = |name: CString| {
-        let mut file = ptr::null_mut::<sqlite3_file>();
         sqlite3_db_filename(db, name.as_ptr()).as_ref().filter(|&&first| first != 0)?;
-        sqlite3_file_control(db, name.as_ptr(), SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        let file = file_of(db, &name);
         file.as_ref()?.pMethods.as_ref()?;
         let is_locked_for_writing = sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE;
         Some(Attached { file, is_locked_for_writing })

@@ -1,22 +1,25 @@
 //! Stops the transactions that a forked child inherits.
 //!
 //! In one, SQLite answers from its private pages with no call to the VFS, and they are the
-//! parent's, which goes on to commit or roll back.
+//! parent's, which goes on to commit or roll back. Statements are interrupted. A blob handle runs
+//! none, so only a rollback stops it.
 
 use std::ffi::{c_int, c_void};
-use std::ptr;
+use std::{iter, ptr};
 
 use libsqlite3_sys::*;
-use onecopy_os::fork::without_forks;
+use onecopy_os::fork::{Origin, without_forks};
 use onecopy_os::sync::Mutex;
 
-use super::code;
+use super::{attached, code};
 use crate::error::Error;
 
 /// Where SQLite keeps the connection of each open database.
 static CONNECTIONS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
 
 pub unsafe fn init() {
+    // Its handler must run first, so that the parent's volumes refuse the child's rollback.
+    Origin::here();
     libc::pthread_atfork(None, None, Some(in_child));
 }
 
@@ -34,10 +37,45 @@ unsafe extern "C" fn in_child() {
         // If a thread that is not here has it, no statement can run.
         if sqlite3_mutex_try(sqlite3_db_mutex(db)) == SQLITE_OK {
             if sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE {
+                if sqlite3_txn_state(db, ptr::null()) == SQLITE_TXN_WRITE && has_open_blob(db) {
+                    roll_back(db);
+                }
                 sqlite3_progress_handler(db, 1, Some(interrupt), ptr::null_mut());
             }
             sqlite3_mutex_leave(sqlite3_db_mutex(db));
         }
+    }
+}
+
+/// A blob handle is a running statement with no text.
+unsafe fn has_open_blob(db: *mut sqlite3) -> bool {
+    let next = |after| Some(sqlite3_next_stmt(db, after)).filter(|it| !it.is_null());
+    iter::successors(next(ptr::null_mut()), |&it| next(it))
+        .any(|it| sqlite3_sql(it).is_null() && sqlite3_stmt_busy(it) != 0)
+}
+
+/// The rollback fails at its first call to a file, and SQLite then refuses all of that file's pages.
+unsafe fn roll_back(db: *mut sqlite3) {
+    // The child may only want to `exec`, and must not wait for a thread that is not here.
+    for mutex in SQLITE_MUTEX_STATIC_MAIN..=SQLITE_MUTEX_STATIC_VFS1 {
+        let mutex = sqlite3_mutex_alloc(mutex);
+        if sqlite3_mutex_try(mutex) != SQLITE_OK {
+            return;
+        }
+        sqlite3_mutex_leave(mutex);
+    }
+    // The program is not yet ready to be called.
+    sqlite3_set_authorizer(db, None, ptr::null_mut());
+    sqlite3_trace_v2(db, 0, None, ptr::null_mut());
+    sqlite3_rollback_hook(db, None, ptr::null_mut());
+    sqlite3_progress_handler(db, 0, None, ptr::null_mut());
+    // That would undo the parent's changes there.
+    if attached::writes_local_file(db) {
+        return;
+    }
+    // A blob that is open for writing has a transaction even without `BEGIN`.
+    for statement in [c"BEGIN", c"ROLLBACK"] {
+        sqlite3_exec(db, statement.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
     }
 }
 
