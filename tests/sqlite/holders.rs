@@ -48,3 +48,22 @@ fn a_woken_holder_is_told_that_its_lock_is_gone_and_not_to_wait() {
         assert_eq!(frozen.run("SELECT id FROM transfers;"), "2");
     }
 }
+
+/// SQLite asks again for each page that it would spill, and at each step of a busy timeout.
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_lock_that_was_refused_is_refused_again_without_a_wait_for_the_holders_next_beat() {
+    const TRIES: usize = 200;
+    let (cluster, mut reader) = bank("");
+    let mut writer = Shell::open(cluster.file_path());
+    assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    assert_eq!(writer.run(".timeout 0\nBEGIN; INSERT INTO transfers VALUES (1);"), "");
+    let volume = cluster.client(0).volume("db").unwrap();
+    let beats = || volume.scan(0).unwrap().version().0 as usize;
+    let before = beats();
+    (0..TRIES).for_each(|_| assert!(writer.run("COMMIT;").contains("locked")));
+    assert!(beats() - before < TRIES, "{} beats", beats() - before);
+    assert_eq!(reader.run("COMMIT;"), "");
+    assert_eq!(writer.run("COMMIT;"), "");
+    assert_eq!(reader.run("SELECT id FROM transfers;"), "1");
+}

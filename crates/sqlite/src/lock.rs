@@ -21,6 +21,8 @@ const LINGER: Duration = Duration::from_millis(2);
 const COURTESY: Duration = Duration::from_millis(5);
 /// How long a live holder is waited for, if it cannot be waiting for this connection.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// A holder counts as alive for this long after it was seen to be.
+const SIGN_OF_LIFE: Duration = HEARTBEAT.saturating_mul(3);
 const FIRST_PAUSE: Duration = Duration::from_micros(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(4);
 
@@ -35,9 +37,21 @@ enum Use {
     Closed,
 }
 
+/// The live holders that a call has given up on. SQLite asks again and again, and takes each
+/// answer to come at once.
+struct Refusal {
+    level: Level,
+    blockers: Vec<Holder>,
+    /// They were as `blockers` has them at some time after this.
+    looked: Time,
+    /// One of them has written after this.
+    alive: Time,
+}
+
 struct State {
     lock_entry: LockEntry,
     usage: Use,
+    refusal: Option<Refusal>,
 }
 
 pub struct Lock {
@@ -47,7 +61,8 @@ pub struct Lock {
 
 impl Lock {
     pub fn new(volume: Volume) -> Result<Self> {
-        let state = State { lock_entry: LockEntry::new(volume)?, usage: Use::Unlocked };
+        let state =
+            State { lock_entry: LockEntry::new(volume)?, usage: Use::Unlocked, refusal: None };
         let shared = Arc::new((Mutex::new(state), Condvar::new()));
         let kept = Arc::clone(&shared);
         let keeper = onecopy_os::thread::spawn("onecopy-lock", move || keep(&kept.0, &kept.1));
@@ -75,6 +90,8 @@ impl Lock {
             )
         };
         if level == Level::Exclusive && !is_pending {
+            // Readers may have begun to linger since.
+            self.shared.0.lock().refusal = None;
             if !has_company && self.try_raise(level)?.is_empty() {
                 return Ok(());
             }
@@ -89,6 +106,10 @@ impl Lock {
         if keep_shared {
             return state.lock_entry.lower(true);
         }
+        // A writer that has been refused once does not wait for a reader that lingers.
+        if !has_written && clock::now() - state.lock_entry.seen > COURTESY {
+            drop(state.lock_entry.refresh());
+        }
         if !has_written && state.lock_entry.others().all(|other| other.level == Level::Shared) {
             state.usage = Use::Lingering(clock::now() + LINGER);
             return Ok(());
@@ -102,7 +123,10 @@ impl Lock {
     fn wait_for(&self, level: Level) -> Result<()> {
         let began = clock::now();
         let first = self.try_raise(level)?;
-        let (mut blockers, mut pause) = (first.clone(), FIRST_PAUSE);
+        if self.shared.0.lock().is_refused_again(level, &first, began) {
+            return Err(Error::Busy);
+        }
+        let (mut blockers, mut pause, mut looked) = (first.clone(), FIRST_PAUSE, began);
         while !blockers.is_empty() {
             let has_beaten = |blocker| !first.contains(blocker);
             let is_alive = match blockers.iter().all(|it| it.blocks(level)) {
@@ -118,10 +142,15 @@ impl Lock {
                 Level::Shared | Level::Exclusive => is_alive && clock::now() - began > PATIENCE,
             };
             if gives_up {
+                if is_alive {
+                    let refusal = Refusal { level, blockers, looked, alive: began };
+                    self.shared.0.lock().refusal = Some(refusal);
+                }
                 return Err(Error::Busy);
             }
             thread::sleep(pause);
             pause = LONGEST_PAUSE.min(pause * 2);
+            looked = clock::now();
             blockers = self.try_raise(level)?;
         }
         Ok(())
@@ -139,6 +168,19 @@ impl Lock {
 }
 
 impl State {
+    /// Whether the last refusal still stands, given the `blockers` of a look that began at `looked`.
+    fn is_refused_again(&mut self, level: Level, blockers: &[Holder], looked: Time) -> bool {
+        let Some(mut last) = self.refusal.take_if(|it| it.level == level) else { return false };
+        let is_known = |it: &&Holder| last.blockers.iter().any(|known| known.id == it.id);
+        let same = Vec::from_iter(blockers.iter().filter(is_known).copied());
+        if same.iter().any(|it| !last.blockers.contains(it)) {
+            last.alive = last.looked;
+        }
+        let stands = same.iter().any(|it| it.blocks(level)) && looked - last.alive < SIGN_OF_LIFE;
+        self.refusal = stands.then_some(Refusal { blockers: same, looked, ..last });
+        stands
+    }
+
     /// Takes up a lingering lock again, unless a writer waits. Says whether it did.
     fn resume(&mut self) -> Result<bool> {
         let Use::Lingering(_) = self.usage else { return Ok(false) };
