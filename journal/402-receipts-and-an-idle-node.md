@@ -14,3 +14,6 @@ knew only of its own last write.
 **Left.** It still happens if some 800 other nodes write to the shard within half a second, as the shard keeps 1,024 writers.
 
 **Tried against it.** `an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers` shows what is left, with 1,100 nodes in the simulator.
+
+Two more ways were weighed, and not built. Having a 1,025th writer wait, as deep writers do for 401, would hold every new writer after each failover of a shard
+with a full table, since the new primary cannot tell which receipts are recent. Keeping more writers only moves the limit, and each is stored with the shard's state.

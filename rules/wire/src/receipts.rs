@@ -123,6 +123,20 @@ impl Receipts {
         }
     }
 
+    /// Whether recording `id` leaves room for every writer whose last write came after `old`.
+    /// Each always has room for a few, and for its oldest open write.
+    pub fn has_room_for(&self, id: WriteId, old: Version) -> bool {
+        const SHARED: usize = Receipts::MAX_TOTAL - Receipts::MAX_WRITERS * Receipts::COUNTED_EVERY;
+        let own = self.writers.get(&id.node).map_or(0, |writer| {
+            writer.unconfirmed.iter().filter(|it| it.number >= id.confirmed_below).count()
+        });
+        if own == 0 || !own.is_multiple_of(Self::COUNTED_EVERY) || id.number == id.confirmed_below {
+            return true;
+        }
+        let others = self.writers.iter().filter(|(node, it)| **node != id.node && it.latest > old);
+        own + others.map(|(_, writer)| writer.unconfirmed.len()).sum::<usize>() < SHARED
+    }
+
     /// Drops the receipt of a write that has been undone, so that a retry applies it anew.
     pub fn withdraw(&mut self, version: Version) {
         for writer in self.writers.values_mut() {

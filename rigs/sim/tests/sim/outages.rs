@@ -231,9 +231,7 @@ fn a_slow_write_keeps_its_receipt_however_many_follow_it() {
     assert!(!unguarded.unwrap_or(false), "no write failed without the guard");
 }
 
-/// A known issue: a shard keeps 24,576 receipts in all.
 #[test]
-#[should_panic(expected = "a failover showed")]
 fn slow_writes_keep_their_receipts_however_many_nodes_have_one() {
     const WRITERS: usize = 26;
     let scenario = || -> Verdict<Vec<Done>> {

@@ -7,7 +7,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::receipts::Fingerprint;
 use onecopy_wire::sequence::{MAX_PIPELINED, Predecessor, Sequence, WriteKind};
 use onecopy_wire::session::{Action, Placement, Write};
-use onecopy_wire::{BlockAddr, Bytes, Content, checksum};
+use onecopy_wire::{BlockAddr, Bytes, Content, Version, checksum};
 
 use super::challenges::is_abandoned;
 use super::queue::{InFlight, Queue, SentWrite, Waiter};
@@ -121,6 +121,10 @@ impl<F: Frames + ?Sized> Node<F> {
             self.remove_frame(io, addr);
         }
         let sent = waiter.write.get_or_insert_with(|| self.number_write(io, addr, page.as_ref()));
+        if sent.open_attempts == 0 {
+            let shard = self.shard(self.shard_of(addr));
+            sent.after = shard.seen.max(shard.entry.floor);
+        }
         let (kind, if_version) = match waiter.update {
             Some(update) => (WriteKind::Update, update.version()),
             None if if_version.is_some() && self.races.is_on(addr) => {
@@ -165,7 +169,7 @@ impl<F: Frames + ?Sized> Node<F> {
             number,
             moment: io.now.0 as u32 ^ nonce,
             checksum: page.map(|page| checksum(&**page)).unwrap_or_default(),
-            after: shard.seen.max(shard.entry.floor),
+            after: Version::ZERO,
             open_attempts: 0,
         }
     }

@@ -21,6 +21,7 @@ mod predecessors;
 mod reads;
 mod requests;
 mod resync;
+mod retries;
 mod scrub;
 mod sessions;
 mod settles;
@@ -48,6 +49,7 @@ pub(super) use self::hand_over::listing_time;
 pub(super) use self::holdings::Holdings;
 use self::log::Log;
 use self::lone_lease::LoneLease;
+use self::retries::Ages;
 use self::scrub::Scrub;
 use self::sessions::Session;
 use self::settles::Settles;
@@ -105,6 +107,7 @@ pub(super) struct Primary {
     held: HeldWrites,
     turns: Turns,
     log: Log,
+    ages: Ages,
     settles: Settles,
     hand_over: HandOver,
     check: Check,
@@ -150,6 +153,7 @@ impl Primary {
             holdings: Holdings::default(),
             transits: Transits::default(),
             log: Log::after(start),
+            ages: Ages::new(inherited, cx.now),
             arrivals: Arrivals::default(),
             held: HeldWrites::default(),
             turns: Turns::default(),
@@ -195,6 +199,7 @@ impl Primary {
         self.expire_challenges(cx);
         self.expire_turns(cx);
         self.note_ended_writes(cx);
+        self.age_receipts(cx);
         self.holdings.sweep();
         self.log.examine_again();
         self.commit_durable(cx);

@@ -126,6 +126,7 @@ impl Primary {
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
             Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),
             _ if self.log.is_full() => return Some(Reply::Busy),
+            _ if !self.has_room_for_receipt(cx, id) => return Some(Reply::Busy),
             _ => {}
         }
         let block = write.content.and_then(|content| cx.disk.take_in(content));
