@@ -20,6 +20,8 @@ const MOST_SIZE: usize = 1024;
 /// With less queueing the window may grow, and with more than the second it shrinks.
 const PROMPT: Duration = Duration::from_millis(25);
 const QUEUED: Duration = Duration::from_millis(100);
+/// Round trips that stay long for this time, with the least window, are the route's and no queue's.
+const NEW_ROUTE: Duration = Duration::from_secs(2);
 /// A write that has waited this many times as long as it has left is not sent, as its outcome
 /// might stay unknown.
 const TOO_LATE: u32 = 7;
@@ -65,6 +67,11 @@ pub(super) struct Window {
     next: Option<BlockAddr>,
     quickest: Duration,
     shrunk: Time,
+    /// Since when the least window has not ended the queueing, and the quickest round trip since.
+    slow: Option<(Time, Duration)>,
+    /// It has taken a longer route for granted, and been full ever since. Doing so again would let
+    /// nodes that share a narrow link take each other's queues for the route, without end.
+    has_rebased: bool,
 }
 
 impl Default for Window {
@@ -75,6 +82,8 @@ impl Default for Window {
             next: None,
             quickest: Duration::MAX,
             shrunk: Time::ZERO,
+            slow: None,
+            has_rebased: false,
         }
     }
 }
@@ -100,6 +109,7 @@ impl Window {
     }
 
     pub fn note_renewal(&mut self, asked: Time, now: Time) {
+        self.follow_route(now - asked, now);
         let queueing = self.queueing(now - asked);
         if queueing > QUEUED && asked >= self.shrunk {
             let divisor = if queueing > 2 * QUEUED { 4 } else { 2 };
@@ -109,8 +119,21 @@ impl Window {
         }
     }
 
+    fn follow_route(&mut self, round_trip: Duration, now: Time) {
+        self.has_rebased &= self.is_limiting();
+        if self.size > LEAST_SIZE || self.has_rebased {
+            self.slow = None;
+        } else if let (since, quickest) = *self.slow.get_or_insert((now, round_trip))
+            && now - since >= NEW_ROUTE
+        {
+            (self.quickest, self.slow, self.has_rebased) = (quickest, None, true);
+        }
+    }
+
     fn queueing(&mut self, round_trip: Duration) -> Duration {
         self.quickest = self.quickest.min(round_trip);
+        self.slow = (self.slow.filter(|_| round_trip >= self.quickest + PROMPT))
+            .map(|(since, quickest)| (since, quickest.min(round_trip)));
         round_trip - self.quickest
     }
 
@@ -205,9 +228,13 @@ mod tests {
 
     /// The size after a while on a full link that carries a block in `per_block`.
     fn settled_size(idle_round_trip: Duration, per_block: Duration) -> usize {
+        size_after_change(idle_round_trip, idle_round_trip, per_block)
+    }
+
+    fn size_after_change(first: Duration, idle_round_trip: Duration, per_block: Duration) -> usize {
         let (mut window, mut now) = (Window::default(), Time::ZERO);
         window.flows[0].deferred.push_back((BlockAddr(0), now));
-        window.note_reply(idle_round_trip);
+        window.note_reply(first);
         for _ in 0..50 {
             let asked = now;
             now = now + idle_round_trip.max(per_block * window.size as u32);
@@ -222,5 +249,28 @@ mod tests {
         let (wide, narrow) = (Duration::from_micros(5), Duration::from_millis(8));
         assert_eq!([near, far].map(|it| settled_size(it, wide)), [MOST_SIZE; 2]);
         assert!(narrow * settled_size(near, narrow) as u32 <= QUEUED);
+    }
+
+    #[test]
+    fn the_window_opens_again_after_the_route_has_grown() {
+        let [near, far, wide] = [100, 200_000, 5].map(Duration::from_micros);
+        assert_eq!(size_after_change(near, far, wide), MOST_SIZE);
+    }
+
+    #[test]
+    fn nodes_that_share_a_narrow_link_do_not_take_its_queue_for_the_route() {
+        let (per_block, mut now) = (Duration::from_millis(4), Time::ZERO);
+        let mut windows: [Window; 8] = Default::default();
+        for window in &mut windows {
+            window.flows[0].deferred.push_back((BlockAddr(0), now));
+            window.note_reply(per_block);
+        }
+        let round_trip = |all: &[Window]| per_block * all.iter().map(|it| it.size as u32).sum();
+        for round in 0..4000 {
+            let asked = now;
+            now = now + round_trip(&windows);
+            windows[round % 8].note_renewal(asked, now);
+            assert!(round < 100 || now - asked < 3 * QUEUED, "{:?}", now - asked);
+        }
     }
 }
