@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_client::{Completion, Driver, Error, Options, Placement, Queue, Request};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, epoll, poll};
 
 use crate::common::{PATIENCE, eventually};
 use crate::{BLOCKS, Setup, cache, counter, value_of};
@@ -48,6 +48,24 @@ fn every_submission_completes_once_whoever_reads_the_sockets() {
             }
             assert!(open.is_empty() && queue.wait(Duration::from_millis(5)).is_none());
         }
+    }
+}
+
+#[test]
+fn each_of_many_queues_completes_through_an_epoll_set_of_its_own() {
+    let setup = Setup::new();
+    let volume = setup.node(0);
+    let watched = |_| {
+        let mut queue = volume.client().queue(1).unwrap();
+        let set = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
+        let (key, readable) = (epoll::EventData::new_u64(0), epoll::EventFlags::IN);
+        epoll::add(&set, queue.descriptor().unwrap(), key, readable).unwrap();
+        (queue, set)
+    };
+    volume.read(0).unwrap();
+    for (queue, _) in &mut Vec::from_iter((0..110).map(watched)) {
+        queue.submit(&volume, 0, Request::Read(0)).unwrap();
+        by_descriptor(queue).result.unwrap();
     }
 }
 

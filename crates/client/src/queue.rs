@@ -21,6 +21,9 @@ use crate::recipient::Recipient;
 use crate::volume::Prepared;
 use crate::{Client, Completion, Error, Request, Result, Volume};
 
+/// So many queues' descriptors watch the sockets. Linux allows 100, once they are in epoll sets.
+const MAX_WATCHERS: usize = 64;
+
 /// Takes requests without blocking, and gives their completions in the order that they end. Its
 /// owner does the I/O, inside [`Self::poll`] and [`Self::wait`].
 ///
@@ -132,7 +135,9 @@ impl Queue {
 
     pub(crate) fn next_now(&mut self) -> Option<Delivery> {
         self.collect(|queue| {
-            Waiter::new(queue.hub(), true).take_turn();
+            // Another thread must read the replies of an owner that will not see them arrive.
+            let back_soon = queue.doorbell.as_ref().is_none_or(|it| it.watcher.is_some());
+            Waiter::new(queue.hub(), back_soon).take_turn();
             match &queue.doorbell {
                 Some(doorbell) => doorbell.take_or_ring_later(&queue.mailbox),
                 None => queue.mailbox.take(),
@@ -237,6 +242,8 @@ pub(crate) fn has_hung_up(socket: &OwnedFd) -> bool {
 struct Doorbell {
     epoll: OwnedFd,
     bell: Bell,
+    /// Without it, only the bell is watched.
+    watcher: Option<Arc<()>>,
 }
 
 impl Doorbell {
@@ -246,8 +253,12 @@ impl Doorbell {
         // It starts rung, as a `poll` from before it existed has not asked to be told.
         bell.ring();
         epoll::add(&epoll, &bell, EventData::new_u64(0), EventFlags::IN)?;
-        watch_sockets(&epoll, &hub.sockets)?;
-        Ok(Self { epoll, bell })
+        let watcher = Some(Arc::clone(&hub.watchers));
+        let watcher = watcher.filter(|it| Arc::strong_count(it) <= 1 + MAX_WATCHERS);
+        if watcher.is_some() {
+            watch_sockets(&epoll, &hub.sockets)?;
+        }
+        Ok(Self { epoll, bell, watcher })
     }
 
     fn take_or_ring_later(self: &Arc<Self>, mailbox: &Mailbox) -> Option<Delivery> {

@@ -67,6 +67,8 @@ pub(crate) struct Hub {
     poller: Padded<Mutex<Poller>>,
     /// Readable while a socket needs a turn.
     pub sockets: Waker,
+    /// Each queue's descriptor that watches them holds a count.
+    pub watchers: Arc<()>,
     offered: Offered,
     /// When some lane needs a turn even if no socket does.
     next_due: Earliest,
@@ -97,6 +99,7 @@ impl Hub {
             attendance: Attendance::new(common.background.clone(), sockets.clone())?,
             sentry: Sentry::new(&sockets)?,
             sockets,
+            watchers: Arc::default(),
             common,
             driver: options.driver,
             poll,
