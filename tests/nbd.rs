@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
@@ -17,6 +17,7 @@ use rustix::process::Signal;
 
 const MIB: usize = 1 << 20;
 const SIZE: u64 = 64 << 20;
+const EPERM: u64 = 1;
 const EIO: u64 = 5;
 const EINVAL: u64 = 22;
 const ENOSPC: u64 = 28;
@@ -170,6 +171,37 @@ fn a_client_that_takes_no_replies_holds_little_memory_and_stalls_nobody() {
     assert_eq!(gateway.connect().read(0, 32 * MIB).len(), 32 * MIB);
     let kib = peak_memory_kib(gateway.process.0.id());
     assert!(kib < 160 << 10, "{kib} KiB");
+}
+
+#[test]
+fn a_gateway_that_is_stopped_fails_no_write() {
+    let (cluster, mut gateway) = start();
+    let mut client = gateway.connect();
+    client.write(0, &[1; BLOCK_SIZE]);
+    cluster.freeze_together([0, 1].map(server)).unwrap();
+    for block in 0..200 {
+        client.send(WRITE, 0, block * BLOCK_SIZE as u64, BLOCK_SIZE, &[2; BLOCK_SIZE]);
+    }
+    // Its answer shows that the writes have been taken in.
+    assert_eq!(client.call(FLUSH, 0, 0, &[]), 0);
+    assert!(gateway.end(Signal::TERM));
+    let mut replies = Vec::new();
+    client.0.read_to_end(&mut replies).unwrap();
+    assert_eq!(replies.len() / 16, 0, "writes were failed");
+}
+
+#[test]
+fn a_read_only_export_refuses_to_clear_even_empty_blocks() {
+    let (cluster, _) = start();
+    let issued = cluster.onecopy("credential issue node reader --volumes disk --read-only").json();
+    let (file, text) = (cluster.dir().join("reader.toml"), fs::read_to_string(cluster.file_path()));
+    fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
+    let gateway = Gateway::start_with(&file, "disk");
+    let mut client = gateway.connect();
+    for clearing in [TRIM, WRITE_ZEROES] {
+        assert_eq!(client.call(clearing, 0, BLOCK_SIZE, &[]), EPERM);
+    }
+    assert_eq!(client.read(0, 1), [0]);
 }
 
 #[test]

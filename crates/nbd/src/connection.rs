@@ -3,6 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use onecopy_client::{ClusterFile, Volume};
@@ -14,7 +16,7 @@ use rustix::net::sockopt::set_socket_send_buffer_size;
 use crate::handshake::{self, Export};
 use crate::inbound::Inbound;
 use crate::jobs::Jobs;
-use crate::message::Command;
+use crate::message::{Command, Errno};
 use crate::outbound::Outbound;
 
 /// How long a client may be silent in its handshake.
@@ -24,6 +26,7 @@ const SEND_BUFFER: usize = 1 << 20;
 struct Connection {
     stream: UnixStream,
     size: u64,
+    is_read_only: bool,
     inbound: Inbound,
     jobs: Jobs,
     outbound: Outbound,
@@ -32,15 +35,26 @@ struct Connection {
 }
 
 /// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
-pub fn serve(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Result<()> {
-    converse(stream, volume, file).or_else(|error| match error.kind() {
+/// Once the gateway `is_stopping` it answers nothing, so a client that reconnects asks again.
+pub fn serve(
+    stream: UnixStream,
+    volume: &Volume,
+    file: &ClusterFile,
+    is_stopping: &AtomicBool,
+) -> io::Result<()> {
+    converse(stream, volume, file, is_stopping).or_else(|error| match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
         ErrorKind::WouldBlock => Err(io::Error::other("the client stalled in its handshake")),
         _ => Err(error),
     })
 }
 
-fn converse(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Result<()> {
+fn converse(
+    stream: UnixStream,
+    volume: &Volume,
+    file: &ClusterFile,
+    is_stopping: &AtomicBool,
+) -> io::Result<()> {
     let size = volume.blocks() * BLOCK_SIZE as u64;
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
@@ -52,15 +66,20 @@ fn converse(stream: UnixStream, volume: &Volume, file: &ClusterFile) -> io::Resu
     set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
     let jobs = Jobs::new(volume, file, stream.try_clone()?.into()).map_err(io::Error::other)?;
     let (inbound, outbound) = (Inbound::default(), Outbound::default());
-    Connection { stream, size, inbound, jobs, outbound, is_ending: false }.run(file.poll)
+    let is_read_only = export.read_only;
+    Connection { stream, size, is_read_only, inbound, jobs, outbound, is_ending: false }
+        .run(file.poll, is_stopping)
 }
 
 impl Connection {
-    fn run(mut self, spin: Duration) -> io::Result<()> {
+    fn run(mut self, spin: Duration, is_stopping: &AtomicBool) -> io::Result<()> {
         let mut last_work = clock::now();
         while !(self.is_ending && self.jobs.is_empty() && self.outbound.is_empty()) {
-            let progressed =
-                self.receive()? | self.jobs.advance(&mut self.outbound) | self.send()?;
+            let mut progressed = self.receive()? | self.jobs.advance(&mut self.outbound);
+            if is_stopping.load(SeqCst) {
+                break;
+            }
+            progressed |= self.send()?;
             let now = clock::now();
             if progressed {
                 last_work = now;
@@ -88,6 +107,9 @@ impl Connection {
         {
             match header.range(self.size) {
                 _ if header.command == Command::Disconnect => self.is_ending = true,
+                Ok(_) if self.is_read_only && header.command.writes() => {
+                    self.outbound.push(&header, Err(Errno::Forbidden));
+                }
                 Ok(range) if !range.is_empty() => self.jobs.add(header, range, payload),
                 nothing_to_do => self.outbound.push(&header, nothing_to_do.map(|_| Vec::new())),
             }

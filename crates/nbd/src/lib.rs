@@ -27,6 +27,8 @@ use std::io;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
@@ -86,15 +88,23 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let recording = options.record.as_ref().map(start).transpose()?;
     let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
     let file = file.clone();
-    thread::spawn(move || accept(&listener, volume, &file));
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    let shared = Arc::clone(&is_stopping);
+    thread::spawn(move || accept(&listener, volume, &file, &shared));
     on_ready();
     signals.forever().next();
     drop(socket_file);
+    is_stopping.store(true, SeqCst);
     client.close();
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)
 }
 
-fn accept(listener: &UnixListener, volume: Volume, file: &ClusterFile) {
+fn accept(
+    listener: &UnixListener,
+    volume: Volume,
+    file: &ClusterFile,
+    is_stopping: &Arc<AtomicBool>,
+) {
     // Each connection's thread holds one count.
     let volume = Arc::new(volume);
     for stream in listener.incoming() {
@@ -102,10 +112,10 @@ fn accept(listener: &UnixListener, volume: Volume, file: &ClusterFile) {
             tracing::warn!("refused a connection, as {MAX_CONNECTIONS} are open; close some");
             continue;
         }
-        let (volume, file) = (volume.clone(), file.clone());
+        let (volume, file, is_stopping) = (volume.clone(), file.clone(), is_stopping.clone());
         let serve = |stream| {
             thread::Builder::new().name("nbd".into()).spawn(move || {
-                if let Err(error) = connection::serve(stream, &volume, &file) {
+                if let Err(error) = connection::serve(stream, &volume, &file, &is_stopping) {
                     tracing::warn!("closed a connection: {error}");
                 }
             })

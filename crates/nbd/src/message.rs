@@ -27,6 +27,12 @@ pub enum Command {
     Unknown,
 }
 
+impl Command {
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Write | Self::Trim | Self::WriteZeroes)
+    }
+}
+
 /// The error numbers that NBD allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errno {
@@ -34,7 +40,6 @@ pub enum Errno {
     Io = 5,
     Invalid = 22,
     NoSpace = 28,
-    Shutdown = 108,
 }
 
 impl From<&Error> for Errno {
@@ -42,7 +47,6 @@ impl From<&Error> for Errno {
         match error {
             Error::Failed { cause: Failure::DiskFull, .. } => Self::NoSpace,
             Error::Failed { cause: Failure::Forbidden | Failure::ReadOnly, .. } => Self::Forbidden,
-            Error::Closed => Self::Shutdown,
             _ => Self::Io,
         }
     }

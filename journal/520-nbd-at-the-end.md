@@ -1,0 +1,15 @@
+# The NBD gateway failed writes as it stopped
+
+**How it showed.** At `SIGTERM`, writes in flight got `EIO`. After a `SIGKILL` they got no answer, and a client that reconnects sent them again.
+
+**Cause.** Closing the node fails what is outstanding, and the connections passed that on.
+
+**Fix.** A gateway that is stopping answers nothing more, so it no longer sends `ESHUTDOWN` either.
+
+**Test.** `a_gateway_that_is_stopped_fails_no_write`, in `tests/nbd.rs`.
+
+**Left.** A client that sends `NBD_CMD_DISC` and closes without waiting loses its unanswered writes, though NBD has the server handle them. They may still lie
+unread in a socket while the client reads and writes through another gateway, which cannot know of them. Carrying them out then would undo an acknowledged
+write, or change what was read. So both promises cannot hold, and the gateway keeps the one that protects answered requests.
+
+Found by: a script that compared the gateway with NBD's specification.
