@@ -10,10 +10,21 @@
 
 **Test.** The last two states of `tests/sqlite/forks.py`.
 
-**Left.** A blob handle that was open at the fork runs no statement, and a child can replace the handler.
+**Blob handles.** One that was open at the fork runs no statement, and gave the parent's uncommitted bytes. If a writing connection has one, the
+fork handler now clears the connection's callbacks and runs `ROLLBACK`. That fails at its first call to the volume, and SQLite then refuses every page.
+`a_child_is_refused_its_parents_blob_handle` failed before, and checks that the parent's commit is whole.
 
-**Tried against it.** Such a handle gave the parent's uncommitted bytes, as `a_child_is_refused_its_parents_blob_handle` shows. A `ROLLBACK` in the
-child stopped that. But the fork handler cannot run one: it would also roll back the parent's local files, and take locks that another thread may have held.
+| option | against |
+|---|---|
+| Reset the handle's statement | the handle keeps a pointer to the freed cursor |
+| Give the local files methods that fail, and always roll back | a WAL's index is changed through shared memory, with no call |
+| Take SQLite's own locks around every fork | a program that forks from a callback would hang |
+
+These three were judged from how SQLite works, and not built.
+
+**Left.** The child does not roll back if the transaction has also written a local or temporary database, as that would undo the parent's file.
+`a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file` shows it. Nor does it if another thread held one of SQLite's global locks at the
+fork. And a child can replace the progress handler.
 
 ## PostgreSQL
 
@@ -29,9 +40,6 @@ drawn later is on the volume. One stamp lets all held changes go, and only a rea
 |---|---|
 | Compare the page's own WAL position | a hint bit records a commit without moving it |
 | Keep the WAL's end on the volume, and check it after recovery | by then the old directory has attached and written |
-| Change the stamp in every commit | two syncs and two writes for each commit |
-
-So a snapshot still passes while no page has followed it. It is then consistent, and lacks only the commits since, like any restored backup.
 
 **Test.** `a_directory_from_just_before_the_volume_changed_is_refused`, in `tests/postgres`.
 
@@ -40,5 +48,14 @@ cannot be saved then, as on a full local disk, PostgreSQL restarts. With 8 MB of
 pgbench gave 648 and 963 transactions a second before, and 803 and 767 after, so any loss was within the noise.
 
 **Tried against it.** Three sessions with 1 MB of buffers inserted, vacuumed, truncated and dropped through eight crashes. Every sum was right, and
-`pg_amcheck` was clean. `a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused` shows the snapshot that still passes. Only a stamp in every commit
-could refuse it, and that was not built.
+`pg_amcheck` was clean. A snapshot still passed while no page had followed it, and lacked the commits since.
+
+**Commits.** So a commit now waits at the same gate, where PostgreSQL waits for a synchronous standby: its record is on disk, and no other session
+sees it yet. The extension's own commit callback comes too late for that, and never for `COMMIT PREPARED`. Sessions that have not used the volume
+and asynchronous commits do not wait. `a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused` failed before. It used to keep the stamp from being saved,
+which now keeps the commit from being acknowledged, as `a_commit_is_not_acknowledged_while_the_stamp_cannot_change` shows.
+
+**Cost of that.** A commit waits for up to two changes of the stamp, each with two local syncs, a read and two writes. All that wait share one.
+It also waits while the stamp's shard has no server. MEASURED
+
+Found by: a reading of the code.

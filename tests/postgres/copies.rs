@@ -183,45 +183,62 @@ fn an_image_is_restored_with_the_directories_of_its_moment_and_with_no_others() 
     assert_eq!(sql("TABLE t"), "1");
 }
 
+/// Crashes just after `change`. The directory's stamp from just before must then be refused.
+fn assert_outdates_the_directory(site: &Site, postgres: Instance, change: &str) {
+    let stamp = format!("data-{FIRST}/onecopy_stamp");
+    await_new_stamp(site);
+    site.sh(&format!("cp {stamp} older"));
+    site.sql(change);
+    postgres.end(Signal::QUIT);
+    site.sh(&format!("cp {stamp} newer; cp older {stamp}"));
+    site.assert_refused(FIRST, &[OLDER]);
+    site.sh(&format!("cp newer {stamp}"));
+}
+
 /// Its WAL would end before the volume's pages, with no checkpoint and hardly any time between.
 #[test]
 #[ignore = "builds PostgreSQL"]
 fn a_directory_from_just_before_the_volume_changed_is_refused() {
     let site = Site::new("1GiB");
     let mut postgres = site.set_up("autovacuum = off\nshared_buffers = 1MB");
-    let stamp = format!("data-{FIRST}/onecopy_stamp");
     site.sql("CREATE TABLE t AS SELECT generate_series(1, 30000) AS n; CREATE TABLE u AS SELECT 1");
     // The table outgrows the buffers, so the query reads pages that the update has written.
-    for change in ["UPDATE t SET n = n + 1; SELECT sum(n) FROM t", "DROP TABLE u"] {
-        await_new_stamp(&site);
-        site.sh(&format!("cp {stamp} older"));
-        site.sql(change);
-        postgres.end(Signal::QUIT);
-        site.sh(&format!("cp {stamp} newer; cp older {stamp}"));
-        site.assert_refused(FIRST, &[OLDER]);
-        site.sh(&format!("cp newer {stamp}"));
+    for change in [
+        "BEGIN; UPDATE t SET n = 0; SELECT sum(n) FROM t",
+        "UPDATE t SET n = n + 1; SELECT sum(n) FROM t",
+        "DROP TABLE u",
+    ] {
+        assert_outdates_the_directory(&site, postgres, change);
         postgres = Instance::start(&site, FIRST);
     }
     assert_eq!(site.sql("SELECT sum(n) FROM t"), "450045000");
 }
 
-/// A known issue: until a page follows a commit, the volume still fits a directory from before it.
 #[test]
 #[ignore = "builds PostgreSQL"]
-#[should_panic(expected = "the commit is gone")]
 fn a_snapshot_from_before_a_commit_that_wrote_no_page_is_refused() {
     let site = Site::new("1GiB");
-    let postgres = site.set_up("autovacuum = off\nbgwriter_lru_maxpages = 0");
+    let settings = "autovacuum = off\nbgwriter_lru_maxpages = 0\nmax_prepared_transactions = 1";
+    let mut postgres = site.set_up(settings);
     site.sql("CREATE TABLE t AS SELECT 1 AS n; CHECKPOINT");
-    // The stamp cannot be saved, so the second before its next change lasts as long as it must.
+    for commit in [
+        "INSERT INTO t VALUES (2)",
+        "BEGIN; INSERT INTO t VALUES (3); PREPARE TRANSACTION 'it'",
+        "COMMIT PREPARED 'it'",
+    ] {
+        assert_outdates_the_directory(&site, postgres, commit);
+        postgres = Instance::start(&site, FIRST);
+    }
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), "6");
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_commit_is_not_acknowledged_while_the_stamp_cannot_change() {
+    let site = Site::new("1GiB");
+    let _postgres = site.set_up("autovacuum = off\nbgwriter_lru_maxpages = 0");
+    site.sql("CREATE TABLE t AS SELECT 1 AS n; CHECKPOINT");
     let draft = site.path(&format!("data-{FIRST}/onecopy_stamp.new"));
     eventually("no draft is in the way", || fs::create_dir(&draft).is_ok());
-    site.sh(&format!("cp -a data-{FIRST}/pg_wal data-{FIRST}/pg_xact data-{FIRST}/global ."));
-    site.sql("INSERT INTO t VALUES (2)");
-    postgres.end(Signal::QUIT);
-    fs::remove_dir(draft).unwrap();
-    site.sh(&format!("cp -a pg_wal pg_xact global data-{FIRST}"));
-    if let Some(_restored) = Instance::try_start(&site, FIRST, &[]) {
-        assert_eq!(site.sql("SELECT count(*) FROM t"), "2", "the commit is gone");
-    }
+    fails(&mut site.psql(FIRST, "db", "INSERT INTO t VALUES (2)"), &["connection"]);
 }

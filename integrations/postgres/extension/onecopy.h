@@ -30,6 +30,7 @@ extern Failure onecopy_recover(Agent *, Fork, uint32 size);
 extern Failure onecopy_drop_database(Agent *, uint32 tablespace, uint32 database);
 extern Failure onecopy_sync(Agent *);
 extern Failure onecopy_checkpoint(Agent *);
+extern Failure onecopy_commit(Agent *);
 extern const char *onecopy_counter(Agent *, uint32 row, uint64 *value);
 
 extern Agent *agent;

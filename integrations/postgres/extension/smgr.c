@@ -5,6 +5,7 @@
  */
 #include "postgres.h"
 
+#include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
@@ -179,6 +180,20 @@ checkpoint(void)
 	check(ERROR, onecopy_checkpoint(agent));
 }
 
+/* Nobody hears of a commit while a directory that lacks it fits the volume. */
+static void
+end_transaction(XLogRecPtr record_end)
+{
+	/* Only COMMIT and ROLLBACK PREPARED have no id, and they speak for another session. */
+	bool		may_use_volume = uses_volume || !TransactionIdIsValid(GetTopTransactionIdIfAny());
+
+	/* An asynchronous commit may be lost in any crash. */
+	if (!may_use_volume || record_end > GetFlushRecPtr(NULL))
+		return;
+	onecopy_note_wal_end(agent, record_end);
+	check(PANIC, onecopy_commit(agent));
+}
+
 static void
 drop_database(Oid tablespace, Oid database)
 {
@@ -235,6 +250,7 @@ const VolumeSmgr onecopy_smgr = {
 	.evict_buffer = evict_buffer,
 	.forget_buffer = forget_buffer,
 	.checkpoint = checkpoint,
+	.end_transaction = end_transaction,
 	.drop_database = drop_database,
 	.reset_unlogged = reset_unlogged,
 	.has_failed = has_failed,

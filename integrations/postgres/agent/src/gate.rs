@@ -1,4 +1,4 @@
-//! Holds each change to the volume until the stamp has changed since the WAL that it rests on.
+//! Holds each commit, and each change to the volume, until the stamp has changed since the WAL that it rests on.
 //!
 //! So a copy of the data directory that lacks that WAL is refused, however recent it is. The page's
 //! own position in the WAL would not do, as a hint bit records a commit without moving it.
@@ -26,9 +26,13 @@ impl StampedWal {
 
 pub enum Held {
     /// The relay's job in the slot with this index.
-    Job { index: usize, block: u64 },
+    Job {
+        index: usize,
+        block: u64,
+    },
     /// A request that frees pages.
     ForKeeper(Slot<'static>),
+    Commit(Slot<'static>),
 }
 
 pub struct Gate {

@@ -6,7 +6,7 @@
 //! - A start that is refused has neither attached the volume nor written to it.
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
 //! - Every block past the end of a fork reads as zeros before the fork grows over it.
-//! - No copy of the data directory fits the volume once that has a page which its WAL lacks.
+//! - No copy of the data directory fits the volume if its WAL lacks a page there, or a commit to one.
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 

@@ -140,6 +140,10 @@ impl Relay {
             }
             Request::Sync => self.syncs.push_back((self.received, slot)),
             Request::Stamp => self.order_stamp(Order::Checkpoint(slot))?,
+            Request::Commit => {
+                let admitted = self.gate.admit_change(Held::Commit(slot));
+                self.pass_on(admitted)?;
+            }
             Request::Resize { fork, keep, size }
                 if self.placement.lock().resize_in_place(fork, keep, size) =>
             {
@@ -163,6 +167,10 @@ impl Relay {
         let (index, block) = match admitted {
             None => return Ok(()),
             Some(Held::Job { index, block }) => (index, block),
+            Some(Held::Commit(slot)) => {
+                slot.reply(anyhow::Ok(Reply::Done));
+                return Ok(());
+            }
             Some(Held::ForKeeper(slot)) => {
                 return self.keeper.send(slot).ok().context("the keeper has ended");
             }

@@ -29,7 +29,7 @@ pub const WITNESS_BLOCKS: [u64; 2] = [2, 3];
 const MAGIC: &str = "onecopy for PostgreSQL, format 1, stamp ";
 /// Stands for the stamp of a volume that has none yet.
 pub const BLANK: &str = "blank";
-/// How long a copy of a running instance stays current, while no page is written.
+/// How long a copy of a running instance stays current, while nothing is written.
 const PERIOD: Duration = Duration::from_secs(1);
 
 pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
@@ -61,7 +61,7 @@ struct Mismatch(&'static str);
 /// Why the stamp must change now.
 pub enum Order {
     Checkpoint(Slot<'static>),
-    /// Changes to the volume wait at the gate.
+    /// Commits or changes to the volume wait at the gate.
     CoverWal,
 }
 
@@ -95,7 +95,7 @@ impl Stamper {
                 Err(RecvTimeoutError::Timeout) => self.renew(&new_stamp()),
                 Err(ended) => return Err(ended.into()),
                 Ok(Order::CoverWal) if self.stamped.get() >= self.channel.wal_end() => Ok(()),
-                // Pages cannot be written without it, so its failure is theirs.
+                // Pages and commits cannot go on without it, so its failure is theirs.
                 Ok(Order::CoverWal) => {
                     Ok(self.renew(&new_stamp()).context("cannot write the stamp")?)
                 }

@@ -60,6 +60,8 @@ pub enum Request {
     DropDatabase { tablespace: u32, database: u32 },
     /// Makes every earlier copy of the data directory unfit for the volume.
     Stamp,
+    /// Is answered once no copy of the data directory that lacks the noted WAL fits the volume.
+    Commit,
 }
 
 /// How a request ended. Writes, claims and evictions get no reply.

@@ -135,6 +135,11 @@ extern "C" fn onecopy_checkpoint(agent: &Agent) -> Failure {
     report(agent.call(Request::Sync).and_then(|()| agent.call(Request::Stamp)))
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_commit(agent: &Agent) -> Failure {
+    report(agent.call(Request::Commit))
+}
+
 /// Gives the row's name and sets its value, or gives null after the last row.
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_counter(agent: &Agent, row: u32, value: &mut u64) -> *const c_char {
