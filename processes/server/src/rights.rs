@@ -82,6 +82,7 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         | ToServer::Renew { .. }
         | ToServer::Used { .. }
         | ToServer::Left(..)
+        | ToServer::Goodbye
         | ToServer::LastHeard(..)
         | ToServer::Inspected(..) => {}
     }

@@ -114,6 +114,12 @@ impl Shards {
                     primary.on_left(cx, sender.node, session);
                 }
             }
+            ToServer::Goodbye => {
+                self.disconnect(cx, sender.conn);
+                for primary in self.primaries() {
+                    primary.on_hello(cx, sender.node, sender.lane);
+                }
+            }
             ToServer::Witness { shard, term, seen } => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {
                     shard.on_witness(cx, sender.node, term, seen);

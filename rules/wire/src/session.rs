@@ -85,6 +85,8 @@ pub enum ToServer<'a> {
     },
     /// Answers [`ToNode::Echo`].
     Echo(#[serde(borrow)] Bytes<'a>),
+    /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
+    Goodbye,
 }
 
 impl ToServer<'_> {

@@ -205,6 +205,20 @@ fn a_retry_whose_receipt_was_forgotten_is_not_applied_again() -> Verdict {
     sim.finish()
 }
 
+#[test]
+fn a_node_that_closes_with_a_read_in_flight_delays_nobody() -> Verdict {
+    let mut sim = Sim::healthy(config())?;
+    sim.excuse(&OUTAGE);
+    sim.write(0, BLOCK, Placement::Evict)?;
+    sim.call(0, BLOCK, Op::Read)?;
+    sim.inject(&[Close(0)])?;
+    sim.run_for(ms(20))?;
+    let write = sim.call(1, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(LEASE / 4)?;
+    assert!(matches!(sim.result(write), Some(Done::Written(_))), "it waits for the lease");
+    sim.finish()
+}
+
 /// Tells whether every write succeeded.
 fn fail_over_behind_a_slow_write() -> Verdict<bool> {
     let mut sim = Sim::healthy(config())?;

@@ -258,6 +258,13 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// Lets the servers free all its grants, even those of sessions that it has yet to hear of.
+    pub(super) fn say_goodbye(&self, io: &mut Io<'_, F>) {
+        for (&server, _) in self.links.iter().filter(|(_, link)| link.state == State::Up) {
+            io.net.send(server, &ToServer::Goodbye);
+        }
+    }
+
     /// Those that share its requests.
     pub(super) fn links_in_use(&self) -> usize {
         match self.shares.count() {

@@ -251,8 +251,9 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Hides every frame, tells the servers, and fails what is outstanding. Flush, then hang up.
     pub fn close(&mut self, io: &mut Io<'_, F>) {
         for shard in 0..self.shards.len() {
-            self.leave_session(io, ShardId(shard as u32));
+            self.end_session(io, ShardId(shard as u32));
         }
+        self.say_goodbye(io);
         self.fail_all(io);
         self.queues.clear();
     }

@@ -200,7 +200,7 @@ impl Primary {
         }
     }
 
-    /// One of a node's lanes has dialled, and it hides its frames before it does.
+    /// One of a node's lanes has dialled or said goodbye, and it hides its frames before it does.
     pub fn on_hello(&mut self, cx: &mut Cx<'_>, node: NodeId, lane: NodeLane) {
         let is_its = |it: &Session| it.lane == lane || !Guard::HelloEndsOwnLaneOnly.holds();
         if self.sessions.get(&node).is_some_and(is_its) {
