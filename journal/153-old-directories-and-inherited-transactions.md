@@ -56,6 +56,6 @@ and asynchronous commits do not wait. `a_snapshot_from_before_a_commit_that_wrot
 which now keeps the commit from being acknowledged, as `a_commit_is_not_acknowledged_while_the_stamp_cannot_change` shows.
 
 **Cost of that.** A commit waits for up to two changes of the stamp, each with two local syncs, a read and two writes. All that wait share one.
-It also waits while the stamp's shard has no server. MEASURED
+It also waits while the stamp's shard has no server. On a busy host pgbench's read-write mix fell to about a tenth: [the figures](../docs/performance.md#postgresql).
 
 Found by: a reading of the code.

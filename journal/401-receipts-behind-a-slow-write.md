@@ -23,4 +23,4 @@ version at its next attempt. `slow_writes_keep_their_receipts_however_many_nodes
 **Cost of that.** Past 16 nodes that are each 1,024 deep on one shard, they wait for each other. Programs that exit and leave as many unconfirmed
 hold deep writers back for up to 10 s, to 8 writes at a time.
 
-Found by: a script that failed a server over behind a deep queue.
+Found by: a script with a failover behind a deep queue.

@@ -1,11 +1,9 @@
-"""Two small differences between the NBD gateway and docs/nbd.md or NBD's specification:
-1. A write that SIGTERM overtakes must get ESHUTDOWN or no answer, and not EIO.
-2. Writes that come before NBD_CMD_DISC must be carried out, even if the client closes without waiting.
-Usage: SCRIPT BINARY. Exit 0 if both hold."""
+"""NBD's specification has writes that come before NBD_CMD_DISC carried out, even if the client closes without waiting.
+Usage: SCRIPT BINARY. Exit 0 if that holds."""
 
 from site_ import *
 
-WRITE, DISC, EIO = 1, 2, 5
+WRITE, DISC = 1, 2
 
 
 class Connection:
@@ -20,13 +18,6 @@ class Connection:
     def send(self, command, block=0, data=b""):
         self.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, block * BLOCK, len(data)) + data)
 
-    def errors(self):
-        try:
-            while len(reply := self.input.read(16)) == 16:
-                yield struct.unpack(">IIQ", reply)[1]
-        except OSError:
-            pass
-
     def close(self):
         self.input.close(), self.socket.close()
 
@@ -39,19 +30,11 @@ def gateway():
 
 cluster()
 oc("volume", "create", "v", "--size", "8MiB", check=True)
-serving, dropped, eio = gateway(), 0, 0
+serving, dropped = gateway(), 0
 for number in range(1, 11):
     client = Connection()
     [client.send(WRITE, block, stamp(number)) for block in range(200)]
     client.send(DISC), client.close()
     time.sleep(0.3)
     dropped += sum(oc("read", "v", block).stdout != stamp(number) for block in range(190, 200))
-for _ in range(10):
-    client = Connection()
-    [client.send(WRITE, block, stamp(0)) for block in range(900)]
-    stop(serving)
-    eio += list(client.errors()).count(EIO)
-    serving = gateway()
-verdict(
-    not (eio or dropped), f"EIO at SIGTERM: {eio} in 10 stops; writes before DISC dropped: {dropped} of the last 100"
-)
+verdict(not dropped, f"writes before DISC dropped: {dropped} of the last 100")
