@@ -54,6 +54,9 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     pub cache: u64,
     /// Write every block access to this new file, as a trace for `onecopy plan`
+    // Lets `plan` size RAM for a real workload. Off, as the file grows with every access; its cost
+    // was not measured. Turn it on for a typical stretch of load. See
+    // journal/replacement-policy.md.
     #[arg(long, value_name = "FILE")]
     pub record: Option<PathBuf>,
 }
