@@ -52,3 +52,22 @@ fn a_restart_does_not_end_the_search() {
     cluster.kill(server(1));
     assert_whole(&cluster);
 }
+
+/// Gaps in a backup look like rot. One from a running server has no note of a stop, or a stale one.
+#[test]
+fn a_store_that_is_not_as_its_server_closed_it_is_read_before_the_partner_may_stop() {
+    for was_closed in [false, true] {
+        let mut cluster = filled(2);
+        match was_closed {
+            true => cluster.terminate(server(0)).map(drop).unwrap(),
+            false => cluster.kill(server(0)),
+        }
+        rot(&cluster, 0, BLOCKS.filter(|block| block % 100 == 1));
+        cluster.restart(server(0)).unwrap();
+        eventually("the partner may stop", || {
+            cluster.onecopy("ok-to-stop 1").output().status.success()
+        });
+        cluster.kill(server(1));
+        assert_whole(&cluster);
+    }
+}

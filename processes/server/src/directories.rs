@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::ServerError;
 
 /// The block store's file, in each tier's directory.
-const BLOCKS: &str = "blocks";
+pub const BLOCKS: &str = "blocks";
 
 pub struct Directories {
     pub data: DataDir,
@@ -97,7 +97,7 @@ impl Directories {
         })
     }
 
-    fn each(&self) -> impl Iterator<Item = &DataDir> {
+    pub fn each(&self) -> impl Iterator<Item = &DataDir> {
         [&self.data].into_iter().chain(&self.disk)
     }
 }

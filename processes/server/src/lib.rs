@@ -18,6 +18,7 @@ mod lane;
 mod lineage;
 mod mail;
 mod network;
+mod orderly_stop;
 mod original;
 mod origins;
 mod partners;

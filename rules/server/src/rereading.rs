@@ -1,4 +1,4 @@
-//! Reads all of a disk on which several blocks have turned out damaged, or that was set back.
+//! Reads all of a disk on which several blocks have turned out damaged, or that may be a backup.
 //!
 //! Such damage seldom ends at the blocks that callers happened to read. Left to the scrub, the rest
 //! would have one copy for a week, while the disk counted as sound. A backup that was copied
@@ -40,7 +40,7 @@ impl Rereading {
         self.failures = self.failures.saturating_add(1);
     }
 
-    /// A restart cut a pass short, so it begins again.
+    /// A restart cut a pass short, or the store was not closed.
     pub fn resume(&mut self) {
         self.failures = FAILURES;
     }
@@ -79,7 +79,7 @@ impl Rereading {
 }
 
 impl Cx<'_> {
-    /// The disk may be a restored backup. One pass in this process is enough.
+    /// The disk is all that is left of a shard. One pass in this process is enough.
     pub fn doubt_disk(&mut self) {
         let rereading = &mut self.host.device.rereading;
         if rereading.begun == 0 && !rereading.is_due() && Guard::OldDiskIsReread.holds() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
+use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
@@ -42,10 +42,6 @@ pub(crate) struct Shard {
     witnesses: Witnesses,
     /// This process has been in sync with a partner, so its disk is no longer in doubt.
     pub was_paired: bool,
-    /// This process has neither led nor followed, so its disk is as it found it.
-    is_as_found: bool,
-    /// What the partner's disk held when it was last in sync, if this process saw that.
-    partner_held: Option<Version>,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
 }
@@ -62,8 +58,6 @@ impl Shard {
             reported_roles: ReportedRoles::new(),
             witnesses: Witnesses::default(),
             was_paired: false,
-            is_as_found: true,
-            partner_held: None,
             proposed: None,
         }
     }
@@ -141,10 +135,6 @@ impl Shard {
         let (entry, me) = (self.entry, Some(cx.host.me));
         (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
         self.repairs.hurry();
-        self.is_as_found &= !entry.in_sync().any(|it| Some(it) == me);
-        if old.has_in_sync(old.partner_of(self.me)) {
-            self.partner_held = Some(entry.floor);
-        }
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
         }
@@ -245,7 +235,6 @@ impl Shard {
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
         if beat.entry.revision == self.entry.revision {
             self.reported_roles.insert(sender.server, beat.reported_role);
-            self.doubt_newcomer(cx, sender.server, beat.reported_role);
         }
         match &mut self.role {
             Role::Mirror(mirror)
@@ -259,24 +248,6 @@ impl Shard {
             }
             _ => false,
         }
-    }
-
-    /// Tells a server that is about to be resynced if its disk may have been set back.
-    fn doubt_newcomer(&self, cx: &mut Cx<'_>, peer: ServerId, role: ReportedRole) {
-        let ShardEntry { shard, term, .. } = self.entry;
-        let held = self.partner_held.filter(|_| peer == self.partner());
-        if let ReportedRole::Outside { position } = role
-            && self.primary().is_some()
-            && !self.entry.has_in_sync(peer)
-            && held.is_none_or(|held| position < Some(held))
-            && self.has_blocks(cx)
-        {
-            cx.tell_partner(shard, peer, &PeerMessage::ToMirror(shard, term, ToMirror::Doubt));
-        }
-    }
-
-    fn has_blocks(&self, cx: &Cx<'_>) -> bool {
-        cx.disk.digests(self.entry.shard).iter().any(|&digest| digest != 0)
     }
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
@@ -297,12 +268,6 @@ impl Shard {
         term: Term,
         message: ToMirror<'_>,
     ) {
-        if let ToMirror::Doubt = message
-            && std::mem::take(&mut self.is_as_found)
-            && self.has_blocks(cx)
-        {
-            cx.doubt_disk();
-        }
         if let ToMirror::SyncBegin { entry, .. } = message
             && entry.shard == self.entry.shard
         {
@@ -314,7 +279,6 @@ impl Shard {
                 return;
             }
             self.role = Role::Mirror(Mirror::new(&entry, sender.server, PreviousTerm::default()));
-            self.is_as_found = false;
         }
         if let Role::Mirror(mirror) = &mut self.role
             && (self.entry.primary, self.entry.term) == (Some(sender), term)

@@ -28,7 +28,7 @@ use crate::lane::Lane;
 use crate::mail::News;
 use crate::network::Remote;
 use crate::process::Process;
-use crate::{ServerError, original};
+use crate::{ServerError, orderly_stop, original};
 
 const STOP_KEY: u16 = 0;
 const GATE_KEY: u16 = 1;
@@ -84,6 +84,7 @@ impl Front {
         let ended = self.lanes.end();
         self.process.lineage.directories.check().map_err(ServerError::Gone)?;
         ended?;
+        orderly_stop::note(&self.process.lineage.directories);
         tracing::info!("server {} has stopped", self.process.me.server);
         Ok(())
     }

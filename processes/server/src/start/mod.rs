@@ -15,8 +15,10 @@ use onecopy_cluster::{ClusterFile, ControlError, MapLink, OwnRun, Role};
 use onecopy_copy_log::{CopyLog, Owner};
 use onecopy_net::{Links, Poller, socket};
 use onecopy_os::random;
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::runs::Run;
 use onecopy_server_rules::Arena;
+use onecopy_server_rules::disk::Disk;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::ClusterMap;
@@ -33,7 +35,7 @@ use crate::mail::Mailbox;
 use crate::original::{self, Search};
 use crate::places::Places;
 use crate::process::{Flags, Process};
-use crate::{ServerError, arena, known, labels};
+use crate::{ServerError, arena, known, labels, orderly_stop};
 
 /// How often a server that has no map yet looks whether it should stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
@@ -69,7 +71,11 @@ pub fn start(
     // Opening the store writes to it, so directories that do not belong together are refused first.
     let lineage = Lineage::read(directories)?;
     let options = tier_options(file, id, &lineage.directories)?;
-    let store = Tiers::open(lineage.directories.data.path(), options)?;
+    let was_closed = orderly_stop::take(&lineage.directories);
+    let mut store = Tiers::open(lineage.directories.data.path(), options)?;
+    if !was_closed && store.last_volume().is_some() && Guard::OldDiskIsReread.holds() {
+        store.set_needs_rereading(true);
+    }
     lineage.directories.hold_store(&store)?;
 
     let poller = Poller::new(Duration::ZERO)?;
@@ -81,6 +87,7 @@ pub fn start(
         stopped_or_refused => {
             drop(map_updates);
             store.close()?;
+            orderly_stop::note(&lineage.directories);
             return stopped_or_refused.map(|_| None);
         }
     };

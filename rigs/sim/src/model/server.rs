@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::runs::Run;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId};
@@ -101,6 +102,9 @@ impl ServerHost {
             (Some(count), _) | (None, count @ 1) => count,
             (None, most) => 1 + world.dice.below(most),
         };
+        // No stop here leaves the note that the store was closed.
+        let image = &mut self.disk.durable;
+        image.needs_rereading |= !image.cells().is_empty() && Guard::OldDiskIsReread.holds();
         let since = Some(world.timeline.now().0);
         let run = Run { since, ..Run::starting(me, self.address.clone()) };
         self.process = Some(ServerProcess::start(world, &mut self.disk, (self.host, run), count));
