@@ -24,12 +24,16 @@ which takes a version, so neither the format nor the wire changed. The leader un
 That also lets a pair with no witness undo at all. `nor_is_the_first_write_of_a_pair_without_coordinators` shows it. The barrier was tried against a broken
 link, a resync, either disk leading, and coordinators that stay away at the restart. It costs a second round of syncs while there is no witness, which was not timed.
 
+**A barrier also follows writes that only the primary has yet.** One of those that was spoiled could not be undone. Now a write waits for two barriers, and
+the leader undoes past one. The second is ordered only once both disks have the first, so two never follow a write that a disk lacks.
+`a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it` shows it. It costs a third round of syncs while there is no witness, which was not timed.
+Turning writers away until the log had drained would have saved that round, and made every writer retry.
+
 **Left open.**
 
-- A server that goes on alone after `declare-lost` undoes nothing, so its spoiled writes stay lost until `recover`. Barriers would let it tell, but not on a
-  disk that an earlier release wrote, nor after a restore of the map. One bad disk could then give an old version in place of an error.
+- A server that goes on alone after `declare-lost` undoes nothing, so its spoiled writes stay lost until `recover`.
   `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost` shows it.
-- A barrier also follows writes that only the primary has yet. If it then spoils one and both servers crash, that block needs `recover`.
-  `a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it` shows it.
-- A crash in the middle of an undo leaves a gap, so the remaining writes need `recover` too.
+- A crash in the middle of an undo leaves a gap, so the remaining writes may need `recover` too.
 - Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes.
+
+Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

@@ -59,8 +59,8 @@ fn try_to_read(cx: &mut Cx<'_>, entry: &ShardEntry, (addr, version): Wanted) -> 
     None
 }
 
-/// The writes above the floor that lead up to the disk's position without a gap. A gap may be a
-/// barrier, and the pair may have acknowledged what lies before it with no coordinator in reach.
+/// The writes above the floor that at most one other version follows. Two may be barriers, and the
+/// pair may have acknowledged what lies before those with no coordinator in reach.
 fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let spares = Guard::UndoSparesAcknowledged.holds();
     let floor = if spares { entry.floor } else { Version::ZERO };
@@ -75,7 +75,8 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     }
     let expected = (0..=cx.disk.state(entry.shard).position.0).rev().map(Version);
     let last = kept.into_iter().rev().zip(expected);
-    last.take_while(|(((version, _), _), expected)| version == expected || !spares)
+    let is_near = |version: Version, expected| [version, version.next()].contains(&expected);
+    last.take_while(|&(((version, _), _), expected)| is_near(version, expected) || !spares)
         .filter_map(|(((version, addr), before), _)| match before[..] {
             [] => Some(Torn { addr, version, replaced: Version::ZERO }),
             [replaced] => Some(Torn { addr, version, replaced }),

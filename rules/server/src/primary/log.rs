@@ -49,7 +49,7 @@ impl Pending {
     }
 }
 
-/// A mark between writes. It takes a version, and no disk undoes a write that lies before one.
+/// A mark between writes. It takes a version, and no disk undoes a write that lies before two.
 #[derive(Clone, Copy)]
 pub(super) struct Barrier {
     pub version: Version,

@@ -1,7 +1,7 @@
 //! A write commits only once the coordinators hold it as the shard's floor.
 //!
 //! Otherwise disks that lose their last writes could lead on, and nobody would know. A whole pair
-//! goes on while the coordinators are out of reach, once both disks have a barrier past the write,
+//! goes on while the coordinators are out of reach, once both disks have two barriers past the write,
 //! so that neither takes it for unacknowledged. A primary with no mirror waits.
 
 use onecopy_protocol::guard::Guard;
@@ -20,8 +20,9 @@ pub(super) struct Witnessing {
     reported: Version,
     /// The map's floor.
     floor: Version,
-    /// The last barrier that every disk holds.
-    barrier: Version,
+    /// The last two barriers that every disk holds. The later was ordered only once every disk held
+    /// all before the earlier, so no write that a disk lacks is ever followed by two.
+    barriers: [Version; 2],
 }
 
 impl Primary {
@@ -36,7 +37,7 @@ impl Primary {
     }
 
     fn needs_barrier(&self, version: Version) -> bool {
-        version > self.start.max(self.witnessing.floor).max(self.witnessing.barrier)
+        version > self.start.max(self.witnessing.floor).max(self.witnessing.barriers[0])
             && Guard::UndoSparesAcknowledged.holds()
     }
 
@@ -46,7 +47,7 @@ impl Primary {
             if !self.is_stored(cx, ticket, version) {
                 return;
             }
-            self.witnessing.barrier = version;
+            self.witnessing.barriers = [self.witnessing.barriers[1], version];
             self.log.end_barrier();
         }
         if self.phase == Phase::Open

@@ -196,9 +196,8 @@ fn neither_disk_undoes_an_acknowledged_write_while_the_coordinators_are_away() -
     })
 }
 
-/// Known issue: the barrier is for an earlier write, but nothing on the disk says so.
+/// The barrier is for an earlier write.
 #[test]
-#[should_panic(expected = "the read gives Failed(Corrupt)")]
 fn a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it() {
     let scenario = || {
         let mut sim = Sim::healthy(config())?;
