@@ -2,12 +2,12 @@
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::peer::{PeerMessage, Supply};
-use onecopy_wire::{Content, ServerId};
+use onecopy_wire::ServerId;
 
 use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;
 use crate::purpose::{Load, Purpose};
-use crate::repair::{Bytes, Ended, LoadFailure, Wanted, is_blind};
+use crate::repair::{Bytes, Ended, LoadFailure, Wanted};
 use crate::shard::{Role, Shard};
 use crate::shards::Shards;
 use crate::supply::supply_of;
@@ -150,7 +150,7 @@ impl Shard {
                 }
                 self.walk_owed(cx);
             }
-            (_, Some(content)) if !self.needs_comparing(cx, load, content) => {
+            (_, Some(content)) if !self.needs_comparing(cx, load) => {
                 self.finish_load(cx, load, Ok(content));
             }
             (_, content) => {
@@ -162,15 +162,15 @@ impl Shard {
         }
     }
 
-    /// Whether the bytes may be another page that passes the block's CRC, and someone could tell.
+    /// Whether the bytes may be another page that passes the block's CRC.
     /// The scrub makes its own comparison.
-    fn needs_comparing(&self, cx: &Cx<'_>, load: Load, content: Option<Content<'_>>) -> bool {
+    fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
         let (shard, mut sources) = (self.entry.shard, self.entry.sources_of(cx.host.me.server));
         cx.disk.damage(shard).unconfirmed > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))
             && (sources.any(|id| cx.host.live_partner(shard, id).is_some())
-                || content.is_some_and(is_blind))
+                || Guard::BlindCrcAwaitsPartner.holds())
             && Guard::UnconfirmedIsCompared.holds()
     }
 

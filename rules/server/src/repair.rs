@@ -3,13 +3,11 @@
 //! The list is the store's own index, so it has no bound to overflow and outlasts a restart. Here
 //! are only the searches under way. A version names its bytes, so any copy of it will do.
 
-mod blind_crc;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub(crate) use blind_crc::is_blind;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
@@ -243,9 +241,7 @@ impl Repairs {
                 }
                 Err(LoadFailure::NoAnswer)
             }
-            Some(Some(own))
-                if condition.is_unconfirmed && search.awaits_partner(cx, entry, own) =>
-            {
+            Some(Some(_)) if condition.is_unconfirmed && search.awaits_partner(cx, entry) => {
                 Err(LoadFailure::NoAnswer)
             }
             Some(content) => Ok(content),
@@ -316,12 +312,17 @@ impl Search {
         }
     }
 
-    /// Whether this disk's unconfirmed bytes may be another page, and the partner has yet to say.
-    fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry, own: Content<'_>) -> bool {
+    /// Whether the partner has yet to say if this disk's unconfirmed bytes are another page. Pages
+    /// that end in their own CRC pass for each other, and with a private seed any page may be one.
+    fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let has_refused = self.refused.contains(&entry.partner_of(cx.host.me.server));
         // A resync goes to a partner that lacks the version, or to the server that replaces it.
         let is_copied = self.loads.iter().any(|it| matches!(it.purpose, Purpose::Resync(_)));
-        self.offered.is_none() && !has_refused && !is_copied && is_blind(own)
+        self.offered.is_none()
+            && !has_refused
+            && !is_copied
+            && Guard::BlindCrcAwaitsPartner.holds()
+            && Guard::UnconfirmedIsCompared.holds()
     }
 
     fn note_answer(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted, by: ServerId) {

@@ -84,8 +84,9 @@ fn a_wrong_page_is_not_served_while_the_mirror_is_away() {
     });
 }
 
+/// Half of them do not end in their plain CRC, but may end in one with a private seed.
 #[test]
-fn only_pages_that_end_in_their_own_crc_wait_and_only_until_the_mirror_is_replaced() -> Verdict {
+fn every_uncompared_page_waits_and_only_until_the_mirror_is_replaced() -> Verdict {
     let mut sim = filled(config())?;
     sim.excuse(&[Failure::Unavailable]);
     sim.inject(&[Crash(S1)])?;
@@ -93,7 +94,7 @@ fn only_pages_that_end_in_their_own_crc_wait_and_only_until_the_mirror_is_replac
     sim.inject(&[Wear(0, Migrate), Start(S0)])?;
     let reads = blocks().map(|addr| sim.call(1, addr, Op::Scan)).collect::<Verdict<Vec<_>>>()?;
     let reads = reads.into_iter().map(|read| sim.wait(read)).collect::<Verdict<Vec<_>>>()?;
-    assert_eq!(reads.iter().filter(|it| matches!(it, Done::Read(..))).count() as u64, BLOCKS / 2);
+    assert_eq!(reads.iter().filter(|it| matches!(it, Done::Read(..))).count(), 0);
     sim.inject(&[EmptyDisk(1), Start(S1)])?;
     sim.await_health()?;
     blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
@@ -129,7 +130,7 @@ fn a_confirmed_copy_replaces_an_unconfirmed_one_that_differs() -> Verdict {
 
 #[test]
 fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
-    for (liar, honest, promise) in [(0, 1, Promise::Saved), (1, 0, Promise::Fresh)] {
+    for (liar, honest) in [(0, 1), (1, 0)] {
         let scenario = || {
             let mut sim = with_wrong_pages(config(), liar)?;
             sim.excuse(&[Failure::Corrupt]);
@@ -144,6 +145,6 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
         };
         scenario().unwrap();
         // A disk that reads nothing also fails to read a repair back.
-        Guard::RepairIsReadBack.without(|| needs(Guard::UnconfirmedIsCompared, promise, scenario));
+        Guard::RepairIsReadBack.without(|| needs(Guard::UnconfirmedIsCompared, Promise::Saved, scenario));
     }
 }
