@@ -1,0 +1,25 @@
+# Discarded blocks cost memory until their volume is deleted
+
+**Shown by** writing 100,000 blocks that lie 16 apart, discarding them, and moving on. Each round costs a server 22 MiB, on an empty volume.
+`tests/known_issues/stuck/trimmed_index_growth.py` does that, and is expected to fail.
+
+**Cause.** A discard leaves its version in the index, and a stripe with one version takes as much memory as a full one.
+
+**Not fixed.** The options were weighed on paper, and none was built. Four things rest on that version.
+
+| what | if the version were simply forgotten |
+|---|---|
+| a conditional write | The block is back at version 0, so a caller that read it before its first write would win against that write and its discard. A reader would see its version fall. |
+| a merge, after `accept-loss` or `restore` | It takes the later version of each block. Any outdated disk's bytes would beat version 0, and the block would come back. |
+| a reclaim or an attachment | A frame of zeros from before the first write would pass for current. |
+| a resync | Mirrors that forget at different moments have different digests, and the scrub takes that for divergence. |
+
+The format has a field for the newest version that a shard has forgotten, which every block without an entry would then report. That stops the first and the third. But each rise of it changes the
+version of every unwritten block, so it would have to be ordered as a write of them all, with their recalls. And it does not settle a merge: an heir that has lost part of its index cannot tell a block
+that it forgot from one that it lost, so it would either bring discarded bytes back or give up the last copy of live ones.
+
+Forgetting only while no outdated disk exists is no way out, as a backup or a replaced disk is on no list.
+
+**What could be done safely.** A smaller form for a stripe that holds only discards would cut the cost, and leave it without bound.
+
+Found by: a test of memory under long use, with real servers.
