@@ -35,6 +35,8 @@ pub struct Facts {
     pub is_salvaged: bool,
     /// See [`Entry::Rereading`].
     pub needs_rereading: bool,
+    /// See [`Entry::Barriers`].
+    pub has_barriers: bool,
 }
 
 impl Facts {
@@ -42,8 +44,10 @@ impl Facts {
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let salvaged = self.is_salvaged.then_some(Entry::Salvaged(true));
         let rereading = self.needs_rereading.then_some(Entry::Rereading(true));
-        let stamps = self.stamps.iter().map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
-        salvaged.into_iter().chain(rereading).chain(stamps)
+        let stamps = self.stamps.iter().filter(|(_, stamp)| **stamp != Stamp::default());
+        let stamps = stamps.map(|(&kind, &stamp)| Entry::Stamp(kind, stamp));
+        let barriers = self.has_barriers.then_some(Entry::Barriers);
+        salvaged.into_iter().chain(rereading).chain(barriers).chain(stamps)
     }
 }
 
@@ -88,6 +92,7 @@ impl Catalog {
             Entry::Stamp(kind, stamp) => drop(self.facts.stamps.insert(kind, stamp)),
             Entry::Salvaged(is_salvaged) => self.facts.is_salvaged = is_salvaged,
             Entry::Rereading(is_needed) => self.facts.needs_rereading = is_needed,
+            Entry::Barriers => self.facts.has_barriers = true,
             Entry::Committed { shard, from, to } => {
                 self.replaced.release(shard.id(), Version(from)..=Version(to), drop);
             }

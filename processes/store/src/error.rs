@@ -38,7 +38,7 @@ pub enum StoreError {
     )]
     NoRoom { path: PathBuf, mebibytes: u64 },
     #[error(
-        "{path} is empty or older than the flash tier in front of it; mount the right disk there. \
+        "{path} is empty, and the flash tier in front of it has moved blocks there; mount the right disk there. \
          If that is gone for good, the flash tier is of no use alone, but {SET_ASIDE}"
     )]
     DiskBehindFlash { path: PathBuf },

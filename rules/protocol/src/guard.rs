@@ -114,6 +114,8 @@ pub enum Guard {
     LoneCommitWitnessed,
     /// 18: so does a whole pair, while the witness is in reach.
     PairedCommitWitnessed,
+    /// 18: neither of a pair goes on alone with a write that has no witness.
+    PartingIsWitnessed,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysFloor,
     /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
@@ -190,11 +192,11 @@ pub enum Guard {
     HoldersReadFirst,
     /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
-    /// 49: one that ends in its own CRC is not read until the partner has answered.
+    /// 49: nor is it read until the partner has answered.
     BlindCrcAwaitsPartner,
     /// 51: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
-    /// 51: so is one that may have been set back.
+    /// 51: so is one that may be a copy of a running server's.
     OldDiskIsReread,
     /// 45: a repair never overwrites a later write.
     MendYieldsToWrite,

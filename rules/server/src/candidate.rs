@@ -68,8 +68,7 @@ impl Candidate {
         if self.is_behind {
             return seen.filter(|&seen| seen > entry.floor).map(Change::Floor);
         }
-        if let Some(ReportedRole::Outside { position: Some(mirrored) }) = partner_reported_role
-            && entry.mirror.is_some()
+        if let Some(mirrored) = torn::last_acknowledged(cx, entry, partner_reported_role, witnesses)
         {
             let unreadable = self.unmirrored.unreadable(cx, entry, mirrored)?;
             let torn = torn::unacknowledged(cx, entry, (unreadable, mirrored), witnesses);

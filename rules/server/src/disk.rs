@@ -250,7 +250,11 @@ pub trait Disk {
     /// replaced, it may list for that write what was kept under a hole, or by a repair.
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn>;
 
-    /// Whether the disk has shown damage, and has yet to be read in full.
+    /// Whether those, and the torn ones, all come from a release that acknowledges a write only once
+    /// it has a witness or barriers.
+    fn has_barriers(&self) -> bool;
+
+    /// Whether the disk has shown damage or may be a copy, and has yet to be read in full.
     fn needs_rereading(&self) -> bool;
 
     /// Notes that. It shows at once, and is durable soon unless the disk is full.
@@ -266,6 +270,10 @@ pub trait Disk {
     /// Whether another block may be staged. If not, a burst has used the reserve up, and a block
     /// that found no space would hold up every later record, even those that free some.
     fn has_room(&self) -> bool;
+
+    /// Whether a discard of this block may be staged. One that frees nothing could use up the last
+    /// of a full journal, if an earlier release left no room to compact that.
+    fn has_room_to_discard(&self, shard: ShardId, addr: BlockAddr) -> bool;
 
     /// If a flash cache is in front of the disk, the blocks that have lately earned a place in it.
     fn take_favoured(&mut self) -> Vec<BlockAddr> {

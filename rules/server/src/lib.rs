@@ -34,6 +34,7 @@ mod merge;
 mod mirror;
 mod nodes;
 mod pace;
+mod parting;
 mod partner;
 mod partners;
 mod presence;

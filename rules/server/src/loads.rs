@@ -1,8 +1,8 @@
 //! Where a finished read of the disk goes. One that failed is first noted, and tried elsewhere.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::peer::{PeerMessage, Supply};
 use onecopy_wire::ServerId;
+use onecopy_wire::peer::{PeerMessage, Supply};
 
 use crate::disk::{Cause, Flaw, Loaded};
 use crate::host::Cx;

@@ -47,6 +47,9 @@ pub(crate) struct Mirror {
     agrees_from: Option<Version>,
     /// A later write is acknowledged only once the floor covers it. `None` until the first.
     pub last_mark: Option<Version>,
+    /// The last two marks on the stream. Both disks have the earlier, and no later write has been
+    /// acknowledged without a witness.
+    pub marks: [Version; 2],
     previous_term: PreviousTerm,
     pub inherited: Inherited,
     acks: VecDeque<(Ticket, Ack)>,
@@ -54,6 +57,8 @@ pub(crate) struct Mirror {
     reading_back: Vec<(Wanted, Version)>,
     durable: Option<Version>,
     gap: Option<Gap>,
+    /// It had no room for one of the resync's discards.
+    lacks_a_copy: bool,
     /// The resync that it takes part in, or last did.
     attempt: u64,
     /// Blocks to put in RAM if it comes to lead.
@@ -71,12 +76,14 @@ impl Mirror {
             start: entry.start,
             agrees_from: Some(entry.start),
             last_mark: None,
+            marks: [previous_term.committed.unwrap_or(Version::ZERO); 2],
             previous_term,
             inherited: Inherited::default(),
             acks: VecDeque::new(),
             reading_back: Vec::new(),
             durable: None,
             gap: None,
+            lacks_a_copy: false,
             attempt: 0,
             warm: Vec::new(),
             first_claim: None,
@@ -134,7 +141,10 @@ impl Mirror {
             ReportedRole::Yielded => {
                 self.previous_term.note_yield(cx.disk.state(self.shard).position)
             }
-            ReportedRole::Following | ReportedRole::Outside { .. } | ReportedRole::Deferring => {}
+            ReportedRole::Following
+            | ReportedRole::Outside { .. }
+            | ReportedRole::Deferring
+            | ReportedRole::Parting => {}
         }
         false
     }
@@ -157,7 +167,7 @@ impl Mirror {
                 addrs.into_iter().for_each(|it| cx.disk.favour(self.shard, it))
             }
             ToMirror::SyncBegin { attempt, position, receipts, .. } => {
-                (self.attempt, self.agrees_from) = (attempt, None);
+                (self.attempt, self.agrees_from, self.lacks_a_copy) = (attempt, None, false);
                 self.reading_back.clear();
                 // Only an open term resyncs, so its copies of earlier versions need keep nothing.
                 self.release_replaced(cx, self.start);
@@ -178,6 +188,13 @@ impl Mirror {
             {
                 self.copy_as_repair(cx, (addr, version), content);
             }
+            // A relief must go on to the discards that do free space.
+            ToMirror::SyncCopy(Record::Copy { addr, content: None, .. })
+                if !cx.disk.has_room_to_discard(self.shard, addr) =>
+            {
+                self.lacks_a_copy = true;
+                self.tell_of_sync(cx, SyncReply::Copied(1));
+            }
             ToMirror::SyncCopy(record) => match cx.apply_if_intact(self.shard, &record) {
                 Some((ticket, _)) => self.acknowledge(ticket, Ack::Copy),
                 None => self.tell(cx, ToPrimary::Diverged),
@@ -185,12 +202,12 @@ impl Mirror {
             ToMirror::SyncHole(addr, version) => {
                 self.acknowledge(cx.apply_hole(self.shard, addr, version), Ack::Copy);
             }
-            ToMirror::Doubt => {}
             ToMirror::Scrub(addr, version, sample) => self.scrub(cx, addr, version, sample),
             // The primary copied no block that a write on the stream would replace.
             ToMirror::SyncEnd(_) if self.gap.is_some() && Guard::CompleteHasNoGap.holds() => {
                 self.tell(cx, ToPrimary::Diverged);
             }
+            ToMirror::SyncEnd(_) if self.lacks_a_copy => self.tell(cx, ToPrimary::Diverged),
             ToMirror::SyncEnd(volumes) => {
                 cx.adopt_volumes(volumes);
                 self.agrees_from = Some(cx.disk.state(self.shard).position);
@@ -310,6 +327,12 @@ impl Mirror {
             self.gap = Some(Gap::AwaitsRoom);
             return;
         }
+        if let Record::Write { addr, content: None, .. } = *record
+            && !cx.disk.has_room_to_discard(self.shard, addr)
+        {
+            self.gap = Some(Gap::AwaitsRoom);
+            return self.tell(cx, ToPrimary::Diverged);
+        }
         let Some((ticket, block)) = cx.apply_if_intact(self.shard, record) else {
             return self.tell(cx, ToPrimary::Diverged);
         };
@@ -317,7 +340,7 @@ impl Mirror {
             self.inherited.add((*addr, version), block, ticket);
         }
         if let Record::Mark { .. } = record {
-            self.last_mark = Some(version);
+            (self.last_mark, self.marks) = (Some(version), [self.marks[1], version]);
         }
         self.gap = None;
         self.acknowledge(ticket, Ack::Position(version));

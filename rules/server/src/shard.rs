@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
@@ -15,6 +16,7 @@ use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::nodes::Caller;
+use crate::parting::Parting;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
@@ -44,6 +46,7 @@ pub(crate) struct Shard {
     pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
+    parting: Option<Parting>,
 }
 
 impl Shard {
@@ -59,6 +62,7 @@ impl Shard {
             witnesses: Witnesses::default(),
             was_paired: false,
             proposed: None,
+            parting: None,
         }
     }
 
@@ -90,6 +94,7 @@ impl Shard {
         match &self.role {
             _ if self.defers(cx) == Some(true) => ReportedRole::Deferring,
             Role::Primary(primary) => primary.reported_role(),
+            Role::Mirror(_) if self.parting.is_some() => ReportedRole::Parting,
             Role::Mirror(_) => ReportedRole::Following,
             Role::Outside(_) => ReportedRole::Outside {
                 position: cx.disk.state(self.entry.shard).complete_position(),
@@ -133,7 +138,8 @@ impl Shard {
             return;
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
-        (self.proposed, self.reported_roles) = (None, ReportedRoles::new());
+        (self.proposed, self.parting, self.reported_roles) = (None, None, ReportedRoles::new());
+        self.note_pairing();
         self.repairs.hurry();
         if entry.involves(self.me) {
             cx.meet_peers(&entry);
@@ -189,6 +195,11 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
+        let versions = [self.entry.floor, cx.disk.state(self.entry.shard).position];
+        if self.parting.take_if(|it| it.has_ended(cx.now, cx.net.leader_due(), versions)).is_some()
+        {
+            self.note_pairing();
+        }
         let (entry, reported_role) =
             (&self.entry, self.reported_roles.get(&self.partner()).copied());
         let change = match &mut self.role {
@@ -204,14 +215,49 @@ impl Shard {
         if !cx.may_propose(&self.entry, change) || self.defers(cx) != Some(false) {
             return None;
         }
+        let change = self.floor_before(cx, change).map_or(change, Change::Floor);
         // A primary paces its own reports, which must not hold up a failover.
+        if self.primary().is_some() && matches!(change, Change::Floor(_)) {
+            return None;
+        }
         if self.primary().is_none() || matches!(change, Change::Members { .. }) {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
                 return None;
             }
             self.proposed = Some(cx.now);
         }
+        if self.parts(change) {
+            // The primary must hear of it before any later acknowledgement.
+            if self.parting.replace(Parting::after(self.parting, cx.now)).is_none() {
+                cx.host.beat_now(self.entry.shard, self.partner());
+            }
+            self.note_pairing();
+        }
         Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+    }
+
+    fn parts(&self, change: Change) -> bool {
+        self.entry.mirror.is_some() && matches!(change, Change::Members { mirror: None, .. })
+    }
+
+    /// The floor that the map needs first, if one disk would be left with unwitnessed writes.
+    fn floor_before(&self, cx: &Cx<'_>, change: Change) -> Option<Version> {
+        let unwitnessed = match (&self.role, self.reported_roles.get(&self.partner())) {
+            _ if !self.parts(change) || !Guard::PartingIsWitnessed.holds() => return None,
+            (Role::Primary(primary), _) => primary.last_unwitnessed(),
+            (Role::Mirror(mirror), _) => mirror.marks[0],
+            (Role::Outside(_), Some(&ReportedRole::Outside { position })) => {
+                position?.min(cx.disk.state(self.entry.shard).position)
+            }
+            (Role::Outside(_), _) => return None,
+        };
+        (unwitnessed > self.entry.floor).then_some(unwitnessed)
+    }
+
+    fn note_pairing(&mut self) {
+        let stays_paired = self.parting.is_none()
+            && self.reported_roles.get(&self.partner()) == Some(&ReportedRole::Following);
+        self.primary_mut().into_iter().for_each(|it| it.set_stays_paired(stays_paired));
     }
 
     pub fn on_request(&mut self, cx: &mut Cx<'_>, caller: Caller, request: Request<'_>) {
@@ -235,6 +281,7 @@ impl Shard {
     pub fn on_beat(&mut self, cx: &mut Cx<'_>, sender: Member, beat: ShardBeat) -> bool {
         if beat.entry.revision == self.entry.revision {
             self.reported_roles.insert(sender.server, beat.reported_role);
+            self.note_pairing();
         }
         match &mut self.role {
             Role::Mirror(mirror)
@@ -252,6 +299,7 @@ impl Shard {
 
     pub fn on_link_changed(&mut self, cx: &mut Cx<'_>, peer: ServerId) {
         self.reported_roles.remove(&peer);
+        self.note_pairing();
         let is_partner = peer == self.partner();
         match &mut self.role {
             Role::Primary(primary) => primary.on_link_changed(cx, peer),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::peer::Record;
+use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
 
 use crate::disk::{Ticket, Torn};
@@ -86,8 +86,25 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
         .collect()
 }
 
-/// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is the
-/// position of the complete disk of the other in-sync member.
+/// Past this, a write with no barriers after it was never acknowledged: the position of the other
+/// member's complete disk, or for a server that is alone the floor, which its first map has exactly.
+pub(crate) fn last_acknowledged(
+    cx: &Cx<'_>,
+    entry: &ShardEntry,
+    partner_reported_role: Option<ReportedRole>,
+    witnesses: &Witnesses,
+) -> Option<Version> {
+    match (entry.mirror, partner_reported_role) {
+        (Some(_), Some(ReportedRole::Outside { position })) => position,
+        (None, _) if cx.disk.has_barriers() => {
+            Some(entry.floor.max(entry.loss_accepted_below).max(witnesses.highest_seen()))
+        }
+        _ => None,
+    }
+}
+
+/// Those of the `torn` writes that nobody can have been told of, the last first. `mirrored` is
+/// [`last_acknowledged`].
 pub(crate) fn unacknowledged(
     cx: &Cx<'_>,
     entry: &ShardEntry,

@@ -156,6 +156,8 @@ pub enum ReportedRole {
     /// It is in sync, but its files have gone. Its restarted partner has every acknowledged write,
     /// and should lead.
     Deferring,
+    /// It takes the primary's writes, but its proposal to lead alone may yet commit.
+    Parting,
 }
 
 /// A change to a shard's disk, as it is mirrored and stored.
@@ -239,8 +241,6 @@ pub enum ToMirror<'a> {
     SyncEnd(Volumes),
     /// Asks it to check that it has this version of a block, with this checksum.
     Scrub(BlockAddr, Version, Sample),
-    /// Comes before a resync, if the primary cannot rule out that the disk was set back.
-    Doubt,
 }
 
 /// What a scrub read on the primary's disk.

@@ -40,6 +40,10 @@ pub enum StampKind {
     Reached,
     /// On flash only: the round that may be under way.
     Round,
+    /// On flash only, for a shard that was complete when another disk took that one's place: the two
+    /// stamps of then. The second goes once the shard changes, and the first once it is resynced.
+    ReachedFor(u32),
+    RoundFor(u32),
 }
 
 /// One change.
@@ -95,6 +99,8 @@ pub enum Entry {
         place: Place,
         until: Option<u64>,
     },
+    /// No write is in doubt that an earlier release may have acknowledged with no witness or barriers.
+    Barriers,
 }
 
 impl Entry {
@@ -106,7 +112,11 @@ impl Entry {
             | Self::Committed { shard, .. }
             | Self::Replaced { shard, .. }
             | Self::Torn { shard, .. } => Some(shard),
-            Self::Dropped { .. } | Self::Stamp(..) | Self::Salvaged(_) | Self::Rereading(_) => None,
+            Self::Dropped { .. }
+            | Self::Stamp(..)
+            | Self::Salvaged(_)
+            | Self::Rereading(_)
+            | Self::Barriers => None,
         }
     }
 

@@ -59,7 +59,8 @@ impl Chain {
     fn add_page(&mut self, number: u64, bytes: &[u8], space: &mut Space, group: &mut Group) {
         // A short journal is read quickly anyway, and holds fewer slots back.
         let depth = (self.pages.len() / 4).clamp(1, PAGES_AHEAD);
-        while self.planned.len() < depth {
+        // Nor does a full store, where a slot past the end would hold up the entries that free some.
+        while self.planned.is_empty() || self.planned.len() < depth && space.has_room_for_upkeep() {
             self.planned.extend(space.take_for_pages());
         }
         let ahead = self.planned[(PAGES_AHEAD - 1).min(self.planned.len() - 1)][0];

@@ -117,6 +117,21 @@ impl Store {
         self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None, false)
     }
 
+    pub(crate) fn has_barriers(&self) -> bool {
+        self.shared.with(|state| state.facts.has_barriers)
+    }
+
+    /// Call it at a start. It waits for one at which no write of an earlier release can be in doubt.
+    pub(crate) fn note_barriers(&mut self) {
+        let is_settled = self.catalog.torn.is_empty()
+            && self.shards().all(|shard| self.uncommitted(shard).next().is_none());
+        let has_room = self.shared.with(|state| state.space.has_room_for_upkeep());
+        if is_settled && has_room && !self.has_barriers() {
+            self.shared.with(|state| state.facts.has_barriers = true);
+            self.add_entry(&Entry::Barriers);
+        }
+    }
+
     pub(crate) fn needs_rereading(&self) -> bool {
         self.needs_rereading
     }
@@ -138,6 +153,11 @@ impl Store {
 
     pub(crate) fn is_full(&self) -> bool {
         self.shared.is_full.get() || self.fault == Some(Fault::Full)
+    }
+
+    /// Whether the journal may take entries that free nothing.
+    pub(crate) fn has_room_for_entries(&self) -> bool {
+        !self.is_full() || self.shared.with(|state| state.space.has_room_for_upkeep())
     }
 
     pub(crate) fn has_room(&self) -> bool {

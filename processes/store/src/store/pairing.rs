@@ -50,13 +50,11 @@ impl Store {
         }
     }
 
-    pub(crate) fn mark_all_incomplete(&mut self) {
-        for shard in Vec::from_iter(self.catalog.states.keys().copied()) {
-            let state = self.catalog.states.get_mut(&shard).expect("it is listed");
-            state.complete = false;
-            let state = Box::new((&*state).into());
-            self.stage_entry(&Entry::State { shard: shard.into(), state });
-        }
+    pub(crate) fn set_complete(&mut self, shard: ShardId, is_complete: bool) {
+        let state = self.catalog.states.get_mut(&shard).expect("it has a state");
+        state.complete = is_complete;
+        let state = Box::new((&*state).into());
+        self.stage_entry(&Entry::State { shard: shard.into(), state });
     }
 
     /// Blocks to make all that is staged durable, and says whether it is.

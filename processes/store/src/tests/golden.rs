@@ -38,6 +38,9 @@ fn a_known_history_gives_known_bytes() {
     assert_eq!(checksum(&image).0, 0x67b1ee37b3e3e41c, "{hint}");
     assert_eq!(postcard::to_stdvec(&Entry::Salvaged(true)).unwrap(), [5, 1]);
     assert_eq!(postcard::to_stdvec(&Entry::Rereading(true)).unwrap(), [7, 1]);
+    assert_eq!(postcard::to_stdvec(&Entry::Barriers).unwrap(), [10]);
+    let held = [StampKind::ReachedFor(5), StampKind::RoundFor(6)];
+    assert_eq!(postcard::to_stdvec(&held).unwrap(), [2, 5, 3, 6]);
     let (shard, place) = (ShardId(2).into(), Place::sound(Version(5), Body::Empty));
     let committed = Entry::Committed { shard, from: 3, to: 4 };
     assert_eq!(postcard::to_stdvec(&committed).unwrap(), [8, 2, 0, 3, 4]);

@@ -147,9 +147,7 @@ fn a_disk_tier_whose_reads_and_writes_fail_at_random_starts_with_every_block() {
     }
 }
 
-// A known issue: it looks like an older disk that was mounted by mistake, which must be refused.
 #[test]
-#[should_panic(expected = "the disk belongs with flash")]
 fn a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has() {
     let (mut rig, [flash, disk]) = tiers();
     let (older, on_the_platter) = (rig.model.clone(), disk.image());
@@ -168,6 +166,50 @@ fn a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_stil
         current.into_iter().for_each(|addr| restarted.read(addr));
         restarted.settle();
     }
+}
+
+/// It looks like one that has lost its cache. Flash has the only copies of the last writes.
+#[test]
+fn an_older_disk_that_is_mounted_by_mistake_costs_only_the_shards_that_were_resynced_on_it() {
+    let (mut rig, [flash, disk]) = tiers();
+    let older = Medium::of(disk.image());
+    rig.write(0..100);
+    let [flash, right] = [flash.image(), disk.image()].map(Medium::of);
+    let resynced = block(99).shard(SHARDS);
+    let is_resynced = |addr: &BlockAddr| addr.shard(SHARDS) == resynced;
+    let mut counter = rig.counter;
+    // Enough rounds that the older disk's stamp overtakes the right one's.
+    for blocks in [0, 300, 3000] {
+        let tiers = open(&[flash.clone(), older.clone()]);
+        assert!(shards().all(|shard| !tiers.state(shard).complete));
+        let mut astray = Rig::of(tiers, Model::default(), counter);
+        astray.stage(Change::Mark(resynced, Version(1), false));
+        astray.write((1000..1000 + blocks).filter(|&number| is_resynced(&block(number))));
+        counter = astray.counter;
+        astray.tiers.close().unwrap();
+
+        let media = [flash.image(), right.image()].map(Medium::of);
+        for _restart in 0..2 {
+            let tiers = open(&media);
+            assert!(shards().all(|shard| tiers.state(shard).complete == (shard != resynced)));
+            let mut back = Rig::of(tiers, rig.model.clone(), counter);
+            (0..100).map(block).filter(|it| !is_resynced(it)).for_each(|addr| back.read(addr));
+            back.settle();
+            back.tiers.close().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_was_held_back_leaves_flash_again_once_it_is_resynced() {
+    let (mut rig, [flash, disk]) = tiers();
+    let older = disk.image();
+    rig.write(0..100);
+    let tiers = open(&[flash.image(), older].map(Medium::of));
+    let mut rig = Rig::of(tiers, Model::default(), rig.counter);
+    shards().for_each(|shard| rig.stage(Change::Mark(shard, Version(1), false)));
+    rig.write(1000..1100);
+    assert!(rig.tiers.flash.index().block_count() <= FLASH_BLOCKS);
 }
 
 #[test]

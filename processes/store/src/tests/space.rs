@@ -9,6 +9,7 @@ use onecopy_wire::{BlockAddr, Version, VolumeId};
 use super::driver::{Driver, block};
 use super::medium::{Image, Medium};
 use super::model::Change;
+use super::model::SHARDS;
 use super::read_back::open;
 use super::tier_rig::{DISK, FLASH_BLOCKS, Rig};
 use crate::format::PAGES_AHEAD;
@@ -181,11 +182,11 @@ fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_en
     Driver::new(medium.open().unwrap(), driver.model).assert_contents();
 }
 
-// A known issue: only more space lets it compact its journal.
 #[test]
-#[should_panic(expected = "the journal has run out of space")]
-fn a_store_that_an_earlier_release_filled_takes_discards_that_free_nothing() {
+fn a_store_that_an_earlier_release_filled_has_room_for_the_discards_that_free_some() {
     let (medium, mut driver) = with_tombstones();
+    let written = TOMBSTONES..TOMBSTONES + 2000;
+    driver.write(written.clone());
     let counter = driver.fresh_number();
     driver.store.close().unwrap();
     // As earlier releases leave a full store, with less room than its tombstones take.
@@ -193,7 +194,22 @@ fn a_store_that_an_earlier_release_filled_takes_discards_that_free_nothing() {
     image.slots = image.durable.keys().max().unwrap() + 32;
     let (slots, medium) = (image.slots, Medium::of(image));
     medium.state.lock().max_slots = Some(slots);
-    discard_all(&mut Driver::restarted(counter, medium.open().unwrap(), driver.model));
+    let mut driver = Driver::restarted(counter, medium.open().unwrap(), driver.model);
+    let mut refused = Vec::new();
+    for number in 0..written.end {
+        match driver.store.has_room_to_discard(block(number).shard(SHARDS), block(number)) {
+            true => driver.set(block(number), false),
+            false => refused.push(number),
+        }
+        if number % 200 == 199 {
+            (0..4).for_each(|_| driver.poll(Duration::from_millis(5)));
+            assert!(driver.in_doubt.is_empty(), "the journal has run out of space at {number}");
+        }
+    }
+    assert!(refused.last().is_some_and(|&last| last < written.start));
+    // What they have freed is enough for a compaction.
+    discard_all(&mut driver);
+    driver.assert_contents();
 }
 
 #[test]

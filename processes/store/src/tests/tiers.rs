@@ -139,7 +139,7 @@ fn a_flash_device_that_is_lost_or_set_back_leaves_no_shard_complete() {
 }
 
 #[test]
-fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
+fn a_disk_that_is_missing_or_set_back_serves_nothing_and_can_be_put_back() {
     let dir = directory();
     let mut rig = Rig::filled(dir.path(), 100);
     let old_disk = fs::read(disk_file(&dir)).unwrap();
@@ -151,7 +151,10 @@ fn a_disk_that_is_missing_or_set_back_is_refused_and_can_be_put_back() {
     };
 
     fs::write(disk_file(&dir), old_disk).unwrap();
-    assert!(is_refused(options()));
+    let mut astray = Rig::open(dir.path(), Default::default(), rig.counter);
+    assert!(shards().all(|shard| !astray.tiers.state(shard).complete));
+    astray.settle();
+    astray.tiers.close().unwrap();
     fs::remove_file(disk_file(&dir)).unwrap();
     assert!(is_refused(options()) && is_refused(TierOptions::default()));
     fs::write(disk_file(&dir), current_disk).unwrap();
@@ -237,4 +240,30 @@ fn a_deleted_volume_gives_its_room_on_flash_back() {
     rig.settle();
     rig.write(10..26);
     assert!((0..26).all(|number| rig.timed_read(number) < DISK));
+}
+
+#[test]
+fn a_store_has_barriers_from_its_first_start_with_no_write_in_doubt() {
+    let dir = directory();
+    let (addr, shard) = (block(0), block(0).shard(SHARDS));
+    // As an earlier release leaves one that was killed.
+    let mut old = Tiers::of(crate::Store::open(dir.path(), StoreOptions::default()).unwrap());
+    let write = |tiers: &mut Tiers, version| {
+        let change = Change::Write(addr, (Version(version), Some(version)));
+        let ticket = change.with_record(|shard, record| tiers.stage(shard, record)).unwrap();
+        tiers.publish(ticket);
+    };
+    write(&mut old, 1);
+    old.close().unwrap();
+    for (has_barriers, commits) in [(false, false), (false, true), (true, false), (true, false)] {
+        let mut tiers = Tiers::open(dir.path(), TierOptions::default()).unwrap();
+        assert_eq!(tiers.has_barriers(), has_barriers);
+        if commits {
+            tiers.note_committed(shard, Version::ZERO..=Version(1));
+        } else if has_barriers {
+            let version = tiers.version(shard, addr).next();
+            write(&mut tiers, version.0);
+        }
+        tiers.close().unwrap();
+    }
 }

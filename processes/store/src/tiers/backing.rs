@@ -8,6 +8,7 @@ use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 use rustc_hash::FxHashMap;
 
 use super::demotion::Round;
+use super::held::Held;
 use super::pace::Look;
 use super::promotion::Promotions;
 use super::purge::Purge;
@@ -39,6 +40,7 @@ pub struct Backing {
     pub clock: VecDeque<BlockAddr>,
     /// Those that came as discards, and go before all others, the last first.
     pub discards: Vec<BlockAddr>,
+    pub held: Held,
     pub shadows: Shadows,
     /// As flash found them, but a block that was new to flash replaced the disk's.
     pub torn: BTreeMap<ShardId, Vec<Torn>>,
@@ -72,6 +74,7 @@ impl Backing {
             residents: BTreeMap::new(),
             clock: VecDeque::new(),
             discards: Vec::new(),
+            held: Held::of(flash),
             shadows: Shadows::default(),
             torn: BTreeMap::new(),
             round: None,
@@ -85,7 +88,9 @@ impl Backing {
             look: None,
         };
         for (shard, addr, place) in flash.index().blocks() {
-            backing.admit(shard, addr, place.slot().is_some());
+            if !backing.held.keep(shard, addr) {
+                backing.admit(shard, addr, place.slot().is_some());
+            }
             let shadow = Shadow::of(backing.view(flash), shard, addr);
             backing.shadows.change(shard, addr, Shadow::default(), shadow);
         }
@@ -146,6 +151,7 @@ impl Backing {
     }
 
     pub fn stage(&mut self, flash: &mut Store, shard: ShardId, record: &Record<'_>) -> Ticket {
+        self.note_change(flash, shard, Some(record));
         let ticket = match *record {
             Record::Copy { addr, version: Version::ZERO, .. } => {
                 flash.stage_block(shard, (addr, Version::ZERO), Filling::Erased, None, false)
@@ -189,7 +195,9 @@ impl Backing {
             return self.disk.amend(shard, addr, change);
         }
         self.change(flash, (shard, addr), |flash, _| flash.amend(shard, addr, change));
-        if flash.place(shard, addr) != place {
+        if flash.place(shard, addr) != place
+            && (self.residents.contains_key(&addr) || !self.held.keep(shard, addr))
+        {
             self.admit(shard, addr, place.slot().is_some()).is_clean = false;
         }
     }
@@ -200,6 +208,7 @@ impl Backing {
         self.disk.poll(now)?;
         self.purge.may_find_discards |= flash.take_has_released();
         self.purge_some(flash);
+        self.admit_released(flash);
         self.next_round.take_if(|time| *time <= now);
         self.demote(flash, now);
         self.keep_pace(flash, now);
@@ -214,6 +223,7 @@ impl Backing {
     pub fn deadline(&self, flash: &Store) -> Option<Time> {
         let has_work = self.can_demote(flash)
             || self.purge.is_running()
+            || self.held.is_releasing()
             || self.must_seek_discards(flash)
             || self.may_acknowledge(flash)
             || self.can_read_favoured();

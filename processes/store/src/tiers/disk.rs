@@ -109,6 +109,9 @@ impl Disk for Tiers {
     }
 
     fn stage_hole(&mut self, shard: ShardId, addr: BlockAddr, version: Version) -> Ticket {
+        if let Some(backing) = &mut self.backing {
+            backing.note_change(&mut self.flash, shard, None);
+        }
         let ticket = self.flash.stage_hole(shard, addr, version);
         if let Some(backing) = &mut self.backing {
             backing.note_staged(ticket, Some((shard, addr, false)));
@@ -158,6 +161,10 @@ impl Disk for Tiers {
         kept.collect()
     }
 
+    fn has_barriers(&self) -> bool {
+        self.flash.has_barriers()
+    }
+
     fn needs_rereading(&self) -> bool {
         self.flash.needs_rereading()
     }
@@ -179,6 +186,10 @@ impl Disk for Tiers {
 
     fn has_room(&self) -> bool {
         self.flash.has_room()
+    }
+
+    fn has_room_to_discard(&self, shard: ShardId, addr: BlockAddr) -> bool {
+        self.flash.has_room_for_entries() || self.place(shard, addr).slot().is_some()
     }
 
     fn take_favoured(&mut self) -> Vec<BlockAddr> {

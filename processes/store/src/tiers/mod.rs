@@ -7,6 +7,7 @@ mod backing;
 mod checksums;
 mod demotion;
 mod disk;
+mod held;
 mod pace;
 mod pairing;
 mod promotion;
@@ -53,6 +54,7 @@ impl Tiers {
     /// Opens or creates the tiers in the existing directory `dir`. Blocks.
     pub fn open(dir: &Path, options: TierOptions) -> Result<Self, StoreError> {
         let mut flash = Store::open(dir, options.flash)?;
+        flash.note_barriers();
         let path = dir.join(DISK_DIR);
         let may_have_forgotten = flash.is_salvaged() && path.join(FILE_NAME).exists();
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
@@ -65,7 +67,7 @@ impl Tiers {
         Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })
     }
 
-    /// `None` if the disk is not the one that flash has dropped blocks for.
+    /// `None` if the disk is blank, and flash has dropped blocks for it.
     pub(crate) fn pair(mut flash: Store, mut disk: Store, options: TierOptions) -> Option<Self> {
         if !pairing::reconcile(&mut flash, &mut disk) {
             return None;

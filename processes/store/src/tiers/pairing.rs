@@ -6,8 +6,9 @@
 
 use onecopy_server_rules::disk::Ticket;
 use onecopy_wire::block::mix;
-use onecopy_wire::{Time, Version};
+use onecopy_wire::{ShardId, Time, Version};
 
+use super::held;
 use super::view::is_copy;
 use crate::Store;
 use crate::format::Stamp;
@@ -47,36 +48,61 @@ pub fn has_disk(flash: &Store) -> bool {
     flash.stamp(Round) != Stamp::default()
 }
 
-/// Returns false if the disk is not the one that flash has dropped blocks for. If either has lost
-/// something else, every shard is marked incomplete, so that none is served before a resync.
+/// Whether flash, with these two stamps, belongs with a disk that has reached `found`.
+fn is_match(found: Stamp, [reached, round]: [Stamp; 2]) -> bool {
+    found == reached || [round, round.ended()].contains(&found) && round > reached
+}
+
+/// Returns false if the disk is blank, as when it is not mounted, and flash has dropped blocks for it.
+/// If either has lost something else, every shard is marked incomplete, so that none is served
+/// before a resync, or before the disk that it was complete with is back.
 pub fn reconcile(flash: &mut Store, disk: &mut Store) -> bool {
-    let (found, reached, round) = (disk.stamp(Reached), flash.stamp(Reached), flash.stamp(Round));
-    let is_match = found == reached || [round, round.ended()].contains(&found) && round > reached;
-    if found < reached && !disk.is_salvaged() {
+    let (found, stamps) = (disk.stamp(Reached), [flash.stamp(Reached), flash.stamp(Round)]);
+    let is_disk_behind = found < stamps[0] && !disk.is_salvaged();
+    if is_disk_behind && found == Stamp::default() {
         return false;
     }
-    let is_flash_behind = flash.is_salvaged() || !is_match && found > reached;
-    if !is_flash_behind && !disk.is_salvaged() {
-        return true;
+    let shards = Vec::from_iter(flash.shards());
+    let is_salvaged = flash.is_salvaged() || disk.is_salvaged();
+    let is_back = |shard: &ShardId| {
+        held::stamps(flash, *shard).is_some_and(|stamps| is_match(found, stamps)) && !is_salvaged
+    };
+    let (restored, others): (Vec<_>, Vec<_>) = shards.into_iter().partition(is_back);
+    if is_salvaged || !is_match(found, stamps) {
+        tracing::warn!(
+            "one tier lacks something that the other relies on; resyncing from the mirrors"
+        );
+        for shard in others {
+            if flash.is_salvaged() || !is_disk_behind {
+                held::note_changed(flash, shard);
+            } else if flash.state(shard).complete {
+                held::hold(flash, shard, stamps);
+            }
+            flash.set_complete(shard, false);
+        }
+        if flash.is_salvaged() || !is_match(found, stamps) && found > stamps[0] {
+            drop_outdated(flash, disk, &restored);
+        }
+        flash.set_stamp(Reached, found);
+        flash.set_stamp(Round, found);
+        flash.clear_salvaged();
+        if flash.flush() {
+            disk.clear_salvaged();
+        }
     }
-    tracing::warn!("one tier lacks something that the other relies on; resyncing from the mirrors");
-    flash.mark_all_incomplete();
-    if is_flash_behind {
-        drop_outdated(flash, disk);
-    }
-    flash.set_stamp(Reached, found);
-    flash.set_stamp(Round, found);
-    flash.clear_salvaged();
-    if flash.flush() {
-        disk.clear_salvaged();
+    // Last, so that no crash leaves one complete while flash has the other disk's stamps.
+    for shard in restored {
+        flash.set_complete(shard, true);
+        held::release(flash, shard);
     }
     true
 }
 
 /// An old version on flash would be copied over the disk's newer one, and a block that had left flash
 /// may have lost its slot there. If its checksum can tell, it stays until the disk's copy is read.
-fn drop_outdated(flash: &mut Store, disk: &Store) {
-    let outdated = flash.index().blocks().filter(|&(shard, addr, place)| {
+fn drop_outdated(flash: &mut Store, disk: &Store, spared: &[ShardId]) {
+    let blocks = flash.index().blocks().filter(|(shard, ..)| !spared.contains(shard));
+    let outdated = blocks.filter(|&(shard, addr, place)| {
         let below = disk.place(shard, addr);
         let may_be_last_copy = place.flaw.is_none()
             && place.slot().is_some()

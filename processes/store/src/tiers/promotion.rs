@@ -109,6 +109,7 @@ impl Backing {
         }
         if let Some(filling @ Filling::Bytes(..)) = read.filling()
             && is_wanted
+            && !self.held.has(shard)
             && place.flaw.is_none()
             && (flash.place(shard, addr), self.disk.place(shard, addr)) == (above, place)
             && !flash.is_full()

@@ -273,6 +273,10 @@ impl Disk for SimDisk {
         let takes_room = matches!(record, Record::Write { content: Some(_), .. });
         let crowded = || "a write is staged without room".to_owned();
         self.judge(ensure(!takes_room || self.has_room(), Promise::Contract, crowded));
+        if let Record::Write { addr, content: None, .. } = *record {
+            let idle = || "a discard that frees nothing is staged without room".to_owned();
+            self.judge(ensure(self.has_room_to_discard(shard, addr), Promise::Contract, idle));
+        }
         self.visible.shard_mut(shard).state.note(record);
         let (record, block) = match record.clone() {
             Record::Write { addr, version, id, content } => {
@@ -413,6 +417,10 @@ impl Disk for SimDisk {
         kept.chain(self.unnoted.iter().filter(|it| it.0 == shard).map(|it| it.1)).collect()
     }
 
+    fn has_barriers(&self) -> bool {
+        true
+    }
+
     fn needs_rereading(&self) -> bool {
         self.rereading.contains(&self.lane)
     }
@@ -440,5 +448,9 @@ impl Disk for SimDisk {
 
     fn has_room(&self) -> bool {
         self.reserve.is_none_or(|reserve| self.unsynced.len() < reserve)
+    }
+
+    fn has_room_to_discard(&self, shard: ShardId, addr: BlockAddr) -> bool {
+        !self.full || self.reserve.is_none() || !self.visible.shard(shard).cell(addr).is_discarded()
     }
 }

@@ -44,7 +44,7 @@ fn a_term_starts_past_a_lost_disks_versions() {
 
 #[test]
 fn a_term_starts_past_the_writes_that_its_primary_took_after_proposing() {
-    needs(Guard::TermStartsPastDisk, Progress, || {
+    let scenario = || {
         let mut sim = with_versions_left(1 << 30)?;
         // The mirror wins, but hears of it no sooner than the old primary and its node do.
         let deaf = [S0, S1, Host::Node(0)];
@@ -60,7 +60,9 @@ fn a_term_starts_past_the_writes_that_its_primary_took_after_proposing() {
         sim.run_for(ms(100))?;
         expect_rise(last, sim.write(0, block(1), Placement::Uncached)?)?;
         sim.finish()
-    });
+    };
+    // Otherwise those writes wait for a witness.
+    Guard::PartingIsWitnessed.without(|| needs(Guard::TermStartsPastDisk, Progress, scenario));
 }
 
 #[test]

@@ -218,6 +218,50 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
     });
 }
 
+/// Each proposal takes 8 s, as in a leader's log with no majority. One server stalls, so the other
+/// proposes to go on alone. That one's disk goes back, and then the proposal commits.
+fn parts_late(config: Config, survivor: usize, writes_first: bool) -> Verdict {
+    let (mut sim, addr) = written(config, &[])?;
+    let [alone, other] = [survivor, 1 - survivor].map(Host::Server);
+    sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
+    if writes_first {
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.write(0, addr, Uncached)?;
+        sim.inject(&[Crash(other)])?;
+        sim.run_for(ms(3000))?;
+        sim.inject(&[Start(Host::Coordinators)])?;
+    } else {
+        sim.inject(&[Detour(S0, 8000), Detour(S1, 8000), Freeze(other)])?;
+        sim.run_for(ms(1500))?;
+        sim.inject(&[Thaw(other)])?;
+        sim.call(0, addr, Op::Write(Uncached))?;
+        sim.run_for(ms(5000))?;
+    }
+    sim.run_to(|sim| sim.in_sync() == [alone])?;
+    sim.inject(&[&NODES_DIE[..], &[OldDisk(survivor)]].concat())?;
+    sim.repair()?;
+    sim.run_for(ms(10_000))?;
+    sim.perform(1, addr, Op::Read).map(drop)
+}
+
+#[test]
+fn a_pair_acknowledges_nothing_without_a_witness_while_a_proposal_to_part_may_commit() {
+    for survivor in [0, 1] {
+        needs(Guard::PartingIsWitnessed, Fresh, || {
+            for_each_timing(10, |config| parts_late(config, survivor, false))
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_of_them_go_on_alone_before_the_earlier_writes_have_one() {
+    for survivor in [0, 1] {
+        needs(Guard::PartingIsWitnessed, Fresh, || {
+            for_each_timing(10, |config| parts_late(config, survivor, true))
+        });
+    }
+}
+
 // A known issue: a pair goes on without the coordinators, and those writes have no witness.
 #[test]
 #[should_panic(expected = "promise: Fresh")]

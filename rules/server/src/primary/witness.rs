@@ -23,6 +23,8 @@ pub(super) struct Witnessing {
     /// The last two barriers that every disk holds. The later was ordered only once every disk held
     /// all before the earlier, so no write that a disk lacks is ever followed by two.
     barriers: [Version; 2],
+    /// Neither of the pair has a proposal open to go on alone.
+    stays_paired: bool,
 }
 
 impl Primary {
@@ -33,7 +35,19 @@ impl Primary {
     }
 
     fn goes_on_unwitnessed(&self, cx: &Cx<'_>) -> bool {
-        cx.host.floor_reports.is_given_up && self.has_in_sync_follower()
+        cx.host.floor_reports.is_given_up
+            && self.has_in_sync_follower()
+            && (self.witnessing.stays_paired || !Guard::PartingIsWitnessed.holds())
+    }
+
+    pub fn set_stays_paired(&mut self, stays_paired: bool) {
+        self.witnessing.stays_paired = stays_paired;
+    }
+
+    /// No write past this has been acknowledged without a witness. Its reports will reach it.
+    pub fn last_unwitnessed(&self) -> Version {
+        let opening = if self.phase == Phase::Open { self.start } else { Version::ZERO };
+        self.witnessing.stored.min(self.witnessing.barriers[0].max(opening))
     }
 
     fn needs_barrier(&self, version: Version) -> bool {

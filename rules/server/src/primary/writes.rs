@@ -122,6 +122,9 @@ impl Primary {
             _ if self.log.next_version() > versions::LAST => {
                 return Some(Reply::Failed(Failure::OutOfVersions));
             }
+            None if !cx.disk.has_room_to_discard(self.shard, addr) => {
+                return Some(Reply::Failed(Failure::DiskFull));
+            }
             Some(_) if self.is_out_of_space(cx) => return Some(Reply::Failed(Failure::DiskFull)),
             Some(_) if !cx.disk.has_room() => return Some(Reply::Busy),
             Some(_) if self.is_backed_up(cx) => return Some(Reply::Busy),

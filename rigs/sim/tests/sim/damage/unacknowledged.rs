@@ -66,11 +66,32 @@ fn a_block_outlasts_the_rot_of_a_write_that_only_the_primary_had() {
     });
 }
 
-/// Known issue: a server that goes on alone undoes nothing, so the block needs `recover`.
 #[test]
-#[should_panic(expected = "the read gives Failed(Corrupt)")]
 fn a_block_outlasts_such_rot_though_the_mirror_is_declared_lost() {
-    rot_an_unmirrored_write(config(), &[], &[DeclareLost(1)]).unwrap();
+    needs(Guard::UnmirroredIsRead, Promise::Saved, || {
+        for_each_timing(20, |config| rot_an_unmirrored_write(config, &[], &[DeclareLost(1)]))
+    });
+}
+
+#[test]
+fn a_server_that_goes_on_alone_undoes_no_acknowledged_write() -> Verdict {
+    for_each_timing(40, |config| {
+        let (lost, is_witnessed) = (config.seed as usize % 2, config.seed % 4 < 2);
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        if !is_witnessed {
+            sim.inject(&[Crash(Host::Coordinators)])?;
+        }
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(WRITER), Wear(1 - lost, Tear), EmptyDisk(lost)])?;
+        sim.inject(&[Damage(1 - lost, BLOCK)])?;
+        sim.inject(&[Start(Host::Coordinators), DeclareLost(lost)])?;
+        sim.repair()?;
+        sim.run_for(ms(10_000))?;
+        assert_eq!(scan(&mut sim, BLOCK)?, Done::Failed(Failure::Corrupt));
+        Ok(())
+    })
 }
 
 #[test]

@@ -145,6 +145,7 @@ fn a_good_copy_whose_reads_fail_for_a_while_is_not_replaced_by_a_wrong_page() {
         };
         scenario().unwrap();
         // A disk that reads nothing also fails to read a repair back.
-        Guard::RepairIsReadBack.without(|| needs(Guard::UnconfirmedIsCompared, Promise::Saved, scenario));
+        Guard::RepairIsReadBack
+            .without(|| needs(Guard::UnconfirmedIsCompared, Promise::Saved, scenario));
     }
 }

@@ -146,7 +146,7 @@ fn failed_reads_add_up_over_the_lanes_and_have_all_of_them_reread() {
 
 #[test]
 fn a_restart_rereads_the_disk_until_its_last_lane_has() {
-    needs(Guard::LanesRereadTogether, Saved, || {
+    let scenario = || {
         let (mut sim, [met, unmet]) = filled(config(), 40)?;
         sim.inject(&[Damage(0, unmet[39]), PauseLane(0, 1)])?;
         for &addr in &met[30..] {
@@ -157,7 +157,9 @@ fn a_restart_rereads_the_disk_until_its_last_lane_has() {
         sim.inject(&[Crash(S0), SetLanes(0, 3), Start(S0)])?;
         sim.await_health()?;
         ensure_repaired(&sim, &unmet)
-    });
+    };
+    // As after an orderly stop, which alone does not begin a pass of its own.
+    Guard::OldDiskIsReread.without(|| needs(Guard::LanesRereadTogether, Saved, scenario));
 }
 
 #[test]
