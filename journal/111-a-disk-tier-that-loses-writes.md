@@ -24,13 +24,18 @@ On flash, a crash before that ends costs a salvage and a resync, as any page tha
 
 `a_disk_tier_whose_reads_and_writes_fail_at_random_starts_with_every_block` mixes lost writes, failed reads and cuts. It passed 60 seeds, and six longer ones with compactions. It keeps two.
 
-**Left open.** A disk that answers the read-back from a cache, and loses that with the power, is still refused at the start. Its mirror has the blocks.
-`a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has` shows it, and is expected to fail.
+**A disk that answers the read-back from a cache**, and loses that with the power, was still refused at the start.
 
 Starting such a server with every shard incomplete was tried (e1c216f), and undone. An older disk that is mounted by mistake looks the same, and flash moved its only copies there:
 with the right disk back, 913 and 1,502 of 2,048 blocks were wrong in two runs on a lone server. Holding flash back until a resync began (199536b) helped only until some shard resynced.
-It would have to be held back shard by shard. A refusal loses nothing.
+
+Now each shard is held back by itself. Flash notes its stamps for each complete shard, and moves none of its blocks up or down until a mark begins its resync. The right disk makes the others
+complete again, so a mistake costs no more than when it was refused. A blank disk is still refused, as that is a missing mount, and a start would refill the wrong file system.
+The tests are `a_disk_tier_that_loses_its_cache_after_the_read_back_starts_with_what_it_still_has`, `an_older_disk_that_is_mounted_by_mistake_costs_only_the_shards_that_were_resynced_on_it`
+and `a_shard_that_was_held_back_leaves_flash_again_once_it_is_resynced`.
 
 **Not taken.** Accepting any stamp between two. A flash tier that was set back would then pass for current.
 
-**Cost.** One read for each page of the journal, and one for each commit of a disk tier. No format changes.
+**Cost.** One read for each page of the journal, and one for each commit of a disk tier. Two more kinds of stamp. Held blocks do not count towards `flash_cache`, so flash may hold twice that for a while.
+
+Found by: a test with one bad disk under real servers. The remainder, by an attempt to break the fix.

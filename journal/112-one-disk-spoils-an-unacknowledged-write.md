@@ -29,10 +29,13 @@ the leader undoes past one. The second is ordered only once both disks have the 
 `a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it` shows it. It costs a third round of syncs while there is no witness, which was not timed.
 Turning writers away until the log had drained would have saved that round, and made every writer retry.
 
-**Left open.**
+**A server that goes on alone undid nothing**, so after `declare-lost` its spoiled writes stayed lost. It now undoes those above the floor, which is exact in a first map.
+A restore or an accepted loss puts that bound past all that the disk has. An earlier release acknowledged with neither witness nor barrier, so the store notes the first start
+at which none of its writes is in doubt, and only from then does a lone server undo. `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost`,
+`a_server_that_goes_on_alone_undoes_no_acknowledged_write` and `a_store_has_barriers_from_its_first_start_with_no_write_in_doubt` show it. It costs a new entry in the journal.
 
-- A server that goes on alone after `declare-lost` undoes nothing, so its spoiled writes stay lost until `recover`.
-  `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost` shows it.
+**Limits.** These are from reading the code, and each needs a further fault.
+
 - A crash in the middle of an undo leaves a gap, so the remaining writes may need `recover` too.
 - Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes.
 

@@ -14,8 +14,11 @@ A disk tier that has no room takes only discards of blocks that it lists, since 
 **Not taken.** The primary could answer such a discard with the block's present version. That covers one kind of entry, and would let two
 conditional discards succeed on one version.
 
-**Tried against it.** The case holds. A store that an earlier build filled can have more tombstones than room to repeat them, and then its journal still runs out,
-until its file system has space. `a_store_that_an_earlier_release_filled_takes_discards_that_free_nothing` shows that, and is expected to fail.
-A fix would have to fail such discards, on the mirror too, and was not tried.
+**Tried against it.** The case holds. But a store that an earlier build filled can have more tombstones than room to repeat them, and its journal still ran out.
+Now the last 32 slots of a full store are for discards that free a slot. A primary fails the others as "disk full". A mirror leaves at one, and passes it over in a relief.
+That alone failed: the journal took slots ahead for 16 pages, past the file's end, and then waited for those. It no longer does that without room.
+`a_store_that_an_earlier_release_filled_has_room_for_the_discards_that_free_some` and the simulator's `damage::full_journal` show it.
 
 **Cost.** The file keeps about 70 bytes free for each block that was ever written, or 1/128 of its slots if that is more.
+
+Found by: a test of full disks under real servers. The remainder, by an attempt to break the fix.
