@@ -242,3 +242,20 @@ fn a_commit_is_not_acknowledged_while_the_stamp_cannot_change() {
     eventually("no draft is in the way", || fs::create_dir(&draft).is_ok());
     fails(&mut site.psql(FIRST, "db", "INSERT INTO t VALUES (2)"), &["connection"]);
 }
+
+/// Only the table's file has its size, so the copy would show it empty.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_tablespace_from_before_a_table_that_skipped_the_wal_is_refused() {
+    let site = Site::new("1GiB");
+    let postgres = site.set_up("autovacuum = off\nwal_level = minimal\nmax_wal_senders = 0");
+    site.sql("CHECKPOINT");
+    site.sh("cp -a tablespace older");
+    site.sql("CREATE TABLE t AS SELECT generate_series(1, 200000)");
+    postgres.end(Signal::QUIT);
+    site.sh("mv tablespace newer; mv older tablespace");
+    site.assert_refused(FIRST, &["not from this data directory's last checkpoint"]);
+    site.sh("rm -r tablespace; mv newer tablespace");
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("SELECT count(*) FROM t"), "200000");
+}

@@ -135,6 +135,9 @@ volume_immedsync(SMgrRelation rel, ForkNumber fork)
 {
 	check(ERROR, onecopy_sync(agent));
 	mdimmedsync(rel, fork);
+	/* No WAL has its size then, so no older copy of its directory may pass. */
+	if (!XLogIsNeeded())
+		check(ERROR, onecopy_checkpoint(agent));
 }
 
 /* A page that was fetched ahead would be a second copy. */
