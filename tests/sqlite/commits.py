@@ -1,10 +1,11 @@
-"""Stops at the moment of a commit. Usage: commits.py LIBRARY before|after|asks. It prints how COMMIT ended."""
+"""Stops at the moment of a commit. Usage: commits.py LIBRARY MOMENT. It prints how COMMIT ended."""
 
 import ctypes
 import os
 import signal
 import sqlite3
 import sys
+import time
 
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
@@ -31,6 +32,9 @@ def delete_journal(*arguments):
         input("?")
     code = delete(*arguments)
     stop_if("after")
+    # The lock's own thread gets to see what others have done meanwhile.
+    stop_if("long after")
+    time.sleep(sys.argv[2] == "long after")
     return code
 
 

@@ -58,6 +58,18 @@ fn a_commit_stands_if_the_lock_is_lost_before_the_file_has_shrunk() {
     assert_eq!(other.run("INSERT INTO accounts VALUES (1, 2, 3); PRAGMA integrity_check;"), "ok");
 }
 
+/// SQLite then takes the file for too short, and extends it.
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_stands_if_a_later_one_has_shrunk_the_file_further() {
+    let ballast = "CREATE TABLE ballast AS SELECT zeroblob(500000);";
+    let (cluster, mut other) = bank(&format!("PRAGMA auto_vacuum = FULL; {ballast}"));
+    let committer = stopped_committer(&cluster, "long after");
+    assert_eq!(other.run("DROP TABLE ballast;"), "");
+    wake(&committer);
+    assert_committed(committer, &mut other);
+}
+
 #[test]
 #[ignore = "needs sqlite3 and python3"]
 fn an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed() {

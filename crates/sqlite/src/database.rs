@@ -119,6 +119,10 @@ impl Database {
             File::Journal if offset == 0 && bytes.iter().all(|&byte| byte == 0) => {
                 self.truncate(file, 0)
             }
+            // SQLite pads a file that it finds short after its commit, as a later one has shrunk it.
+            File::Database if self.stage == Stage::Ended && bytes.iter().all(|&it| it == 0) => {
+                Ok(())
+            }
             File::Database if self.length(File::Journal) == 0 => {
                 self.lock.lock_entry().confirm().and(Err(Error::NoJournal))
             }
@@ -188,8 +192,8 @@ impl Database {
         }
         self.sync()?;
         let result = self.set_length(file, length);
-        // SQLite shrinks the database after the commit. Its header has the size that counts.
-        if self.stage == Stage::Ended && file == File::Database {
+        // SQLite shrinks both files after the commit. The database's header has the size that counts.
+        if self.stage == Stage::Ended {
             return Ok(());
         }
         result?;
