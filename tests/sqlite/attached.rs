@@ -1,6 +1,7 @@
 //! A transaction changes one database at most.
 
 use std::process::Command;
+use std::thread;
 
 use rustix::process::Signal;
 
@@ -111,4 +112,51 @@ fn on_an_older_sqlite_no_authorizer_lets_two_databases_commit() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{}: {said}", output.status);
     assert!(said.contains("allow `PRAGMA database_list`"), "{said}");
+}
+
+/// A transaction reads `main` and runs `before`. It is frozen until a writer has taken its lock.
+/// Gives what `after` says then, and the rows that `other` and `local` have in the end.
+fn wake_without_the_read_lock(before: &str, after: &str) -> (String, String) {
+    let (cluster, mut frozen) = bank("");
+    cluster.onecopy("volume create other --size 1GiB").ok();
+    let said = frozen.run(&format!(
+        "ATTACH 'other' AS other; ATTACH 'file:{}/local.db?vfs=unix' AS local;
+         CREATE TABLE other.t (x); CREATE TABLE local.t (x);
+         BEGIN; SELECT count(*) FROM transfers; {before}",
+        cluster.dir().display()
+    ));
+    assert_eq!(said, "0");
+    signal(frozen.pid(), Signal::STOP);
+    assert_eq!(Shell::open(cluster.file_path()).run("INSERT INTO transfers VALUES (1);"), "");
+    signal(frozen.pid(), Signal::CONT);
+    let said = frozen.run(after);
+    frozen.run("ROLLBACK;");
+    (said, frozen.run("SELECT * FROM other.t UNION SELECT * FROM local.t;"))
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_transaction_that_has_lost_one_lock_takes_no_other_and_does_not_commit() {
+    thread::scope(|scope| {
+        for (before, after) in [
+            ("INSERT INTO other.t VALUES (1);", "COMMIT;"),
+            ("INSERT INTO local.t VALUES (1);", "COMMIT;"),
+            ("", "SELECT count(*) FROM other.t;"),
+        ] {
+            scope.spawn(move || {
+                let (said, rows) = wake_without_the_read_lock(before, after);
+                assert!(said.contains("another took its lock"), "{before} {after} {said}");
+                assert_eq!(rows, "");
+            });
+        }
+    });
+}
+
+/// A known issue: a read of a local file makes no call to the VFS.
+#[test]
+#[ignore = "needs sqlite3"]
+#[should_panic(expected = "it read on")]
+fn a_transaction_that_has_lost_its_lock_reads_no_local_file() {
+    let (said, _) = wake_without_the_read_lock("", "SELECT count(*) FROM local.t;");
+    assert!(said.contains("another took its lock"), "it read on");
 }

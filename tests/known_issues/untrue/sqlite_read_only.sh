@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: readers_and_readonly.sh ONECOPY     (needs sqlite3; libonecopy_sqlite.so lies beside the binary)
+# usage: sqlite_read_only.sh ONECOPY     (needs sqlite3; libonecopy_sqlite.so lies beside the binary)
 # Exit 0 if a read-only credential can SELECT.
 OC=$(realpath "${1:?binary}"); D=$(mktemp -d /var/tmp/ro.XXXX); cd $D
 export ONECOPY_CLUSTER=$D/c/cluster.toml

@@ -7,7 +7,7 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
-use super::{attached, closing_code, code, forks, vfs};
+use super::{attached, closing_code, code, companions, forks, vfs};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -85,6 +85,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     let handle = ptr::read(handle(file));
     if handle.file == File::Database {
         vfs::forget(&handle.database);
+        companions::forget(&handle.database);
         forks::forget(handle.connection);
     }
     without_cancellation(|| drop(handle));
@@ -146,7 +147,10 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         Some(&db) if level == Level::Exclusive => attached::vet_exclusive_lock(db, file),
         _ => Ok(()),
     };
-    code(allowed.and_then(|()| with(file, |it, _| it.lock.acquire(level))), SQLITE_IOERR_LOCK)
+    let locked = allowed.and_then(|()| with(file, |it, _| it.lock.acquire(level)));
+    let Handle { database, connection, .. } = handle(file);
+    let confirm = |&db| companions::confirm_others(db, database);
+    code(locked.and_then(|()| connection.as_ref().map_or(Ok(()), confirm)), SQLITE_IOERR_LOCK)
 }
 
 /// A pragma that names no schema applies to every database, but only the main one may refuse it.
@@ -185,6 +189,7 @@ unsafe extern "C" fn control(
         SQLITE_FCNTL_PDB => {
             handle(file).connection = argument.cast();
             forks::watch(argument.cast());
+            companions::add(*argument.cast(), &handle(file).database);
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.

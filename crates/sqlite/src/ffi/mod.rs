@@ -5,6 +5,7 @@
 #![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
 
 mod attached;
+mod companions;
 mod file;
 mod forks;
 mod vfs;
@@ -39,7 +40,6 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     SQLITE_OK_LOAD_PERMANENTLY
 }
 
-/// SQLite reads pages in place only if it believes that the file is mapped.
 unsafe extern "C" fn on_open(
     db: *mut sqlite3,
     _: *mut *mut c_char,
@@ -50,6 +50,8 @@ unsafe extern "C" fn on_open(
     if used != sqlite3_vfs_find(vfs::NAME.as_ptr()) {
         return SQLITE_OK;
     }
+    companions::watch_commits(db);
+    // SQLite reads pages in place only if it believes that the file is mapped.
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }
 
