@@ -14,7 +14,11 @@ at the device, so a disk whose writes hang is still noticed.
 
 **Tried against it.** The case had no false hang, with one lane or eight, on a busy machine.
 
-**Still open.** One of three later runs had no false hang, but 82 changes of members with eight lanes, on a busy machine. That was not traced. Time in the server's own queue
-still counts as the disk's lag, which may be the cause. The case stays in `tests/known_issues`.
+**A second cause.** One of three later runs had no false hang, but 82 changes of members. Callers' calls pile up at whichever server is a little slower, so its writes wait for room
+on flash while its partners are prompt. That wait counted as the disk's lag. It no longer does while the disk tier gets through its reads, as in [431](431-queues-are-not-lag.md).
+With 1,536 calls in flight the case had 16 changes of members before, with one lane and with eight, and none after, in one run each. The longest call took 3.9 s.
+`writes_that_queue_for_room_on_flash_are_lag_only_if_the_disk_does_little` shows it.
 
 **Cost.** Flash can go over its limit by ten more blocks a second for each waiting lane.
+
+Found by: the fault tests of 317d1f6.

@@ -26,7 +26,7 @@ The losers were weighed on paper only.
 that lane can hold it back while it reads it, and a read takes no lock at all. The price is that only a lane can repeat its part in a compaction. They
 take turns, and each commit gives the one whose turn it is some bytes to spend. The rounds of a flash cache go in turns too, since the disk has one stamp.
 
-A lane that hangs during its turn holds those two up until the server is restarted: the journal grows, and a full flash cache holds writes back. Commits go on.
+A lane that hangs during its turn holds those two up until the server [is restarted](314-hung-lanes-and-cgroups.md): the journal grows, and a full flash cache holds writes back. Commits go on.
 
 The timers for seals, growth and the scrub belong to whichever lane last had work. Giving them to lane 0 would have woken it for every other lane's seal.
 

@@ -98,7 +98,9 @@ impl Stopped {
 impl Drop for Stopped {
     fn drop(&mut self) {
         // SAFETY: it is given no memory to use.
-        unsafe { libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize) };
+        if unsafe { libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize) } != 0 {
+            self.has_ended();
+        }
     }
 }
 
