@@ -72,6 +72,8 @@ pub enum Fault {
     Delay(Host, u64),
     /// A host's link drops every packet that is as large as a block.
     DropLarge(Host),
+    /// Ends all three, and lets through at once what they have queued.
+    Widen(Host),
     /// A host changes a bit in this many of each hundred blocks that it sends.
     Garble(Host, u8),
     /// A node sends its last eviction's notice again.
@@ -224,6 +226,7 @@ impl Sim {
             }
             Fault::Delay(host, millis) => world.machine_mut(host).card.delay = ms(millis),
             Fault::DropLarge(host) => world.machine_mut(host).card.drops_large = true,
+            Fault::Widen(host) => world.widen(host),
             Fault::Garble(host, percent) => {
                 world.machine_mut(host).garbling = f64::from(percent) / 100.0
             }

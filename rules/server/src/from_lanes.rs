@@ -27,6 +27,8 @@ impl Shards {
             was_dialled: host.was_dialled,
             nodes_heard: host.nodes.heard_lately,
             nodes_heard_until: host.nodes.heard_until,
+            has_stalled_node: host.nodes.has_stalled,
+            reach: host.echoes.reach,
             partners: host.own_hearing().collect(),
             disk: host.device.health(),
             rereading: host.device.rereading.progress(),

@@ -1,6 +1,7 @@
 //! The database nodes that a server knows: its roster.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
@@ -17,6 +18,8 @@ use crate::host::Cx;
 const LATELY: Duration = Duration::from_millis(600);
 /// How often quiet nodes are probed while a partner is silent.
 const PROBE_GAP: Duration = Duration::from_millis(250);
+/// A probe that has had no answer for so long shows a stalled connection. Later its node may be dead.
+const STALLED: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(2500);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
 /// The most bytes kept of a node's label.
@@ -73,6 +76,8 @@ struct Connection {
     sender: Sender,
     /// When it last spoke.
     heard: Time,
+    /// When it was first probed since then.
+    probed: Option<Time>,
     /// When it was last asked for an echo.
     tried: Time,
     /// What it was last told for being quiet.
@@ -121,6 +126,8 @@ pub(crate) struct Nodes {
     pub heard_lately: u32,
     /// When the last of them ceases to count, unless it speaks again.
     pub heard_until: Time,
+    /// Some connection has lately failed to answer a probe.
+    pub has_stalled: bool,
     recent: FxHashSet<NodeId>,
     probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
@@ -135,6 +142,8 @@ impl Nodes {
         self.heard_lately = self.recent.len() as u32;
         let last = self.connections.values().map(|it| it.heard + LATELY).max();
         self.heard_until = last.unwrap_or_default();
+        let mut probes = self.connections.values().filter_map(|it| it.probed);
+        self.has_stalled = probes.any(|sent| STALLED.contains(&(now - sent)));
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
     }
 
@@ -166,7 +175,15 @@ impl Nodes {
         let (heard, tried, told) = (now, Time::ZERO, self.time);
         self.connections.insert(
             conn,
-            Connection { sender, heard, tried, told, told_deletion: 0, has_asked: false },
+            Connection {
+                sender,
+                heard,
+                probed: None,
+                tried,
+                told,
+                told_deletion: 0,
+                has_asked: false,
+            },
         );
     }
 
@@ -193,8 +210,9 @@ impl Nodes {
 
     /// Notes that a connection spoke, and says whose it is.
     pub fn hear(&mut self, now: Time, conn: ConnId, asks: bool) -> Option<Sender> {
-        let Connection { sender, heard, has_asked, .. } = self.connections.get_mut(&conn)?;
-        *heard = now;
+        let Connection { sender, heard, probed, has_asked, .. } =
+            self.connections.get_mut(&conn)?;
+        (*heard, *probed) = (now, None);
         if asks && !std::mem::replace(has_asked, true) {
             self.roster.get_mut(&sender.node).expect("a connected node is listed").has_asked = true;
         }
@@ -273,9 +291,10 @@ impl Cx<'_> {
         let nodes = &mut self.host.nodes;
         if self.now - nodes.probed >= PROBE_GAP {
             nodes.probed = self.now;
-            for (&conn, _) in
-                nodes.connections.iter().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
+            for (&conn, it) in
+                nodes.connections.iter_mut().filter(|(_, it)| self.now - it.heard >= PROBE_GAP)
             {
+                it.probed.get_or_insert(self.now);
                 self.net.to_node(conn, &ToNode::Probe);
             }
         }

@@ -17,7 +17,7 @@ use crate::host::Cx;
 const PROMPT: Duration = Duration::from_millis(25);
 /// How long an echo is awaited before the next node is tried.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// An answer disproves a loss for this long.
+/// How long an answer counts, and how long a missing one does.
 const PROOF_LIFE: Duration = Duration::from_secs(1);
 const TRIAL_LIFE: Duration = Duration::from_secs(3);
 /// How many of the last trials vote on whether it is prompt.
@@ -51,8 +51,9 @@ pub(crate) struct Echoes {
 
 impl Echoes {
     pub fn tick(&mut self, now: Time, stalls: &Stalls) {
-        self.trials.retain(|trial| now - trial.sent < TRIAL_LIFE);
-        self.reach = self.judge(now, stalls);
+        let is_current = |it: &Trial| it.answered.is_none_or(|at| now - at < PROOF_LIFE);
+        self.trials.retain(|trial| now - trial.sent < TRIAL_LIFE && is_current(trial));
+        self.reach = self.judge(stalls);
     }
 
     pub fn note_answer(&mut self, now: Time, conn: ConnId) {
@@ -63,11 +64,11 @@ impl Echoes {
         }
     }
 
-    fn judge(&self, now: Time, stalls: &Stalls) -> Reach {
+    fn judge(&self, stalls: &Stalls) -> Reach {
         let wait = |it: &Trial| it.answered.map_or(stalls.waited(it.sent), |at| at - it.sent);
         let trials = || self.trials.iter().rev();
         if trials().any(|it| it.answered.is_none() && wait(it) > PATIENCE)
-            && !trials().any(|it| it.answered.is_some_and(|at| now - at < PROOF_LIFE))
+            && trials().all(|it| it.answered.is_none())
         {
             return Reach::Lost;
         }

@@ -10,6 +10,8 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
+use crate::reach::Reach;
+
 /// An older report says nothing of the present.
 const FRESH: Duration = Duration::from_millis(250);
 
@@ -22,6 +24,8 @@ pub struct LaneReport {
     pub(crate) nodes_heard: u32,
     /// From then on none of them has spoken lately, as far as this report knows.
     pub(crate) nodes_heard_until: Time,
+    pub(crate) has_stalled_node: bool,
+    pub(crate) reach: Reach,
     pub(crate) partners: Vec<Hearing>,
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
@@ -38,11 +42,11 @@ pub(crate) struct Hearing {
     pub server: ServerId,
     /// The process that speaks on it.
     pub speaker: Option<Member>,
-    /// Its last heartbeats have not come.
+    /// Its last heartbeats have not come, or its answers have lately been slow.
     pub is_missed: bool,
-    /// It has fallen silent, as opposed to hanging up, however long ago.
+    /// One side has ceased to hear the other, as opposed to hanging up, however long ago.
     pub has_faded: bool,
-    /// One side misses the other.
+    /// One side misses the other, or the link has just ended.
     pub is_in_doubt: bool,
 }
 

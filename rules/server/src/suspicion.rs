@@ -59,14 +59,10 @@ impl Host {
         let hearing = partner.hearing(member.server, &self.stalls);
         // A server that hears a link end is not deaf, but silence may be its own fault.
         let hears_no_node = self.nodes_heard() == 0;
+        let is_unsound = self.reach() > Reach::Prompt || self.has_stalled_node();
         let defers = match partner.link {
-            Some(_) => {
-                hears_no_node || self.has_several_bad_links() || self.reach() > Reach::Prompt
-            }
-            None => {
-                hearing.has_faded && self.reach() > Reach::Prompt
-                    || hears_no_node && partner.nodes_heard > 0
-            }
+            Some(_) => hears_no_node || is_unsound || self.has_several_bad_links(),
+            None => hears_no_node && partner.nodes_heard > 0 || is_unsound && hearing.has_faded,
         };
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         let silence = self.stalls.waited(partner.heard);
@@ -84,14 +80,26 @@ impl Host {
 
     /// Whether its own link is shown to be sound, so that a slow one is the partner's fault.
     pub fn is_prompt(&self) -> bool {
-        let is_sound = self.reach() == Reach::Prompt && !self.has_several_bad_links();
+        let is_sound = self.reach() == Reach::Prompt
+            && !self.has_stalled_node()
+            && !self.has_several_bad_links();
         (is_sound || !Guard::OnlyPromptServerJudges.holds()) && Guard::LatePartnerFails.holds()
     }
 
+    /// A lane that has tried no node goes by the worst that another has found.
     fn reach(&self) -> Reach {
-        self.echoes.reach
+        match self.echoes.reach {
+            Reach::Unknown => self.listeners().map(|it| it.reach).max().unwrap_or_default(),
+            own => own,
+        }
     }
 
+    fn has_stalled_node(&self) -> bool {
+        (self.nodes.has_stalled || self.listeners().any(|it| it.has_stalled_node))
+            && Guard::BadLinkDefers.holds()
+    }
+
+    /// Whether it misses several servers, or they are slow.
     pub fn has_several_bad_links(&self) -> bool {
         spans_servers(self.hearing().filter(|it| it.is_missed))
     }

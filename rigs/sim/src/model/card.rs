@@ -13,7 +13,7 @@ pub struct Card {
     pub outbound: Lane,
     /// Added to every packet, each way.
     pub delay: Duration,
-    /// A large packet never gets through, nor does anything behind it on its connection.
+    /// A large packet waits, and so does all that is behind it on its connection.
     pub drops_large: bool,
 }
 

@@ -12,6 +12,7 @@ use onecopy_wire::frame::{self, Caller, Hello, WIRE_VERSION};
 use onecopy_wire::{BLOCK_SIZE, ClusterId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::card::Card;
 use crate::dice::{ms, us};
 use crate::timeline::{Event, Host, Process};
 use crate::world::World;
@@ -228,6 +229,20 @@ impl World {
         }
     }
 
+    pub fn widen(&mut self, host: Host) {
+        self.machine_mut(host).card = Card::default();
+        let now = self.timeline.now();
+        for end in (0..self.network.sockets.len()).map(End) {
+            let is_its = [end, end.far()].iter().any(|&it| self.network.host_of(it) == host);
+            let incoming = &mut self.network.sockets[end.0].incoming;
+            if is_its && incoming.back().is_some_and(|(due, _)| *due > now) {
+                incoming.iter_mut().for_each(|(due, _)| *due = now.min(*due));
+                self.network.stalled.push(end);
+            }
+        }
+        self.retransmit();
+    }
+
     pub fn reset_one(&mut self, host: Host) {
         for end in self.pick_end(host).into_iter().flat_map(|end| [end, end.far()]) {
             let hold = self.dice.any_scale(us(10)..=ms(2000));
@@ -262,11 +277,9 @@ impl World {
         let leaving = self.machine_mut(sender).card.outbound.pass(now, size(&packet));
         let entering = self.machine_mut(receiver).card.inbound.pass(now, size(&packet));
         let cards = [receiver, sender].map(|host| &self.machine(host).card);
-        let is_dropped = cards.iter().any(|card| card.drops(size(&packet)));
         let held = hold + cards[0].delay + cards[1].delay;
         let flight = held + leaving.max(entering) + self.dice.around(self.config.network_delay);
         let socket = &mut self.network.sockets[to.0];
-        socket.deaf |= is_dropped;
         if socket.deaf {
             return;
         }
@@ -284,9 +297,11 @@ impl World {
     pub fn receive(&mut self, end: End) -> Option<(Process, Packet)> {
         let now = self.timeline.now();
         let (from, to) = (self.network.host_of(end.far()), self.network.host_of(end));
-        self.network.sockets[end.0].incoming.front().filter(|(due, _)| *due <= now)?;
+        let (_, next) = self.network.sockets[end.0].incoming.front().filter(|it| it.0 <= now)?;
+        let is_dropped = [from, to].iter().any(|&host| self.machine(host).card.drops(size(next)));
         let machine = self.machine(to);
-        let is_held = self.network.is_cut(from, to) || self.network.detained.contains(&end);
+        let is_held =
+            is_dropped || self.network.is_cut(from, to) || self.network.detained.contains(&end);
         if machine.frozen || !machine.powered || is_held || self.network.unread.contains(&end) {
             self.network.stalled.push(end);
             return None;

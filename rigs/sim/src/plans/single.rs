@@ -18,17 +18,25 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
         sim.await_tender_moment(dice, ms(1500))?;
         let faults = failure(sim, dice, server);
         sim.inject(&faults)?;
-        if matches!(faults[..], [Fault::Crash(_) | Fault::Freeze(_)]) && dice.chance(0.5) {
+        if may_lose_leader(&faults) && dice.chance(0.5) {
             sim.inject(&[Fault::Crash(Host::Coordinators)])?;
             sim.inject_after(dice.up_to(ELECTION), Fault::Start(Host::Coordinators));
         }
         let short = dice.any_scale(ms(10)..=ms(3000));
         sim.run_for(dice.pick(&[short, ms(7000)]))?;
+        if matches!(faults[..], [Fault::Narrow(..) | Fault::Delay(..)]) {
+            sim.inject(&[Fault::Widen(Host::Server(server))])?;
+        }
         sim.repair()?;
         sim.run_for(ms(1500))?;
         sim.await_health()?;
     }
     sim.run_without_failover(ms(2000))
+}
+
+/// An election can put off the write that shows a disk to hang, and the two waits add up.
+fn may_lose_leader(faults: &[Fault]) -> bool {
+    !matches!(faults, [Fault::DeclareLost(_) | Fault::StallSyncs(_), ..])
 }
 
 fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
@@ -38,7 +46,7 @@ fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
     if sim.world.config.most_lanes > 1 && dice.chance(0.2) {
         return vec![Fault::PauseLane(server, dice.below(4))];
     }
-    match dice.below(12) {
+    match dice.below(15) {
         0 => vec![Fault::Crash(host)],
         1 => vec![Fault::PowerCut(host)],
         2 => vec![Fault::Freeze(host)],
@@ -50,6 +58,9 @@ fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
         8 => vec![Fault::DeclareLost(server)],
         9 => nodes.flat_map(|node| [Fault::Cut(node, host), Fault::Cut(host, node)]).collect(),
         10 => nodes.chain(others).map(|other| Fault::Cut(other, host)).collect(),
+        11 => vec![Fault::Narrow(host, Some(8_000))],
+        12 => vec![Fault::Delay(host, 600)],
+        13 => vec![Fault::DropLarge(host)],
         _ => nodes.chain(others).map(|other| Fault::Cut(host, other)).collect(),
     }
 }

@@ -77,6 +77,16 @@ fn a_server_that_drops_large_packets_does_not_win_after_an_election() {
 }
 
 #[test]
+fn of_two_partners_that_lose_each_other_the_one_that_a_node_has_lost_too_leaves() {
+    let scenario = |config| {
+        let (config, bad) = pair(Config { nodes: 6, ..config });
+        let sim = busy(config, Load::default())?;
+        outlast(sim, bad, &[Cut(S0, S1), Cut(S1, S0), Cut(Host::Node(5), bad)])
+    };
+    needs(Guard::BadLinkDefers, Progress, || for_each_timing(2 * TIMINGS, scenario));
+}
+
+#[test]
 fn neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs() {
     let scenario = |config: Config| {
         let is_deaf = config.seed % 4 < 2;

@@ -88,7 +88,12 @@ fn read_if_running(sim: &mut Sim, node: usize) -> Verdict {
     Ok(())
 }
 
-fn run((pairing, steps): &(Pairing, Vec<Step>)) -> Verdict {
+/// A mirror that has lost a node would put the takeover off until the old leases have nearly run out.
+fn run(order: &(Pairing, Vec<Step>)) -> Verdict {
+    Guard::BadLinkDefers.without(|| take_over(order))
+}
+
+fn take_over((pairing, steps): &(Pairing, Vec<Step>)) -> Verdict {
     let mut sim = paired(*pairing)?;
     sim.inject(&[Cut(Host::Coordinators, S0), Cut(S0, Host::Coordinators)])?;
     steps.iter().try_for_each(|&step| take(&mut sim, step))?;

@@ -144,7 +144,7 @@ fn the_fast_fence_waits_for_every_node() {
 
 #[test]
 fn a_primary_answers_only_nodes_that_its_mirror_knows() {
-    needs(Guard::ServesOnlyRoster, Fresh, || {
+    let scenario = || {
         let stranger = Host::Node(2);
         let mut sim = fast_fenced()?;
         sim.inject(&[Close(2)])?;
@@ -155,7 +155,10 @@ fn a_primary_answers_only_nodes_that_its_mirror_knows() {
         sim.inject(&[Isolate(stranger), Isolate(S0)])?;
         sim.write(1, BLOCK, Placement::Uncached)?;
         sim.finish()
-    });
+    };
+    scenario().unwrap();
+    // Otherwise the mirror, which has lost the stranger too, happens to wait out its lease.
+    Guard::BadLinkDefers.without(|| needs(Guard::ServesOnlyRoster, Fresh, scenario));
 }
 
 #[test]
