@@ -14,4 +14,4 @@ so `status` says `disk-hung`, and its shards get another mirror in time.
 
 **Cost.** One write of that file that takes over 2.25 s costs a resync.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.

@@ -12,4 +12,4 @@
 
 **Cost.** A disk that has recovered leads 5 s later. A move that needs it to lead waits until it is prompt.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.

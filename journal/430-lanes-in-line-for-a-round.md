@@ -21,4 +21,4 @@ With 1,536 calls in flight the case had 16 changes of members before, with one l
 
 **Cost.** Flash can go over its limit by ten more blocks a second for each waiting lane.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.

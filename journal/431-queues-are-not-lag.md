@@ -16,4 +16,4 @@ The case then made no change of members in five bursts.
 **Cost.** A disk that has slowed to just over 114 reads a second stays in service, and a queue of over 570 reads for it waits more than 5 s. If two disks crawl and one recovers, the other
 is dropped 5 s later. Each read from a device adds to a counter that the lanes share, which was not timed.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.

@@ -12,4 +12,4 @@ With its own three million it did not finish writing them in its time, on a busy
 
 **Cost.** A field on the wire, and a round trip for each 1,024 blocks that were ever written past the end. A page with data is asked for twice.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.

@@ -10,4 +10,4 @@
 
 **Cost.** A sample touches 48 cache lines where it touched three, but the next 15 samples use the same ones. That was not timed. The lane's other tables still grow by `realloc`, for which glibc moves pages and copies none.
 
-Found by: the fault tests of 317d1f6.
+Found by: the review of 317d1f6.
