@@ -25,17 +25,25 @@ process and dropped the deposit, so the coordinator waited for the dead one. A k
 Answers between coordinators begin with the run, `Progress` carries the known runs, and `Dismiss` is a new request. Nothing on disk changes. Each restart adds about 10 bytes to
 `Progress`, until the set changes or all stop at once. If an address leads to a copy for a moment, the original exits, and must be started again.
 
-## Still open
+## After a restart of all, and leases
 
-The runs are known only in memory. If all the running coordinators restart at once while the old process is frozen, none remembers it. If its address then leads back to it, it votes.
-`a_process_that_was_replaced_before_all_restarted_does_not_vote` shows the loss, and is expected to fail.
+The runs are known only in memory. If all the running coordinators restarted at once while the old process was frozen, none remembered it, and it voted when its address led back to it.
+It also promised leases until a peer told it that it was replaced. With a peer that had missed the end of a term, it made a majority for the deposed primary.
 
-Two fixes are left to try. The runs could be kept in the log, which changes its format. Or two voters that know of no run in common could refuse each other, which needs a proof
-that sound ones always share one.
+- Each voter has a lineage: its run, and the lineages of the voters that it heard as it recovered, or all the runs if none voted. Sound voters always share a run, and `lineage.rs` has the proof.
+  Two voters introduce themselves, and refuse each other if they share none. One that recovers hears only the more advanced of two such.
+- A promise names its run and the voters that its giver has met. A server counts only givers that all name each other.
 
-A replaced process also promises leases until a peer tells it that it was replaced. With a peer that missed the end of a term, it makes a majority for the deposed primary.
-`a_replaced_process_that_reaches_no_peer_gives_no_lease` shows it, and is expected to fail. It failed on 40 of 40 seeds, also when the old process could reach that peer,
-and on none when it stayed frozen. No fix was tried. Each promise could name its run and those that its giver knows as replaced, so that a server counts none of them.
+Tests: `a_process_that_was_replaced_before_all_restarted_does_not_vote` and `a_replaced_process_that_reaches_no_peer_gives_no_lease`. They fail without `VotersShareLineage` and `GiversKnowEachOther`.
+
+| what lost | why |
+|---|---|
+| The runs on disk | A copy of the cluster would take the original's for replaced, and a start would wait for its peers' disks. |
+| An introduction on each connection | The extra round trip made a resignation slower than its test allows. |
+| The replaced runs in each promise | It grows with each restart, and nobody knows them after a restart of all. |
+
+Cost: the request `Introduce`, about 10 bytes of lineage for each restart, and up to 50 bytes in a promise. Two coordinators that have been cut from each other since one started make no lease together.
+A recovering giver now has no fellows, so the test of `GiverHasCaughtUp` turns both guards off. A majority that was all replaced, and all gets its addresses back, is a cluster that was set back.
 
 ## Tried against it
 

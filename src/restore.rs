@@ -166,7 +166,8 @@ fn risks(findings: &Findings) -> Vec<String> {
             format!(
                 "{it} missed a start of the coordinators, and later disks replace its blocks, \
                  which loses them if one is from a copy of the cluster (if none is, add \
-                 --no-disk-is-a-copy)"
+                 --no-disk-is-a-copy), or ran under coordinators that were put back from a backup \
+                 (leave that disk's survey out)"
             )
         }),
     ];

@@ -48,7 +48,7 @@ fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
 pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
     match call {
         Call::Status => {
-            let (state, problem) = node.state();
+            let (state, problem) = node.shown_state();
             Ok(Answer::Status {
                 pid: std::process::id(),
                 state,

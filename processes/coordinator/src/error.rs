@@ -32,6 +32,8 @@ pub enum Error {
     Disk { path: PathBuf, cause: io::Error },
     #[error("{path} has format {found}, which this release cannot read; run the one that wrote it")]
     Format { path: PathBuf, found: u32 },
+    #[error("{path} has a record that this release cannot read; run the one that wrote it")]
+    UnknownRecord { path: PathBuf },
     #[error(
         "the cluster was formed with coordinators {formed:?}, but its file lists {listed:?}; \
          no change leads from or to a single one, so restore the ids"

@@ -75,7 +75,7 @@ impl Image {
     pub fn mark(&self) -> Option<Mark> {
         let (history, _) = self.founding().filter(|(_, index)| *index <= self.committed)?;
         // Raft may commit entries after the one that ends the set, but they never take effect.
-        let ends_set = |(_, it): &(u64, &Stamped)| matches!(it.command, Command::ChangeVoters(_));
+        let ends_set = |(_, it): &(u64, &Stamped)| it.command.ends_set();
         let committed = || self.commands(self.committed);
         let last = committed().find(ends_set).or_else(|| committed().next_back());
         let Mark { position, author, .. } = self.snapshot.mark();

@@ -25,6 +25,9 @@ const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a leader keeps the lead whoever asks, so that it cannot go round without a commit.
 const LEAST_REIGN: Duration = Duration::from_secs(1);
 
+/// How long a leader's own disk may hold up an entry that a follower has stored.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
 pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
     let mut metrics = raft.metrics();
@@ -84,6 +87,33 @@ pub async fn resign(node: &Node) {
         Some(())
     };
     let _ = timeout(RESIGNATION, hand_over).await;
+}
+
+/// Passes the lead on when an entry waits for its own disk. Its heartbeats would go on, and keep the
+/// followers that hear them from electing another.
+pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
+    let outpacer = || {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let stored = metrics.replication.as_ref()?;
+        let done = metrics.last_applied.max(*stored.get(&node.id)?);
+        let (&heir, &furthest) = stored.iter().max_by_key(|(_, stored)| **stored)?;
+        (furthest > done).then_some((heir, done))
+    };
+    let mut stuck = (None, Instant::now());
+    loop {
+        sleep(DISK_PATIENCE / 10).await;
+        match outpacer() {
+            Some((heir, done)) if stuck.0 == Some(done) => {
+                if stuck.1.elapsed() >= DISK_PATIENCE {
+                    tracing::warn!("its disk holds the map up, so coordinator {heir} is to lead");
+                    let _ = raft.trigger().transfer_leader(heir).await;
+                    stuck.0 = None;
+                }
+            }
+            other => stuck = (other.map(|(_, done)| done), Instant::now()),
+        }
+    }
 }
 
 /// Asks the leader for the lead, for a server that reaches this coordinator and not that one.

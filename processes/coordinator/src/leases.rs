@@ -30,8 +30,9 @@ pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise
             terms.retain(|&term| !may_end(command, term, primary));
         }
     }
-    let giver =
-        Giver { id: node.id, generation: node.voter_set.generation, voters: ledger.voters.len() };
+    let (generation, voters) = (node.voter_set.generation, ledger.voters.len());
+    let fellows = node.vetted.fellows().into_keys().collect();
+    let giver = Giver { id: node.id, run: node.run, generation, voters, fellows };
     (!terms.is_empty()).then_some(Promise { giver, asked, terms })
 }
 
@@ -40,7 +41,7 @@ fn may_end(command: &Command, term: LoneTerm, primary: Member) -> bool {
         Command::Propose(proposals) => proposals.iter().any(|it| term.may_end_by(it, primary)),
         Command::Execute(order) => lone_lease::may_depose(&order.action, primary),
         // This set will not hear of what the next one commits.
-        Command::ChangeVoters(_) | Command::Overwrite(..) => true,
+        Command::ChangeVoters(_) | Command::HandOver(..) | Command::Overwrite(..) => true,
         Command::Form(..) | Command::Barrier | Command::BeginEpoch => false,
     }
 }

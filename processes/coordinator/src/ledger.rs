@@ -45,6 +45,14 @@ pub enum Command {
     BeginEpoch,
     /// The result of an earlier release's command: the parts that changed, and all lost members.
     Overwrite(MapUpdate, BTreeSet<Member>),
+    /// As `ChangeVoters`, which earlier releases wrote, with the runs that are to found the set.
+    HandOver(VoterSet, BTreeSet<u64>),
+}
+
+impl Command {
+    pub fn ends_set(&self) -> bool {
+        matches!(self, Self::ChangeVoters(_) | Self::HandOver(..))
+    }
 }
 
 impl fmt::Display for Stamped {
@@ -168,7 +176,7 @@ impl Ledger {
         self.note_author(author);
         match command {
             Command::Barrier => {}
-            Command::ChangeVoters(voter_set) => {
+            Command::ChangeVoters(voter_set) | Command::HandOver(voter_set, _) => {
                 self.voters = voter_set.ids();
                 self.highest_id = self.voters.iter().copied().fold(self.highest_id, u32::max);
                 self.voter_set = voter_set;

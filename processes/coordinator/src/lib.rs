@@ -11,6 +11,7 @@ mod deposits;
 mod directory;
 mod error;
 mod format1;
+mod founders;
 mod framed;
 #[cfg(not(test))]
 mod host;
@@ -18,6 +19,7 @@ mod image;
 mod leading;
 mod leases;
 mod ledger;
+mod lineage;
 mod links;
 mod listener;
 mod log_file;

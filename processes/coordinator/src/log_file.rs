@@ -5,7 +5,7 @@
 //! record = length:u32 postcard[length] crc32c(length, postcard):u32
 //! ```
 //!
-//! The first record is an [`Image`], and the rest are [`Edit`]s to it. Each snapshot replaces the
+//! The first record is an [`Image`], and the rest are edits to it. Each snapshot replaces the
 //! file, which bounds it. Any run of whole records from the start is a state that the coordinator
 //! once had, so a torn or corrupt record only makes the disk old, which recovery allows for.
 
@@ -23,12 +23,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use crate::image::{Edit, Image};
+use crate::image::Image;
 use crate::{Error, format1};
 
 pub const NAME: &str = "map.log";
 const MAGIC: &[u8; 8] = b"onecopyC";
-const FORMAT: u32 = 2;
+/// Format 2 has fewer kinds of entry, and is otherwise the same.
+const FORMAT: u32 = 3;
 const HEADER: usize = 16;
 /// Format 1's has no checksum.
 const OLD_HEADER: usize = 12;
@@ -56,10 +57,14 @@ pub fn read(path: &Path) -> Result<Found, Error> {
 pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     let Some((start, mut rest)) = bytes.split_at_checked(HEADER) else { return Ok(Found::Damaged) };
     let found = u32::from_le_bytes(start[MAGIC.len()..OLD_HEADER].try_into().expect("4 bytes"));
-    if found != FORMAT && start == header(found) {
+    if !(2..=FORMAT).contains(&found) && start == header(found) {
         return Err(Error::Format { path: path.into(), found });
     }
-    let image = take_image(&mut rest).or_else(|| {
+    let image = take_image(&mut rest);
+    if image.is_some() && take_body(&mut &*rest).is_some() {
+        return Err(Error::UnknownRecord { path: path.into() });
+    }
+    let image = image.or_else(|| {
         rest = &bytes[OLD_HEADER..];
         format1::take_image(&mut rest)
     });
@@ -85,13 +90,20 @@ fn take_image(bytes: &mut &[u8]) -> Option<Image> {
 }
 
 pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let mut rest = *bytes;
+    let record = frame::decode(take_body(&mut rest)?).ok()?;
+    *bytes = rest;
+    Some(record)
+}
+
+/// That of a record which passes its checksum.
+fn take_body<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let body = frame::body(bytes, usize::MAX).ok()??;
     let (framed, rest) = bytes.split_at(PREFIX + body.len());
     let (stored, rest) = rest.split_first_chunk()?;
     let whole = u32::from_le_bytes(*stored) == crc32c(framed);
-    let record = whole.then(|| frame::decode(body))?.ok()?;
     *bytes = rest;
-    Some(record)
+    whole.then_some(body)
 }
 
 pub fn record(content: &impl Serialize) -> Vec<u8> {
@@ -118,13 +130,6 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn add(edit: &Edit) -> Self {
-        match edit {
-            Edit::Committed(_) => Self::Note(record(edit)),
-            _ => Self::Add(record(edit)),
-        }
-    }
-
     pub fn replace(image: &Image) -> Self {
         Self::Replace(encode(image))
     }
@@ -198,5 +203,29 @@ impl Writer {
             self.dir.check().map_err(io::Error::other)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file() -> Vec<u8> {
+        encode(&Image::blank([0, 1, 2].into()))
+    }
+
+    #[test]
+    fn format_2_is_read_and_never_written() {
+        let (new, path) = (file(), Path::new(NAME));
+        let old = [&header(2), &new[HEADER..]].concat();
+        assert_ne!(new, old, "a release that reads format 2 would drop the newer entries");
+        assert!(matches!(parse(&old, path), Ok(Found::Image(_))));
+    }
+
+    #[test]
+    fn a_whole_record_of_an_unknown_kind_is_no_torn_end() {
+        let bytes = [file(), record(&99_u8)].concat();
+        assert!(matches!(parse(&bytes, Path::new(NAME)), Err(Error::UnknownRecord { .. })));
+        assert!(matches!(parse(&bytes[..bytes.len() - 1], Path::new(NAME)), Ok(Found::Image(_))));
     }
 }

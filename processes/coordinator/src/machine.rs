@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::consensus::{LogId, Types, Vote};
 use crate::image::Image;
-use crate::ledger::{Command, Ledger, Stamped};
+use crate::ledger::{Command, Ledger};
 use crate::store::Store;
 
 #[derive(Clone)]
@@ -78,7 +78,10 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(command) => Some(command),
                 _ => None,
             };
-            if let Some(Stamped { command: Command::ChangeVoters(_), .. }) = command {
+            if let Some(last) = command.as_ref().filter(|it| it.command.ends_set()) {
+                if let Command::HandOver(set, runs) = &last.command {
+                    self.store.founders.learn(set.generation, runs);
+                }
                 let (mut next, leader) = (self.ledger.borrow().clone(), entry.log_id.leader_id);
                 next.apply(entry.log_id, command.clone());
                 let vote = Vote::new(leader.term, leader.node_id);

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use onecopy_auth::Credential;
 use onecopy_cluster::messages::Reign;
@@ -19,6 +20,7 @@ use crate::deposits::Deposits;
 use crate::image::Image;
 use crate::leading::{self, Proposals};
 use crate::ledger::{Applied, Command, Stamped};
+use crate::lineage::Lineage;
 use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer, Sender};
@@ -27,6 +29,7 @@ use crate::store::Store;
 use crate::vetting::Vetted;
 use crate::{Error, host, recovery, succession};
 
+const HUNG_DISK: Duration = Duration::from_secs(4);
 const NO_MAJORITY: &str = "it has no majority behind it";
 
 pub struct Node {
@@ -66,12 +69,16 @@ impl Node {
             (ledger.borrow().voter_set.clone(), ledger.borrow().voters.len() == 1);
         let (successor, epoch) = (watch::Sender::new(None), ledger.borrow().epoch);
         let epoch = watch::Sender::new(epoch);
+        let run = match voter_set.generation {
+            0 => host::random(),
+            later => store.founders.own_run(later),
+        };
         Self {
             file: Arc::new(file),
             voter_set,
             alone,
             id,
-            run: host::random(),
+            run,
             machine: Machine {
                 ledger,
                 epoch,
@@ -111,10 +118,12 @@ impl Node {
     }
 
     async fn take_part(&self) -> Result<Infallible, Error> {
-        let store = self.machine.store.clone();
+        let mut store = self.machine.store.clone();
+        store.voter = Some(self.id);
         let image = if Guard::CoordinatorRecovers.holds() {
             recovery::recover(self).await
         } else {
+            self.vetted.relatives.lineage.get_or_init(|| Lineage::of([0].into_iter()));
             store.image().clone()
         };
         tracing::info!("coordinator {} starts from entry {}", self.id, image.last());
@@ -131,6 +140,7 @@ impl Node {
         tokio::select! {
             biased;
             result = leading::announce_reigns(self, raft) => result,
+            never = leading::resign_if_disk_lags(self, raft) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
         }
     }
@@ -184,6 +194,18 @@ impl Node {
             (CoordinatorState::Leader, None) => NO_MAJORITY.into(),
             (_, None) => "it follows another".into(),
         }
+    }
+
+    /// Its state for an operator. With a hung disk it is part of no majority, whomever it hears.
+    pub fn shown_state(&self) -> (CoordinatorState, Option<String>) {
+        let (state, problem) = self.state();
+        let lag = self.machine.store.lag();
+        if lag < HUNG_DISK {
+            return (state, problem);
+        }
+        let is_recovering = state == CoordinatorState::Recovering;
+        let problem = format!("a write to its disk has waited for {} s", lag.as_secs());
+        (if is_recovering { state } else { CoordinatorState::NoMajority }, Some(problem))
     }
 
     /// What it is doing, and what it waits for.

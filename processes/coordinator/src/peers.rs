@@ -26,6 +26,7 @@ use crate::framed::{Ended, Framed};
 use crate::host::Line;
 use crate::image::Image;
 use crate::ledger::Ledger;
+use crate::lineage::{Lineage, UNRELATED};
 use crate::machine::as_snapshot;
 use crate::node::Node;
 use crate::recovery::{self, Progress};
@@ -74,6 +75,22 @@ pub enum Request {
     PassLead,
     /// Nothing. This run has been replaced.
     Dismiss(u64),
+    /// Nothing, if the receiver is a voter of this lineage.
+    Introduce(Lineage),
+    /// The run that the receiver will have in this generation. It answers any set.
+    RunIn(u64),
+}
+
+impl Request {
+    fn is_between_voters(&self) -> bool {
+        use Request::*;
+        match self {
+            Append(_) | Vote(_) | PreVote(_) | Snapshot(..) | TakeOver(_) | Ticket
+            | Deposit(..) | PassLead => true,
+            Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
+            | RunIn(_) => false,
+        }
+    }
 }
 
 /// An [`AppendResult`] that can travel.
@@ -97,6 +114,7 @@ pub enum Response {
     TakesOver(TransferLeaderResponse<Types>),
     Ticket(Ticket),
     Kept(()),
+    Run(u64),
     Considered(()),
     Withdrawn(Option<Box<Deposit>>),
 }
@@ -110,6 +128,9 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 
 /// Until recovery has ended, Raft's requests are all rejected.
 pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Response, Ended> {
+    if let Request::RunIn(generation) = request {
+        return Ok(Response::Run(node.machine.store.founders.own_run(generation)));
+    }
     let generation = sender.generation;
     // One that has yet to learn of this set cannot vote in it, and comes back under another run.
     if generation == node.voter_set.generation && !matches!(request, Request::Image) {
@@ -124,6 +145,10 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         && !matches!(request, Request::Progress(_) | Request::Image)
     {
         vetting::check(node, sender).await.map_err(rejected)?;
+        if request.is_between_voters() && !node.vetted.fellows().contains_key(&sender.run) {
+            node.raft().map_err(Ended::Rejected)?;
+            return Err(rejected("it has yet to meet this process as a voter"));
+        }
     }
     let raft = || node.raft().map_err(Ended::Rejected);
     Ok(match request {
@@ -137,6 +162,10 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             })
         }
         Request::Vote(request) => Response::Voted(raft()?.vote(request).await.map_err(rejected)?),
+        // Raft's timers do not allow for slow syncs, and would call off each election before its end.
+        Request::PreVote(_) if node.machine.store.is_electing() => {
+            Response::Voted(VoteResponse::new(node.machine.store.image().vote, None, false))
+        }
         Request::PreVote(request) => {
             Response::Voted(raft()?.pre_vote(request).await.map_err(rejected)?)
         }
@@ -164,6 +193,16 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
             node.vetted.dismiss(run);
             Response::Considered(())
         }
+        Request::Introduce(_) if generation != node.voter_set.generation => Response::Vetted(()),
+        Request::Introduce(theirs) => {
+            let own = node.vetted.relatives.lineage.get();
+            if !own.ok_or_else(|| rejected("it does not vote yet"))?.is_related_to(&theirs) {
+                return Err(rejected(UNRELATED));
+            }
+            node.vetted.relatives.note(sender.id, sender.run);
+            Response::Vetted(())
+        }
+        Request::RunIn(_) => unreachable!("it has been answered"),
         Request::Vet => Response::Vetted(()),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {
@@ -183,6 +222,8 @@ pub struct Peer {
     sender: Sender,
     vetted: Arc<Vetted>,
     line: Option<Line>,
+    /// The process there may be another than the one that it has met.
+    has_failed: bool,
 }
 
 impl Peer {
@@ -193,17 +234,42 @@ impl Peer {
         vetted: &Arc<Vetted>,
     ) -> Self {
         let vetted = Arc::clone(vetted);
-        Self { credential: credential.clone(), entry: entry.clone(), sender, vetted, line: None }
+        let (credential, entry) = (credential.clone(), entry.clone());
+        Self { credential, entry, sender, vetted, line: None, has_failed: false }
     }
 
     pub async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Ended> {
+        if request.is_between_voters() {
+            self.introduce().await?;
+        }
+        let answer = self.ask_standing(request).await;
+        self.has_failed |= answer.is_err();
+        Ok(answer?.1)
+    }
+
+    /// Makes sure that the two know each other as voters, if this one votes.
+    pub async fn introduce(&mut self) -> Result<(), Ended> {
+        let is_due =
+            self.has_failed || !self.vetted.fellows().values().any(|&id| id == self.entry.id);
+        if let Some(own) = self.vetted.relatives.lineage.get().filter(|_| is_due) {
+            let (run, ()) = self.ask_standing(Request::Introduce(own.clone())).await?;
+            self.vetted.relatives.note(self.entry.id, run);
+            self.has_failed = false;
+        }
+        Ok(())
+    }
+
+    async fn ask_standing<T: DeserializeOwned>(
+        &mut self,
+        request: Request,
+    ) -> Result<(u64, T), Ended> {
         let (run, answer) = self.exchange(request).await?;
         if self.vetted.is_replaced(run) {
             let _ = self.exchange::<()>(Request::Dismiss(run)).await;
             self.line = None;
             return Err(rejected(REPLACED));
         }
-        Ok(answer)
+        Ok((run, answer))
     }
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: Request) -> Result<(u64, T), Ended> {

@@ -2,13 +2,15 @@
 //!
 //! Its disk may be old or empty, and it cannot tell. So it may have forgotten a vote that it gave
 //! or an entry that it acknowledged, and Raft is safe only if nobody does. It therefore replaces
-//! what it has with an image that covers all that it can have promised, from one of three sources:
+//! what it has with an image that covers all that it can have promised, from one of four sources:
 //!
 //! - **A leader** that has just committed an entry without it. That entry follows all that the
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
 //! - **Its own last process**, if that stopped in good order and left its image with others (see
 //!   `deposits`), when too few are voting to have a leader.
-//! - **The most advanced log of all**, with the highest vote of all, failing both. That takes an
+//! - **Its own memory**, if a new set was handed to this very process, and to a majority of those
+//!   that answer (see `founders`).
+//! - **The most advanced log of all**, with the highest vote of all, failing those. That takes an
 //!   answer from every coordinator.
 //!
 //! Each must descend from all that its disk shows to be committed. Otherwise the disk is of another
@@ -29,6 +31,7 @@ use crate::consensus::{LogId, Vote};
 use crate::framed::Ended;
 use crate::image::Image;
 use crate::ledger::{Command, Ledger};
+use crate::lineage::{Lineage, UNRELATED};
 use crate::node::Node;
 use crate::peers::{Peer, REPLACED, Request, rejected};
 use crate::vetting::Sightings;
@@ -62,6 +65,10 @@ pub struct Progress {
     vote: Vote,
     last: LogId,
     sightings: Sightings,
+    /// Only while it votes.
+    lineage: Option<Lineage>,
+    /// Those of its set, if it knows them.
+    founders: BTreeSet<u64>,
 }
 
 impl Progress {
@@ -91,7 +98,14 @@ impl Progress {
             vote: image.vote,
             last: image.last(),
             sightings: node.vetted.sightings(),
+            lineage: raft.and(node.vetted.relatives.lineage.get().cloned()),
+            founders: node.machine.store.founders.of(node.voter_set.generation),
         }
+    }
+
+    fn is_unrelated_to(&self, other: &Self) -> bool {
+        let lineages = self.lineage.as_ref().zip(other.lineage.as_ref());
+        lineages.is_some_and(|(own, theirs)| !own.is_related_to(theirs))
     }
 }
 
@@ -113,12 +127,16 @@ pub async fn recover(node: &Node) -> Image {
     let voters = node.machine.ledger.borrow().voters.clone();
     let (peers, outsiders) = node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
     let started = Instant::now();
-    let mut recovery = Recovery { node, peers, outsiders, runs: Vec::new(), started };
+    let mut recovery =
+        Recovery { node, peers, outsiders, runs: Vec::new(), lineage: Lineage::default(), started };
     let mut pause = FIRST_PAUSE;
     let mut warned = String::new();
     loop {
         let obstacle = match recovery.attempt().await {
-            Ok(image) => return image,
+            Ok(image) => {
+                node.vetted.relatives.lineage.get_or_init(|| recovery.lineage);
+                return image;
+            }
             Err(obstacle) => obstacle,
         };
         if started.elapsed() > NORMAL_WAIT && warned != obstacle {
@@ -143,6 +161,8 @@ struct Recovery<'a> {
     outsiders: Vec<Peer>,
     /// The peers' processes, when they last all answered.
     runs: Vec<u64>,
+    /// What the last answers would give it.
+    lineage: Lineage,
     started: Instant,
 }
 
@@ -153,6 +173,7 @@ impl Recovery<'_> {
         let mut answers = join_all(everyone.map(|peer| progress(self.node, peer, &own))).await;
         answers.truncate(self.peers.len());
         self.check_voters(&own.voters)?;
+        self.choose_lineage(&mut answers);
         let heard =
             || answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
         if heard().filter(|(_, progress)| progress.voting).count() > own.voters.len() / 2 {
@@ -181,6 +202,11 @@ impl Recovery<'_> {
         if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
             return Err(parted.clone());
         }
+        if answers.iter().any(Result::is_err) && are_founders(&own, answers.iter().flatten()) {
+            let image = self.node.machine.store.image().clone();
+            self.note_cold_start(&image, answers.iter().flatten());
+            return Ok(image);
+        }
         let others = answers.into_iter().collect::<Result<Vec<_>, _>>().map_err(|missing| {
             format!(
                 "with no majority left to catch up from, it needs every coordinator, and {missing}; \
@@ -208,13 +234,38 @@ impl Recovery<'_> {
         let asked_again = self.peers.iter_mut().filter(|_| Guard::RecoveryAsksTwice.holds());
         let vetted = join_all(asked_again.map(|peer| fetch::<()>(peer, Request::Vet)));
         vetted.await.into_iter().collect::<Result<(), _>>()?;
-        // Whoever leads first must know of a start that has had no epoch yet.
-        let cold_start = match others.iter().any(|progress| progress.voting) {
-            true => others.iter().filter_map(|progress| progress.cold_start).max(),
+        self.note_cold_start(&image, others.iter());
+        Ok(image)
+    }
+
+    /// Whoever leads first must know of a start that has had no epoch yet.
+    fn note_cold_start<'a>(
+        &self,
+        image: &Image,
+        others: impl Iterator<Item = &'a Progress> + Clone,
+    ) {
+        let cold_start = match others.clone().any(|progress| progress.voting) {
+            true => others.filter_map(|progress| progress.cold_start).max(),
             false => Some(image.last().index),
         };
         cold_start.map(|index| self.node.cold_start.set(index));
-        Ok(image)
+    }
+
+    /// Of voters that refuse each other it hears only those of the most advanced, or it would join them.
+    fn choose_lineage(&mut self, answers: &mut [Result<Progress, String>]) {
+        let voters = answers.iter().flatten().filter(|it| it.voting);
+        let chosen = voters.max_by_key(|it| it.last).and_then(|it| it.lineage.clone());
+        for (peer, answer) in self.peers.iter().zip(&mut *answers) {
+            let theirs = answer.as_ref().ok().and_then(|it| it.lineage.as_ref());
+            if theirs.zip(chosen.as_ref()).is_some_and(|(it, chosen)| !it.is_related_to(chosen)) {
+                let why = format!("it and another voter refuse each other: {UNRELATED}");
+                *answer = Err(failed(peer, &rejected(why)));
+            }
+        }
+        let heard = || answers.iter().flatten();
+        let inherited = heard().flat_map(|it| &it.lineage).flat_map(Lineage::runs);
+        let founders = heard().filter(|_| chosen.is_none()).map(|it| it.run);
+        self.lineage = Lineage::of(inherited.chain(founders).chain([self.node.run]));
     }
 
     fn check_first_founding(&self, own: &Progress, others: &[Progress]) -> Result<(), String> {
@@ -272,6 +323,16 @@ impl Recovery<'_> {
     }
 }
 
+/// Whether its set was handed to it, and to enough `others` for a majority. One that took its place
+/// meanwhile would have shown itself to some of those.
+fn are_founders<'a>(own: &Progress, others: impl Iterator<Item = &'a Progress>) -> bool {
+    let Progress { run, founders, voters, .. } = own;
+    let vouches = |it: &&Progress| {
+        founders.contains(&it.run) && it.sightings.shows_only(founders, voters, *run)
+    };
+    founders.contains(run) && others.filter(vouches).count() >= voters.len() / 2
+}
+
 /// A majority of empty directories may hide disks that are yet to be mounted, and that alone hold
 /// the last changes. Going on without those would start a history that shuts them out.
 fn check_memories(image: &Image, all: Vec<&Progress>) -> Result<(), String> {
@@ -320,6 +381,7 @@ pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Pr
             node.id
         ));
     }
+    node.machine.store.founders.learn(progress.generation, &progress.founders);
     if (progress.generation, &progress.voters) != (own.generation, &own.voters) {
         // An empty disk has only its cluster file's word for who votes.
         let knowledge = |it: &Progress| (it.generation, it.last != Ledger::origin());
@@ -328,6 +390,9 @@ pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Pr
         }
         let differs = format!("it takes the coordinators to be {:?}", progress.voters);
         return Err(failed(peer, &Ended::Rejected(differs)));
+    }
+    if progress.is_unrelated_to(own) {
+        return Err(failed(peer, &rejected(UNRELATED)));
     }
     node.vetted.note(peer.entry.id, progress.run, &own.sightings, &progress.sightings);
     if node.vetted.is_replaced(progress.run) {

@@ -144,19 +144,21 @@ impl Plan {
 /// The backup's ledger in the surveys' history, and all that it knows to be revoked. If earlier
 /// plans were applied to it, that is the map which they set aside.
 fn read_backup(dir: &Path, surveys: &[Survey]) -> Result<(Ledger, BTreeSet<Serial>), RestoreError> {
-    let read = |name: &str| match log_file::read(&dir.join(name))? {
-        Found::Image(image) => Ok(Some(replay(*image)).filter(Ledger::is_formed)),
+    let mut revoked = BTreeSet::new();
+    let mut read = |name: &str| match log_file::read(&dir.join(name))? {
+        Found::Image(image) => {
+            revoked.extend(image.revoked());
+            Ok(Some(replay(*image, surveys)).filter(Ledger::is_formed))
+        }
         Found::Nothing | Found::Damaged => Ok::<_, RestoreError>(None),
     };
     let mut ledger = read(log_file::NAME)?.ok_or_else(|| RestoreError::NoMap(dir.into()))?;
-    let mut revoked = ledger.state.map().revoked.clone();
     let mut passed = BTreeSet::new();
     while let Some(history) = ledger.history.filter(|&it| passed.insert(it))
         && surveys.iter().all(|it| it.shards.is_empty() || it.history != Some(history))
         && surveys.iter().any(|it| it.history.is_some())
         && let Some(earlier) = read(&set_aside_for(history))?
     {
-        revoked.extend(&earlier.state.map().revoked);
         ledger = earlier;
     }
     Ok((ledger, revoked))
@@ -188,15 +190,62 @@ fn last_known_map(backup: &Ledger, kinship: &Kinship<'_>) -> (ClusterMap, Volume
     (map, last_proven)
 }
 
-/// The ledger that coordinators would reach if they all started from `image`.
-fn replay(Image { snapshot: mut ledger, mut entries, .. }: Image) -> Ledger {
+/// The ledger as far as `image` or a server knows it to be committed. The other coordinators may have
+/// gone on without the rest.
+fn replay(image: Image, surveys: &[Survey]) -> Ledger {
+    let seen = surveys.iter().filter_map(|it| it.mark).filter(|&mark| image.holds(mark));
+    let founded = image.founding().map(|(_, index)| index);
+    let mut proven = seen.map(|mark| mark.position).chain(founded).fold(image.committed, u64::max);
+    // Format 1 does not say how far it has committed.
+    if image.commands_after(proven).any(|it| matches!(it, Command::Overwrite(..))) {
+        proven = u64::MAX;
+    }
+    let Image { snapshot: mut ledger, mut entries, .. } = image;
+    entries.retain(|&index, _| index <= proven);
     for entry in entries.split_off(&(ledger.position() + 1)).into_values() {
         let EntryPayload::Normal(stamped) = entry.payload else { continue };
-        let ends_set = matches!(stamped.command, Command::ChangeVoters(_));
+        let ends_set = stamped.command.ends_set();
         ledger.apply(entry.log_id, Some(stamped));
         if ends_set {
             break;
         }
     }
     ledger
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_protocol::map_rules::{Action, Order};
+
+    use super::*;
+    use crate::consensus::Entry;
+    use crate::image::Edit;
+    use crate::ledger::Stamped;
+
+    #[test]
+    fn an_order_in_a_backup_counts_only_if_it_is_known_to_have_committed() {
+        let (history, author) = (HistoryId(1), 7);
+        let create = |id, name: &str| {
+            let action = Action::CreateVolume { name: name.into(), blocks: 1, importing: false };
+            Command::Execute(Order { id, basis: id, action })
+        };
+        let commands =
+            [Command::Form(history, ClusterMap::default()), create(0, "a"), create(1, "b")];
+        let entries = commands.into_iter().zip(1..).map(|(command, index)| Entry {
+            log_id: LogId { index, ..Ledger::origin() },
+            payload: EntryPayload::Normal(Stamped { command, author, unix_seconds: 0 }),
+        });
+        let mut image = Image::blank([0, 1, 2].into());
+        image.edit(Edit::Append(entries.collect()));
+        image.edit(Edit::Committed(2));
+        let volumes = |position, author| {
+            let mark = Some(Mark { position, author, ..Mark::start_of(history) });
+            let ledger = replay(image.clone(), &[Survey { mark, ..Survey::default() }]);
+            ledger.state.map().volumes.by_id.len()
+        };
+        assert_eq!(
+            [volumes(1, author), volumes(3, author), volumes(3, 8), volumes(9, 8)],
+            [1, 2, 1, 1]
+        );
+    }
 }

@@ -1,22 +1,25 @@
 //! Raft's log: an [`Image`] in memory, whose every change goes to the file in the same order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use onecopy_wire::history::Mark;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::Error;
-use crate::consensus::{Entry, LogId, Types, Vote};
+use crate::consensus::{Entry, LogId, PATIENCE, Types, Vote};
+use crate::founders::Founders;
 use crate::image::{Edit, Image};
 use crate::ledger::Ledger;
-use crate::log_file::{Change, Done, Found};
+use crate::log_file::{Change, Done, Found, record};
 
 #[derive(Clone)]
 pub struct Store {
@@ -30,6 +33,14 @@ pub struct Store {
     pub remembered: Option<Mark>,
     /// Where its host remembers the last change of the set of coordinators.
     pub set_began: Option<Mark>,
+    pub founders: Arc<Founders>,
+    /// The id that Raft votes under.
+    pub voter: Option<u32>,
+    /// When each change that the writer has yet to finish was made.
+    unfinished: Arc<Mutex<VecDeque<Instant>>>,
+    electing_until: Arc<Mutex<Option<Instant>>>,
+    /// Told when its last vote for itself is durable.
+    campaign: Arc<Mutex<Option<oneshot::Receiver<io::Result<()>>>>>,
 }
 
 impl Store {
@@ -56,7 +67,20 @@ impl Store {
             });
         }
         let (image, reached) = (Arc::new(Mutex::new(image)), Arc::default());
-        Ok(Self { image, reached, writer, earlier_run, remembered: None, set_began: None })
+        let (founders, voter, campaign, electing_until, unfinished) = Default::default();
+        Ok(Self {
+            image,
+            reached,
+            writer,
+            earlier_run,
+            remembered: None,
+            set_began: None,
+            founders,
+            voter,
+            campaign,
+            electing_until,
+            unfinished,
+        })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
@@ -71,6 +95,25 @@ impl Store {
         let has_gap = later.clone().next().is_some_and(|first| first.index > applied.index + 1);
         let last = later.next_back().unwrap_or(applied);
         (!has_gap && Some(last) >= *self.reached.lock()).then_some(image)
+    }
+
+    /// How long the oldest change has waited for the disk.
+    pub fn lag(&self) -> Duration {
+        self.unfinished.lock().front().map(Instant::elapsed).unwrap_or_default()
+    }
+
+    /// Whether an election that it has voted in may still wait for disks as slow as its own.
+    pub fn is_electing(&self) -> bool {
+        self.electing_until.lock().is_some_and(|end| Instant::now() < end)
+    }
+
+    fn after_vote(&self, done: oneshot::Sender<io::Result<()>>) -> Done {
+        let (began, until) = (Instant::now(), Arc::clone(&self.electing_until));
+        *until.lock() = Some(began + PATIENCE);
+        Box::new(move |result| {
+            *until.lock() = Some(began + (began.elapsed() * 2).min(PATIENCE * 2));
+            drop(done.send(result));
+        })
     }
 
     fn note_reach(&self) {
@@ -104,6 +147,12 @@ impl Store {
     async fn change(&self, make: impl FnOnce(&mut Image) -> Change, done: Done) -> io::Result<()> {
         let slot = self.writer.reserve().await.map_err(|_| writer_stopped())?;
         let mut image = self.image();
+        let unfinished = Arc::clone(&self.unfinished);
+        unfinished.lock().push_back(Instant::now());
+        let done: Done = Box::new(move |result| {
+            unfinished.lock().pop_front();
+            done(result);
+        });
         slot.send((make(&mut image), done));
         Ok(())
     }
@@ -120,8 +169,16 @@ fn writer_stopped() -> io::Error {
 }
 
 fn editing(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
+    editing_by(Change::Add, edit)
+}
+
+fn editing_unsynced(edit: Edit) -> impl FnOnce(&mut Image) -> Change {
+    editing_by(Change::Note, edit)
+}
+
+fn editing_by(kind: fn(Vec<u8>) -> Change, edit: Edit) -> impl FnOnce(&mut Image) -> Change {
     move |image| {
-        let change = Change::add(&edit);
+        let change = kind(record(&edit));
         image.edit(edit);
         change
     }
@@ -155,7 +212,25 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.change_durably(editing(Edit::Vote(*vote))).await
+        let edit = Edit::Vote(*vote);
+        // That the candidate has won need not be durable, as no start believes it.
+        if self.image().vote.leader_id() == vote.leader_id() {
+            let campaign = self.campaign.lock().take();
+            if let Some(stored) = campaign {
+                stored.await.map_err(|_| writer_stopped())??;
+            }
+            return self.change(editing_unsynced(edit), Box::new(drop)).await;
+        }
+        // A candidate stores its own vote while the others store theirs, and before it leads. If it
+        // asked only afterwards, another would have time to stand too.
+        if self.voter == Some(vote.leader_id().node_id) && !vote.is_committed() {
+            let (done, stored) = oneshot::channel();
+            *self.campaign.lock() = Some(stored);
+            return self.change(editing(edit), self.after_vote(done)).await;
+        }
+        let (done, stored) = oneshot::channel();
+        self.change(editing(edit), self.after_vote(done)).await?;
+        stored.await.map_err(|_| writer_stopped())?
     }
 
     /// Only recovery reads it, to tell the entries that must never be overwritten.
@@ -164,7 +239,7 @@ impl RaftLogStorage<Types> for Store {
             self.image().entries.get(&id.index).is_some_and(|entry| entry.log_id == *id)
         };
         let Some(id) = committed.filter(is_here) else { return Ok(()) };
-        self.change(editing(Edit::Committed(id.index)), Box::new(drop)).await
+        self.change(editing_unsynced(Edit::Committed(id.index)), Box::new(drop)).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

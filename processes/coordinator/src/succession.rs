@@ -2,8 +2,10 @@
 //!
 //! Each set, a generation, is a Raft group of its own. Its last entry names the next set, and
 //! nothing after that entry is ever applied. The next generation starts from the ledger at that
-//! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest.
+//! entry, as if all its members had restarted with it on their disks. So `recovery` does the rest,
+//! with the help of `founders`.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use onecopy_cluster::messages::Answer;
 use onecopy_cluster::{CoordinatorEntry, CoordinatorState, VoterSet};
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::ledger::{Command, Ledger};
@@ -27,17 +30,19 @@ pub async fn change(node: &Node, next: VoterSet) -> Result<Answer, String> {
     node.confirm().await?;
     if next == node.voter_set {
         // Until they all vote, one failure could stop the map.
-        let all_vote =
-            progress_of(node, &next).await?.iter().all(|it| it.votes_in(next.generation));
+        let others: Vec<Progress> = ask_others(node, &next, || Request::Progress(None)).await?;
+        let all_vote = others.iter().all(|it| it.votes_in(next.generation));
         let done = all_vote.then_some(Answer::VotersChanged(Ok(())));
         return done.ok_or_else(|| "not all of the new coordinators vote yet".into());
     }
     let allowed = check(&node.machine.ledger.borrow(), &next);
-    // A generation needs all its members to start, and the map would wait for a missing one.
-    if let Err(refusal) = allowed.and(progress_of(node, &next).await) {
-        return Ok(Answer::VotersChanged(Err(refusal)));
-    }
-    node.commit(Command::ChangeVoters(next)).await?;
+    let runs = ask_others(node, &next, || Request::RunIn(next.generation)).await;
+    let mut founders = match allowed.and(runs) {
+        Ok(runs) => BTreeSet::from_iter(runs),
+        Err(refusal) => return Ok(Answer::VotersChanged(Err(refusal))),
+    };
+    founders.insert(node.machine.store.founders.own_run(next.generation));
+    node.commit(Command::HandOver(next, founders)).await?;
     Err("it is handing over to the new coordinators".into())
 }
 
@@ -56,15 +61,20 @@ fn check(ledger: &Ledger, next: &VoterSet) -> Result<(), String> {
     }
 }
 
-async fn progress_of(node: &Node, next: &VoterSet) -> Result<Vec<Progress>, String> {
+async fn ask_others<T: DeserializeOwned>(
+    node: &Node,
+    next: &VoterSet,
+    request: impl Fn() -> Request,
+) -> Result<Vec<T>, String> {
+    let request = &request;
     let others = next.members.iter().filter(|it| it.id != node.id);
     let asked = others.map(|member| async move {
         let mut peer = node.peer(node.file.coordinator(member.id).unwrap_or(member));
         let started = Instant::now();
-        let mut answer = peer.ask(Request::Progress(None)).await;
+        let mut answer = peer.ask(request()).await;
         while answer.is_err() && started.elapsed() < GRACE {
             sleep(PAUSE).await;
-            answer = peer.ask(Request::Progress(None)).await;
+            answer = peer.ask(request()).await;
         }
         answer.map_err(|it| recovery::failed(&peer, &it) + "; start it, and try again")
     });
@@ -73,8 +83,10 @@ async fn progress_of(node: &Node, next: &VoterSet) -> Result<Vec<Progress>, Stri
 
 /// A coordinator may miss the end of its generation, and notice only that nobody leads, or that
 /// the next set asks for it. Each peer is asked at its own pace, as a drained one may be silent.
+///
+/// A voter also makes sure that it has met every other, as their promises count only together.
 pub async fn look_out(node: &Node) -> Infallible {
-    let watch = |mut peer| async move {
+    let watch = |mut peer: Peer| async move {
         loop {
             sleep(PAUSE).await;
             let is_adrift = matches!(
@@ -84,6 +96,7 @@ pub async fn look_out(node: &Node) -> Infallible {
             if is_adrift || node.is_outdated.load(Relaxed) {
                 let _ = recovery::progress(node, &mut peer, &Progress::of(node)).await;
             }
+            let _ = peer.introduce().await;
         }
     };
     join_all(node.peers().into_iter().map(watch)).await;

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::lineage::Relatives;
 use crate::node::Node;
 use crate::peers::Sender;
 use crate::recovery::{self, Progress};
@@ -26,11 +27,22 @@ pub struct Sightings {
     replaced: BTreeSet<u64>,
 }
 
+impl Sightings {
+    /// Whether `run` has answered at its address, and none but `founders` at any voter's.
+    pub fn shows_only(&self, founders: &BTreeSet<u64>, voters: &BTreeSet<u32>, run: u64) -> bool {
+        let is_expected = |(run, id)| founders.contains(run) || !voters.contains(id);
+        self.standing.contains_key(&run)
+            && (self.replaced.is_empty() && self.standing.iter().all(is_expected)
+                || !Guard::FoundersStartAlone.holds())
+    }
+}
+
 #[derive(Default)]
 pub struct Vetted {
     /// By id, the process that last answered at its address and was in our history.
     found: Mutex<BTreeMap<u32, u64>>,
     sightings: watch::Sender<Sightings>,
+    pub relatives: Relatives,
 }
 
 impl Vetted {
@@ -54,6 +66,11 @@ impl Vetted {
                 replaced.clear();
             }
         });
+    }
+
+    /// The ids of the processes that it votes with, by their runs.
+    pub fn fellows(&self) -> BTreeMap<u64, u32> {
+        self.relatives.standing(|run| self.is_replaced(run))
     }
 
     pub fn dismiss(&self, run: u64) {

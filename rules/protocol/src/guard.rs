@@ -68,6 +68,8 @@ pub enum Guard {
     GiverReadsItsLog,
     /// 11: it gives none to a server of another history or epoch.
     GiverOfOwnEpoch,
+    /// 35: promises make a majority only if their givers take each other for coordinators.
+    GiversKnowEachOther,
     /// 12: a new primary waits out the old term's leases.
     Fence,
     /// 12: the fast fence waits for every node on the old primary's roster.
@@ -146,6 +148,10 @@ pub enum Guard {
     PeersAreVetted,
     /// 35: a restarted one votes only once a majority has found it at that address.
     MajorityVetsSuccessor,
+    /// 35: two voters that descend from no run in common refuse each other.
+    VotersShareLineage,
+    /// 35: a new set starts without a member only if no process but those that it was handed to has shown up.
+    FoundersStartAlone,
     /// 36: a caller believes a leader only in an epoch that a majority of the addresses has shown.
     LeaderOfShownEpoch,
     /// 36: a caller believes a coordinator only if a majority has not listed it as revoked.

@@ -71,24 +71,36 @@ impl<'a> Kinship<'a> {
     }
 
     /// The servers with blocks that they took to be current, and that a later epoch went on without.
-    /// That is also how a disk of the original looks beside one of a copy.
+    /// That is also how a disk of the original looks beside one of a copy. The operator's word rules
+    /// a copy out, but not coordinators that were set back, and ran with a server that knew no better.
     pub fn superseded(&self) -> Vec<ServerId> {
-        let Some(latest) = self.latest.filter(|_| !self.is_vouched) else { return Vec::new() };
+        let Some(latest) = self.latest else { return Vec::new() };
         let is_superseded = |old: &Survey, shard: &ShardId, copy: &ShardCopy| {
             let later = self.holders().filter(|it| last_seen(it) > last_seen(old));
             let later = later.filter(|it| it.epoch != old.epoch);
-            old.known.shards.get(shard).is_none_or(|it| it.has_in_sync(old.server))
+            let entry = old.known.shards.get(shard);
+            let was_alone = entry.is_some_and(|it| it.mirror.is_none());
+            entry.is_none_or(|it| it.has_in_sync(old.server))
+                && (was_alone || !self.is_vouched)
                 && later.filter_map(|it| it.shards.get(shard)).any(|it| it.term > copy.term)
         };
         let earlier = self.holders().filter(|it| it.epoch != latest.epoch);
-        earlier
-            .filter(|it| self.has_parted() || !is_covered(self.backup, it))
-            .filter(|old| {
-                gives_up_blocks(old, latest)
+        let replaced =
+            earlier.filter(|it| self.has_parted() || !is_covered(self.backup, it)).filter(|old| {
+                gives_up_blocks(old, latest) && !self.is_vouched
                     || old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy))
-            })
-            .map(|it| it.server)
-            .collect()
+            });
+        let forked = self.holders().filter(|it| self.was_forked_from(it));
+        BTreeSet::from_iter(replaced.chain(forked).map(|it| it.server)).into_iter().collect()
+    }
+
+    /// Whether another disk left this one's epoch for a map that had been set back behind it.
+    fn was_forked_from(&self, survey: &Survey) -> bool {
+        let mut steps = self.holders().flat_map(|it| it.known.epochs.windows(2));
+        let left_earlier = |mark: Mark| {
+            steps.any(|step| step[0].epoch == mark.epoch && step[1].position <= mark.position)
+        };
+        survey.mark.is_some_and(left_earlier) || self.kin().any(|it| outranks_volumes(it, survey))
     }
 
     fn holders(&self) -> impl Iterator<Item = &'a Survey> + use<'a> {
@@ -130,6 +142,19 @@ impl<'a> Kinship<'a> {
             |to: &Mark| mark.position < to.position && last_volume <= to.epoch.last_volume;
         !entries.is_empty() && entries.iter().all(follows)
     }
+}
+
+/// Whether `other` has a list of volumes that would replace that of `survey`, from an epoch that began
+/// without some of those.
+fn outranks_volumes(other: &Survey, survey: &Survey) -> bool {
+    let (Some(theirs), Some(own)) = (&other.known.volumes, &survey.known.volumes) else {
+        return false;
+    };
+    let began_without = |it: Mark| it.epoch.last_volume < own.last_id;
+    other.epoch != survey.epoch
+        && theirs != own
+        && theirs.revision >= own.revision
+        && last_seen(other).is_some_and(began_without)
 }
 
 /// Whether only its disk tier is left, which says nothing of the map.
@@ -178,4 +203,54 @@ fn is_covered(backup: &Ledger, survey: &Survey) -> bool {
     survey.epoch.is_some_and(|epoch| backup.has_author(epoch))
         && survey.last_volume <= backup.unserved_after.unwrap_or(map.volumes.last_id)
         && survey.shards.iter().all(is_current)
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::history::{Epoch, HistoryId};
+    use onecopy_wire::{Incarnation, Member, Term};
+
+    use super::*;
+
+    const HISTORY: HistoryId = HistoryId(1);
+    const SHARD: ShardId = ShardId(0);
+
+    /// It entered each of these epochs at that position, and has seen the map up to `position`.
+    fn survey(server: u32, entered: &[(u64, u64)], position: u64, is_alone: bool) -> Survey {
+        let mark = |&(id, position): &(u64, u64)| {
+            let epoch = Epoch { id, last_volume: VolumeId(0) };
+            Mark { position, author: id, history: HISTORY, epoch }
+        };
+        let member = |id| Some(Member { server: ServerId(id), incarnation: Incarnation(1) });
+        let (primary, mirror) = (member(server), member(1 - server).filter(|_| !is_alone));
+        let entry = ShardEntry::unformed(SHARD, [ServerId(0), ServerId(1)]);
+        let copy = ShardCopy { term: Term(entered.len() as u64), ..ShardCopy::default() };
+        let mut survey = Survey { server: ServerId(server), ..Survey::default() };
+        survey.known.epochs = entered.iter().map(mark).collect();
+        survey.known.shards.insert(SHARD, ShardEntry { primary, mirror, ..entry });
+        survey.mark = survey.known.epochs.last().map(|&it| Mark { position, ..it });
+        survey.epoch = survey.mark.map(|it| it.epoch.id);
+        survey.shards.insert(SHARD, copy);
+        survey
+    }
+
+    #[test]
+    fn a_disk_that_ran_under_coordinators_who_were_set_back_is_a_risk_though_it_is_no_copy() {
+        let mut backup = Ledger::blank([0, 1, 2].into());
+        backup.history = Some(HISTORY);
+        let at_risk = |surveys: [Survey; 2]| {
+            Kinship::check(&backup, &surveys, true).unwrap().superseded() == [ServerId(0)]
+        };
+        let first = |is_alone| survey(0, &[(1, 1)], 50, is_alone);
+        let second = |entered| survey(1, &[(1, 1), (2, entered)], entered + 5, true);
+        assert!(!at_risk([first(false), second(60)]), "it was only down");
+        assert!(at_risk([first(false), second(20)]), "the next epoch began before its mark");
+        assert!(at_risk([first(true), second(60)]), "it had gone on without the other");
+        let mut surveys = [first(false), second(60)];
+        for (survey, revision) in surveys.iter_mut().zip(1..) {
+            survey.known.volumes =
+                Some(Volumes { revision, last_id: VolumeId(1), ..Volumes::default() });
+        }
+        assert!(at_risk(surveys), "the next epoch gave its volume's id out again");
+    }
 }

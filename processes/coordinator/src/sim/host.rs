@@ -54,8 +54,8 @@ impl Line {
             if node.run != run {
                 return Err(hung_up());
             }
-            let is_foreign =
-                generation != node.voter_set.generation && !matches!(request, Request::Progress(_));
+            let is_foreign = generation != node.voter_set.generation
+                && !matches!(request, Request::Progress(_) | Request::RunIn(_));
             let answer = peers::answer(&node, sender, request).await?;
             if is_foreign && !with(|world| world.may_cross) {
                 with(|world| world.broken(format!("crossed: {} served set {generation}", node.id)));

@@ -120,7 +120,7 @@ fn ask(holder: &Rc<RefCell<Holder>>) {
         scheduler::spawn(Owner::Harness, async move {
             let Ok(Some(promise)) = answer.await else { return };
             let mut it = holder.borrow_mut();
-            let Some(since) = it.promises.note(promise.giver, promise.asked) else { return };
+            let Some(since) = it.promises.note(&promise.giver, promise.asked) else { return };
             it.leased_until = it.leased_until.max(since + after_drift(LEASE));
             if it.ended.is_some_and(|ended| ended <= since) {
                 with(|world| world.broken(format!("leased after its end: {:?}", it.term)));
@@ -252,6 +252,15 @@ pub async fn old_copy() {
 /// A frozen coordinator is replaced, and the replacement helps to end a term while one peer is cut
 /// off. Then the old process wakes and reaches no coordinator, but the deposed primary reaches it.
 pub async fn replaced_giver() {
+    wake_replaced_giver(false).await;
+}
+
+/// The same, but the others have all restarted at once, so nobody remembers the old process.
+pub async fn forgotten_giver() {
+    wake_replaced_giver(true).await;
+}
+
+async fn wake_replaced_giver(all_restart: bool) {
     with(|world| (world.pace.1, world.may_part) = (0.0, true));
     start(3).await;
     let holders = Holders::default();
@@ -270,7 +279,8 @@ pub async fn replaced_giver() {
         world.routes.extend([leader, behind].map(|from| ((from, old), replacement)));
     });
     isolate(old);
-    machine::start(replacement);
+    [leader, behind].into_iter().filter(|_| all_restart).for_each(machine::crash);
+    [leader, behind, replacement].into_iter().for_each(machine::start);
     sleep(SETTLING * 3).await;
     isolate(behind);
     write_off(primary).await;

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onecopy_cluster::ClusterFile;
 use onecopy_wire::history::Mark;
@@ -35,6 +36,8 @@ pub struct Machine {
     pub is_retired: bool,
     pub is_running: bool,
     pub frozen: bool,
+    /// How much longer each sync takes.
+    pub slow: Duration,
     pub node: Option<Arc<Node>>,
     /// The generation that it was in after its last step, and whether it voted.
     pub phase: Option<(u64, bool)>,
@@ -54,6 +57,7 @@ impl Machine {
             is_retired: false,
             is_running: false,
             frozen: false,
+            slow: Duration::ZERO,
             node: None,
             phase: None,
         }
@@ -151,7 +155,16 @@ async fn process(id: u32) -> Result<std::convert::Infallible, Error> {
 async fn write(id: u32, mut changes: mpsc::Receiver<(Change, Done)>) {
     let pause = || sleep(with(|world| world.delay()));
     let append = |bytes: &[u8]| with(|it| it.machine(id).disk.as_mut().unwrap().extend(bytes));
+    let mut batch = 0;
     while let Some((change, done)) = changes.recv().await {
+        // As in the real writer, all that wait share one sync.
+        let slow = with(|world| world.machine(id).slow);
+        if batch > 0 {
+            batch -= 1;
+        } else if !slow.is_zero() && !matches!(change, Change::Note(_)) {
+            batch = changes.len();
+            sleep(slow).await;
+        }
         match change {
             Change::Add(bytes) | Change::Note(bytes) => {
                 let (head, tail) = bytes.split_at(host::random() as usize % bytes.len());

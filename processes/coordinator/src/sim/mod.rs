@@ -8,6 +8,8 @@ mod histories;
 pub mod host;
 mod leases;
 mod machine;
+mod minority;
+mod newcomers;
 mod operators;
 mod restarts;
 mod scheduler;
@@ -158,11 +160,11 @@ fn play<F: Future<Output = ()> + 'static>(
                 .map(|()| Totals { counts, fingerprint: world.fingerprint.finish() })
         })
     };
-    let thread = thread::spawn(move || match without {
+    let thread = thread::spawn(Guard::inherit(move || match without {
         #[cfg(debug_assertions)]
         Some(guard) => guard.without(simulate),
         _ => simulate(),
-    });
+    }));
     thread.join().unwrap_or_else(|_| Err("a panic".into()))
 }
 
@@ -191,6 +193,33 @@ fn entries_after_the_end_of_a_set_keep_nobody_from_the_next() {
 #[test]
 fn a_leader_that_resigns_always_leaves_an_heir() {
     (0..20).for_each(|seed| assert_eq!(play(resignations, seed, None).err(), None, "seed {seed}"));
+}
+
+#[test]
+fn a_new_set_starts_though_a_member_dies_as_it_is_handed_the_map() {
+    always(newcomers::death);
+}
+
+#[test]
+fn a_founder_that_was_replaced_before_it_woke_does_not_vote() {
+    always(newcomers::replaced_founder);
+    #[cfg(debug_assertions)]
+    needs(Guard::FoundersStartAlone, "lost", newcomers::replaced_founder);
+}
+
+#[test]
+fn a_sick_minority_holds_no_change_up() {
+    always(minority::scenario);
+}
+
+#[test]
+fn a_leader_whose_syncs_hang_makes_way_for_a_sound_majority() {
+    always(minority::hung_leader);
+}
+
+#[test]
+fn slow_disks_delay_the_first_commit_after_an_election_by_few_syncs() {
+    always(minority::slow_election);
 }
 
 #[test]
@@ -299,11 +328,10 @@ fn a_replaced_process_that_gets_its_address_back_does_not_vote() {
     always(restarts::address_goes_back_after_a_restart);
 }
 
-// A known issue: only running coordinators remember which processes were replaced.
 #[test]
-#[should_panic(expected = "lost: set 0 lacks the volume")]
 fn a_process_that_was_replaced_before_all_restarted_does_not_vote() {
-    play(restarts::address_goes_back_after_a_cold_start, 0, None).unwrap();
+    always(restarts::address_goes_back_after_a_cold_start);
+    always(restarts::restart_between_lineages);
 }
 
 #[test]
@@ -325,6 +353,8 @@ fn each_guard_of_a_restart_is_missed_when_it_is_off() {
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::replaced_while_frozen);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back);
     needs(Guard::MajorityVetsSuccessor, "lost", restarts::address_goes_back_after_a_restart);
+    needs(Guard::VotersShareLineage, "lost", restarts::address_goes_back_after_a_cold_start);
+    needs(Guard::VotersShareLineage, "lost", restarts::restart_between_lineages);
     needs(Guard::EndedSetStaysEnded, "lost", restarts::ended_set);
     needs(Guard::ImageFollowsCommit, "electable", restarts::forgotten_vote);
     needs(Guard::RecoveryKeepsHighestVote, "votes again", restarts::highest_vote);
@@ -338,11 +368,10 @@ fn no_majority_leases_a_term_that_has_ended() {
     always(leases::snapshot);
 }
 
-// A known issue: only another coordinator can tell a process that it was replaced.
 #[test]
-#[should_panic(expected = "leased after its end")]
 fn a_replaced_process_that_reaches_no_peer_gives_no_lease() {
-    play(leases::replaced_giver, 0, None).unwrap();
+    always(leases::replaced_giver);
+    always(leases::forgotten_giver);
 }
 
 #[test]
@@ -353,22 +382,37 @@ fn a_lone_primarys_lease_outlasts_an_election() {
 #[test]
 #[cfg(debug_assertions)]
 fn each_guard_of_a_lone_primarys_lease_is_missed_when_it_is_off() {
-    needs(Guard::GiverHasCaughtUp, "leased after its end", leases::storm);
+    // Nor does one that recovers know any fellows.
+    let guards = [Guard::GiverHasCaughtUp, Guard::GiversKnowEachOther];
+    needs_one_of(&guards, "leased after its end", leases::storm);
     needs(Guard::GiverReadsItsLog, "leased after its end", leases::storm);
     needs(Guard::GiverOfOwnEpoch, "leased after its end", leases::old_copy);
+    needs(Guard::GiversKnowEachOther, "leased after its end", leases::replaced_giver);
+    needs(Guard::GiversKnowEachOther, "leased after its end", leases::forgotten_giver);
 }
 
 /// Finds a seed that ends in `failure` without the guard.
 #[cfg(debug_assertions)]
 fn needs<F: Future<Output = ()> + 'static>(guard: Guard, failure: &str, scenario: fn() -> F) {
+    needs_one_of(&[guard], failure, scenario);
+}
+
+/// The same, without all of some guards that back each other up.
+#[cfg(debug_assertions)]
+fn needs_one_of<F: Future<Output = ()> + 'static>(
+    guards: &[Guard],
+    failure: &str,
+    scenario: fn() -> F,
+) {
     let breaks = |seed: u32| {
-        let why = play(scenario, seed.into(), Some(guard)).err()?;
+        let play = || play(scenario, seed.into(), Some(guards[0]));
+        let why = guards.get(1).map_or_else(play, |second| second.without(play)).err()?;
         why.starts_with(failure).then_some((seed, why))
     };
     let (seed, why) = (0..2000_u32)
         .into_par_iter()
         .by_exponential_blocks()
         .find_map_first(breaks)
-        .unwrap_or_else(|| panic!("{guard:?} is idle"));
-    println!("without {guard:?}, seed {seed}: {why}");
+        .unwrap_or_else(|| panic!("{guards:?} is idle"));
+    println!("without {guards:?}, seed {seed}: {why}");
 }

@@ -17,7 +17,7 @@ use crate::consensus::{LogId, Vote};
 use crate::log_file::{self, Found};
 
 /// A cluster that has been calm for a while. Returns its coordinators in any order.
-async fn calm(size: u32) -> Vec<u32> {
+pub async fn calm(size: u32) -> Vec<u32> {
     with(|world| world.pace.1 = 0.0);
     start(size).await;
     sleep(SETTLING).await;
@@ -36,7 +36,7 @@ fn restart_on(id: u32, disk: Option<Vec<u8>>) {
     machine::start(id);
 }
 
-fn cut(one: u32, other: u32) {
+pub fn cut(one: u32, other: u32) {
     with(|world| world.cuts.extend([(one, other), (other, one)]));
 }
 
@@ -148,6 +148,32 @@ async fn wake_replaced(all_find_it: bool, restarts: usize) {
     sleep(SETTLING).await;
     machine::stop(id).await;
     machine::start(id);
+    let _ = timeout(HEALING, operators::list_volumes()).await;
+    pass();
+}
+
+/// All start again without a frozen one. Then one restarts while it reaches both that process and the
+/// leader, which goes on with the replacement. In the end it reaches only the old process.
+pub async fn restart_between_lineages() {
+    let ([old, first, second], replacement) = (calm(3).await.try_into().unwrap(), 3);
+    with(|world| {
+        world.machine(old).frozen = true;
+        let file = world.machines[&old].file.clone();
+        world.machines.insert(replacement, Machine { plays: Some(old), ..Machine::new(file) });
+        world.routes.extend([first, second].map(|from| ((from, old), replacement)));
+        world.may_part = true;
+    });
+    [first, second, replacement].into_iter().for_each(|id| restart_on(id, disk(id)));
+    sleep(SETTLING * 3).await;
+    [first, replacement].into_iter().for_each(|other| cut(old, other));
+    cut(second, replacement);
+    with(|world| world.routes.remove(&(second, old)));
+    with(|world| world.machine(old).frozen = false);
+    restart_on(second, disk(second));
+    sleep(SETTLING * 3).await;
+    cut(first, second);
+    let _ = timeout(HEALING, operators::create_volume()).await;
+    [first, replacement].into_iter().for_each(machine::crash);
     let _ = timeout(HEALING, operators::list_volumes()).await;
     pass();
 }

@@ -165,8 +165,8 @@ impl World {
         let LeaseRequest { asked, mut terms, .. } = request;
         terms.retain(|term| term.stands_in(self.coordinators.map()));
         if self.reaches_map(to.host) {
-            let promise =
-                Promise { giver: Giver { id: 0, generation: 0, voters: 1 }, asked, terms };
+            let giver = Giver { id: 0, run: 0, generation: 0, voters: 1, fellows: Vec::new() };
+            let promise = Promise { giver, asked, terms };
             let input = Input::Lane(lane, LaneInput::Promise(promise.into()));
             let delay = self.map_delay();
             self.timeline.after(delay, Event::Input(to, input));

@@ -67,7 +67,7 @@ impl Primary {
     }
 
     fn on_promise(&mut self, cx: &mut Cx<'_>, promise: &Promise) {
-        let since = self.lone_lease.promises.note(promise.giver, promise.asked);
+        let since = self.lone_lease.promises.note(&promise.giver, promise.asked);
         if let Some(since) = since.filter(|&since| since > cx.host.clock_jumped) {
             self.lone_lease.until = self.lone_lease.until.max(since + after_drift(LEASE));
             self.lease_itself(cx);

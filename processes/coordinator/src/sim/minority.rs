@@ -1,0 +1,127 @@
+//! A majority is healthy and fully linked. Whatever the rest do, a change must take under 5 s.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::histories::pass;
+use super::restarts::{calm, cut};
+use super::scheduler::{self, Owner};
+use super::world::with;
+use super::{any_size, machine, operators, start};
+use crate::consensus::LEADER_SILENCE;
+use crate::leading;
+
+pub async fn scenario() {
+    with(|world| world.pace.1 = 0.0);
+    let size = any_size();
+    start(size).await;
+    sleep(Duration::from_secs(3)).await;
+    let mut ids = Vec::from_iter(0..size);
+    with(|world| ids.shuffle(&mut world.rng));
+    let kinds = with(|world| world.rng.random_range(1..64u32));
+    for &sick in &ids[..size as usize / 2] {
+        scheduler::spawn(Owner::Harness, ail(sick, size, kinds));
+    }
+    let (began, longest) = (Instant::now(), Rc::new(Cell::new(Duration::ZERO)));
+    while began.elapsed() < Duration::from_secs(60) {
+        let asked = Instant::now();
+        let _ = timeout(Duration::from_secs(40), operators::create_volume()).await;
+        longest.set(longest.get().max(asked.elapsed()));
+        if asked.elapsed() > Duration::from_secs(2) {
+            with(|world| world.note(format!("a change took {:?}", asked.elapsed())));
+        }
+        sleep(with(|world| world.any_span(Duration::from_secs(2)))).await;
+    }
+    let slow = format!("slow: {:?} of {size}, kinds {kinds:06b}", longest.get());
+    let verdict = (longest.get() < Duration::from_secs(5)).then_some(()).ok_or(slow);
+    with(|world| _ = world.verdict.get_or_insert(verdict));
+}
+
+/// The leader's syncs hang, and it is cut from one follower, so it can commit nothing.
+pub async fn hung_leader() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    with(|world| world.machine(leader).slow = Duration::from_secs(1000));
+    cut(leader, (leader + 1) % 3);
+    if timeout(Duration::from_secs(5), operators::create_volume()).await.is_err() {
+        with(|world| world.broken("slow: the leader keeps the lead".into()));
+    }
+    sleep(Duration::from_secs(5)).await;
+    let node = with(|world| world.machines[&leader].node.clone()).expect("it runs");
+    assert!(node.shown_state().1.is_some_and(|problem| problem.contains("its disk")));
+    pass();
+}
+
+/// Every disk is slow, and the leader dies.
+pub async fn slow_election() {
+    const SYNC: Duration = Duration::from_millis(700);
+    calm(3).await;
+    with(|world| world.machines.values_mut().for_each(|it| it.slow = SYNC));
+    machine::crash(with(|world| world.leader()).expect("a calm cluster has a leader").id);
+    let began = Instant::now();
+    let _ = timeout(Duration::from_secs(60), operators::list_volumes()).await;
+    // One sync for the votes, another if two stand at once, one for the first entry, and some slack.
+    if began.elapsed() > LEADER_SILENCE + 4 * SYNC {
+        with(|world| world.broken(format!("slow: {:?}", began.elapsed())));
+    }
+    pass();
+}
+
+async fn ail(id: u32, size: u32, kinds: u32) {
+    let span = || with(|world| world.any_span(Duration::from_secs(20)));
+    loop {
+        let kind = with(|world| world.rng.random_range(0..6));
+        if kinds >> kind & 1 == 0 {
+            continue;
+        }
+        with(|world| world.note(format!("FAULT {kind} of {id}")));
+        match kind {
+            0 | 1 => {
+                if let Some(node) =
+                    with(|world| world.machine(id).node.clone()).filter(|_| kind == 1)
+                {
+                    let resignation = async move { leading::resign(&node).await };
+                    let _ = scheduler::spawn(Owner::Generation(id), resignation).await;
+                }
+                machine::crash(id);
+                sleep(span() / 4).await;
+                machine::start(id);
+            }
+            2 => {
+                with(|world| world.machine(id).frozen = true);
+                sleep(span()).await;
+                with(|world| world.machine(id).frozen = false);
+            }
+            3 | 4 => {
+                let mut cuts = Vec::new();
+                for other in (0..size).filter(|&it| it != id) {
+                    let [out, back] = [0, 1].map(|_| with(|world| world.rng.random_bool(0.5)));
+                    cuts.extend(out.then_some((id, other)));
+                    cuts.extend((if kind == 3 { out } else { back }).then_some((other, id)));
+                }
+                with(|world| (world.note(format!("cuts {cuts:?}")), world.cuts.extend(&cuts)));
+                sleep(span() * 2).await;
+                with(|world| {
+                    for cut in cuts {
+                        world
+                            .cuts
+                            .swap_remove(world.cuts.iter().position(|it| *it == cut).unwrap());
+                    }
+                });
+            }
+            _ => {
+                let slow = Duration::from_millis(with(|world| world.rng.random_range(0..4000)));
+                with(|world| {
+                    (world.note(format!("syncs take {slow:?}")), world.machine(id).slow = slow)
+                });
+                sleep(span() * 2).await;
+            }
+        }
+        sleep(span() / 4).await;
+    }
+}
