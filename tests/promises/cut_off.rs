@@ -2,6 +2,9 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
+use std::time::Duration;
+
+use onecopy_client::Options;
 
 use crate::callers::{block, bytes_of, decode, open_with};
 use crate::judge::Outcome;
@@ -106,4 +109,23 @@ fn status_warns_of_a_coordinator_that_is_cut_from_the_other_two() {
     }));
     rig.switch.heal();
     rig.cli.settle().unwrap();
+}
+
+#[test]
+fn a_node_that_is_late_to_hear_of_a_restart_of_everything_waits() {
+    let mut rig = Rig::start(2);
+    rig.cli.ok("volume create v --size 1MiB");
+    let options = Options { timeout: Duration::from_secs(120), ..Options::default() };
+    let volume = open_with(&rig.file_of(Library), "v", options);
+    rig.switch.harm(Harm::Cut, |from, to| {
+        matches!((from, to), (Library, Coordinator(_)) | (Coordinator(_), Library))
+    });
+    rig.restart_cluster();
+    thread::scope(|scope| {
+        let write = scope.spawn(|| volume.write(0, &bytes_of(block(0), 1)));
+        // Over twice as long as a node bears any other refusal.
+        thread::sleep(Duration::from_secs(5));
+        rig.switch.heal();
+        write.join().unwrap().unwrap();
+    });
 }

@@ -96,6 +96,7 @@ pub(crate) fn read_greeting(body: &[u8], wanted: ServerId) -> Result<Member, Net
             Err(AuthError::WrongPeer { wanted, actual }.into())
         }
         Greeting::Lanes(table) => Err(NetError::OtherLanes(table)),
+        Greeting::OtherEpoch => Err(NetError::OtherEpoch),
         Greeting::Copy => Err(NetError::Copy),
         Greeting::Refused(reason) => Err(NetError::Refused(reason)),
     }

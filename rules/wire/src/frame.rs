@@ -152,4 +152,6 @@ pub enum Greeting {
     Copy,
     /// The dialler goes by other lanes than these, and should dial again.
     Lanes(LaneTable),
+    /// The dialler follows another start of the coordinators. Unlike a refusal, that may pass.
+    OtherEpoch,
 }

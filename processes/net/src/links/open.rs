@@ -154,18 +154,15 @@ impl<T: Copy> Links<T> {
     /// Fails a link over what it sent. If that was wrong, the other side is told why.
     pub(super) fn reject(&mut self, id: LinkId, error: NetError) {
         use NetError::{Auth, Frame, OtherEpoch, UnfinishedFrame, WrongCluster, WrongVersion};
-        if matches!(
-            error,
-            Auth(_)
-                | Frame(_)
-                | UnfinishedFrame
-                | WrongVersion(_)
-                | WrongCluster { .. }
-                | OtherEpoch
-        ) {
-            self.explain(id, &error.to_string());
-            self.transmit(id);
+        let awaits_greeting = self.table.live(id).is_some_and(|link| link.awaits_greeting);
+        match error {
+            OtherEpoch if awaits_greeting => self.send(id, &Greeting::OtherEpoch),
+            Auth(_) | Frame(_) | UnfinishedFrame | WrongVersion(_) | WrongCluster { .. } => {
+                self.explain(id, &error.to_string());
+            }
+            _ => return self.fail(id, error),
         }
+        self.transmit(id);
         self.fail(id, error);
     }
 
