@@ -1,5 +1,7 @@
 //! The ways to make SQLite read without asking for a lock. None may give an old answer.
 
+use std::fs;
+
 use rustix::process::Signal;
 
 use crate::shell::{Shell, library, signal};
@@ -72,4 +74,18 @@ fn connections_share_no_cache_even_if_they_ask_to() {
     let open = ".open file:db?vfs=onecopy&cache=shared\nPRAGMA mmap_size = 0;";
     let setup = format!("{open}\n.connection 1\n{open}\nBEGIN;");
     assert_eq!(across_a_freeze(&setup, ".connection 0").1, "1");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_connection_does_not_borrow_the_credential_of_another() {
+    let (cluster, mut shell) = bank("");
+    cluster.onecopy("volume create other --size 1GiB").ok();
+    assert_eq!(shell.run("ATTACH 'other' AS other; CREATE TABLE other.t (x); DETACH other;"), "");
+    let issued = cluster.onecopy("credential issue node narrow --volumes db").json();
+    let (file, text) = (cluster.dir().join("narrow.toml"), fs::read_to_string(cluster.file_path()));
+    fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
+    let attach = format!("ATTACH 'file:other?cluster={}' AS other;", file.display());
+    let said = shell.run(&attach);
+    assert!(said.contains("credential"), "{said}");
 }

@@ -1,4 +1,5 @@
-//! Makes this process a database node, with one pool for all its connections to a cluster.
+//! Makes this process a database node, with one pool for all its connections to a cluster
+//! that have one credential.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -8,11 +9,13 @@ use onecopy_client::{Client, ClusterFile, Options};
 use onecopy_cluster::parse_size;
 use onecopy_os::fork::{Origin, without_forks};
 use onecopy_os::sync::Mutex;
-use onecopy_wire::ClusterId;
+use onecopy_wire::{ClusterId, Serial};
 
 use crate::error::{Error, Result};
 
-static CLIENTS: Mutex<Vec<(ClusterId, Origin, Weak<Client>)>> = Mutex::new(Vec::new());
+type Key = (ClusterId, Serial);
+
+static CLIENTS: Mutex<Vec<(Key, Origin, Weak<Client>)>> = Mutex::new(Vec::new());
 
 /// Takes the URI's parameter.
 pub fn cluster_file(cluster: Option<&str>) -> Result<ClusterFile> {
@@ -27,23 +30,23 @@ pub fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     if let Some(pool) = pool {
         options.cache = parse_size(pool).map_err(|why| Error::BadPool(why.to_string()))?;
     }
-    if let Some(client) = find_or_add(file.id, None) {
+    let key = (file.id, file.client_credential().map_err(onecopy_client::Error::from)?.serial());
+    if let Some(client) = find_or_add(key, None) {
         return Ok(client);
     }
     // Outside the lock, so another thread may get there first.
     let client = Arc::new(Client::connect(file, options)?);
-    Ok(find_or_add(file.id, Some(&client)).unwrap_or(client))
+    Ok(find_or_add(key, Some(&client)).unwrap_or(client))
 }
 
-/// This process's client for a cluster. If it has none, `new` becomes that.
-fn find_or_add(cluster: ClusterId, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
+/// This process's client for a cluster and a credential. If it has none, `new` becomes that.
+fn find_or_add(key: Key, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
     let here = Origin::here();
     without_forks(|| {
         let mut clients = CLIENTS.lock();
         clients.retain(|(_, origin, client)| !origin.is_inherited() && client.strong_count() > 0);
-        let found = clients.iter().filter(|it| it.0 == cluster).find_map(|it| it.2.upgrade());
-        clients
-            .extend(new.filter(|_| found.is_none()).map(|it| (cluster, here, Arc::downgrade(it))));
+        let found = clients.iter().filter(|it| it.0 == key).find_map(|it| it.2.upgrade());
+        clients.extend(new.filter(|_| found.is_none()).map(|it| (key, here, Arc::downgrade(it))));
         found
     })
 }
