@@ -16,16 +16,19 @@ use crate::detour::Detour;
 use crate::shell::{Shell, library, signal};
 
 /// A process that deletes every account.
-fn committer(cluster_file: &Path, moment: &str) -> Process {
+fn committer(cluster_file: &Path, moment: &str, begin: &str) -> Process {
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", include_str!("commits.py"), &library(), moment]);
+    python.args(["-c", include_str!("commits.py"), &library(), moment, begin]);
     python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     Process(python.env("ONECOPY_CLUSTER", cluster_file).spawn().unwrap())
 }
 
 /// It stops `moment` its journal is deleted.
 fn stopped_committer(cluster: &TestCluster, moment: &str) -> Process {
-    let python = committer(cluster.file_path(), moment);
+    once_stopped(committer(cluster.file_path(), moment, "BEGIN"))
+}
+
+fn once_stopped(python: Process) -> Process {
     let status = waitpid(Some(Pid::from_child(&python.0)), WaitOptions::UNTRACED);
     assert!(status.unwrap().unwrap().1.stopped());
     python
@@ -56,6 +59,19 @@ fn a_commit_stands_if_the_lock_is_lost_before_the_file_has_shrunk() {
     wake(&committer);
     assert_committed(committer, &mut other);
     assert_eq!(other.run("INSERT INTO accounts VALUES (1, 2, 3); PRAGMA integrity_check;"), "ok");
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_stands_though_another_volume_cannot_be_unlocked() {
+    let (cluster, mut other) = bank("");
+    cluster.onecopy("volume create idle --size 1GiB").ok();
+    assert_eq!(other.run("ATTACH 'idle' AS idle; CREATE TABLE idle.t (x); DETACH idle;"), "");
+    let begin = "ATTACH 'idle' AS idle; PRAGMA idle.synchronous = OFF; BEGIN IMMEDIATE";
+    let committer = once_stopped(committer(cluster.file_path(), "after", begin));
+    cluster.onecopy("volume delete idle --yes").ok();
+    wake(&committer);
+    assert_committed(committer, &mut other);
 }
 
 /// SQLite then takes the file for too short, and extends it.
@@ -98,7 +114,7 @@ fn commit_in_doubt(
 ) -> (bool, String) {
     let (cluster, mut other) = bank("");
     let detour = Detour::new(&cluster);
-    let mut committer = committer(&detour.file, "asks");
+    let mut committer = committer(&detour.file, "asks", "BEGIN");
     committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     cut(&detour);
     writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();

@@ -5,7 +5,6 @@
 //! write that a frozen process sends later finds a conflict.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -204,11 +203,11 @@ impl Database {
     }
 
     /// Ends a transaction. Whatever is still unsent was given up.
-    pub fn unlock(&mut self, keep_shared: bool) -> Result<()> {
-        (self.unsent, self.last_read) = (None, None);
-        let has_ended = mem::replace(&mut self.stage, Stage::Unchanged) == Stage::Ended;
-        // An entry that stays is lowered by the next change of the lock, or broken in time.
-        self.lock.release(keep_shared).or_else(|error| has_ended.then_some(()).ok_or(error))
+    pub fn unlock(&mut self, keep_shared: bool) {
+        (self.unsent, self.last_read, self.stage) = (None, None, Stage::Unchanged);
+        // SQLite would report an error as a failed commit, even one to another database. An entry
+        // that stays is lowered by the next change of the lock, or broken in time.
+        drop(self.lock.release(keep_shared));
     }
 
     fn unsent(&self, file: File) -> Option<&Unsent> {

@@ -166,7 +166,11 @@ unsafe fn has_volume_as_main(connection: *mut sqlite3) -> bool {
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
-    closing_code(with(file, |it, _| it.unlock(level == SQLITE_LOCK_SHARED)), SQLITE_IOERR_UNLOCK)
+    let unlocked = with(file, |it, _| {
+        it.unlock(level == SQLITE_LOCK_SHARED);
+        Ok(())
+    });
+    closing_code(unlocked, SQLITE_IOERR_UNLOCK)
 }
 
 unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
