@@ -16,15 +16,19 @@ The leader passes the lead on if it has had it for a second, and the follower st
 
 Followers could have forwarded the proposals. But only the leader tells a server from a clone of its memory, and it does that by their connections.
 
+A node that was cut from the leader alone heard of no new primary until the old one answered it. It already tells a silent server's partners, and those now answer with the
+entries of the shards that they lead. That is trusted as a `NotPrimary` is, and a node that may only read gets it too.
+
 ## Tests
 
-The `stranded` tests in `tests/promises`, with real processes.
+The `stranded` tests in `tests/promises`, with real processes, and the simulator's `a_node_that_is_cut_from_the_coordinators_hears_of_a_takeover_from_the_new_primary`.
+With real processes such a node's longest call took 1.3 s.
 
 ## Cost
 
-The messages `Stranded` and `PassLead` are new. Servers that are each cut from another coordinator can pull the lead to and fro, once a second at most.
+The messages `Stranded`, `PassLead` and `Entries` are new. Servers that are each cut from another coordinator can pull the lead to and fro, once a second at most.
 The lead may also move once as a cut heals.
 
 ## Left open
 
-A node that is cut from the leader alone does not hear of a new primary until the old one answers it. With syncs of over 500 ms the lead stays where it is.
+With syncs of over 500 ms the lead stays where it is.

@@ -1,8 +1,21 @@
-# 426: a link that drops large packets sometimes stalls calls
+# A link that dropped large packets sometimes stalled calls
 
-**How it shows.** Every packet over 1,400 bytes to and from one server is dropped, under load. Normally its partners take over within 2 s. Now and then calls wait
-until the link is mended: in 3 of 30 runs at 317d1f6 and 1 of 30 at 39ff383, side by side, and once for 28.6 s in a longer run. No answer was wrong.
+## How it showed
 
-**Cause.** Not traced. Small messages still pass, so the sick server may reach the coordinators first and win its shards, as in bug 403.
+Every packet over 1,400 bytes to and from one server was dropped, under load. Normally its partners took over within 2 s. In 3 of 30 runs at 317d1f6 and
+1 of 30 at 39ff383, calls waited until the link was mended. No answer was wrong.
 
-**Test.** `failover/grey.py mtu:s3` in `tests/known_issues`, which passes most of the time. No fix has been tried.
+## Cause
+
+Those runs were not traced. In the simulator, a link between partners falls silent at its first block, and both propose. Hellos, probes and proposals still pass, so the sick server
+counts its nodes as heard, and may win.
+
+## Fix
+
+A server whose nodes [echo no block](420-a-slow-link.md) waits 2 s longer than its partner, which outlasts an election.
+
+## Tests
+
+`a_server_that_drops_large_packets_does_not_win_after_an_election` fails without that wait, and the random plans draw the fault. One run with real processes had no call over 1.3 s.
+
+Found by: repeated runs of this fault with real processes.

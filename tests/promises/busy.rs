@@ -107,8 +107,11 @@ fn hurry(caller: &mut Caller, nodes: &[(Process, Volume); 2]) {
         write(caller, &writer.1, number);
     } else {
         caller.node = *node;
-        if caller.read_block(volume, number).is_some() {
-            caller.record.finals.push(Final { register: block(number), start, end: now() });
+        if let (Some(_), Outcome::MayHaveWritten(own)) =
+            (caller.read_block(volume, number), outcome)
+        {
+            let (register, only_for) = (block(number), Some(own));
+            caller.record.finals.push(Final { register, start, end: now(), only_for });
         }
     }
     for (node, volume) in nodes {

@@ -13,6 +13,8 @@ pub struct Final {
     pub register: Register,
     pub start: Duration,
     pub end: Duration,
+    /// The value of the reader's own write, if other nodes may have given up writes too.
+    pub only_for: Option<u64>,
 }
 
 /// When the last read of each value began.
@@ -58,7 +60,9 @@ pub fn check_overwrites(
 pub fn deadlines(calls: &[&Call], finals: &[Final]) -> HashMap<u64, Duration> {
     let finals = Vec::from_iter(finals.iter().filter(|it| it.register == calls[0].register));
     let deadline = |(value, given_up)| {
-        Some((value, finals.iter().filter(|it| it.start > given_up).map(|it| it.end).min()?))
+        let binds =
+            |it: &&&Final| it.start > given_up && it.only_for.is_none_or(|own| own == value);
+        Some((value, finals.iter().filter(binds).map(|it| it.end).min()?))
     };
     landed(calls, &last_reads(calls)).into_iter().filter_map(deadline).collect()
 }

@@ -64,12 +64,18 @@ fn a_conditional_write_over_another_value_is_caught() {
 
 #[test]
 fn late_writes_are_caught() {
-    let check = |finals: &[(u64, u64)], calls: &[_]| {
+    let check_for = |only_for, finals: &[(u64, u64)], calls: &[_]| {
         let (time, register) = (Duration::from_secs, block(0));
-        let finals = finals.iter().map(|it| Final { register, start: time(it.0), end: time(it.1) });
+        let finals = finals.iter().map(|it| Final {
+            register,
+            start: time(it.0),
+            end: time(it.1),
+            only_for,
+        });
         let rest = Record { finals: finals.collect(), copies: vec![1], ..Record::default() };
         verdict_with(rest, calls, Some(Excused::Everyone))
     };
+    let check = |finals: &[_], calls: &[_]| check_for(None, finals, calls);
     let dead = (1, 3, MayHaveWritten(1));
     assert_eq!(check(&[], &[dead, (4, 5, Wrote(2)), (6, 7, Read(1))]), "undone");
     assert_eq!(
@@ -81,6 +87,12 @@ fn late_writes_are_caught() {
 
     let lands_between = [dead, (6, 7, Read(0)), (8, 9, Read(1))];
     assert_eq!(check(&[(4, 5)], &lands_between), "stale", "a final read was not");
+    assert_eq!(check_for(Some(1), &[(4, 5)], &lands_between), "stale", "nor was the writer's own");
+    assert_eq!(
+        check_for(Some(2), &[(4, 5)], &lands_between),
+        "",
+        "another writer's needs a settle"
+    );
     assert_eq!(check(&[(2, 5)], &lands_between), "", "settled before the death");
     assert_eq!(check(&[(4, 5)], &lands_between[..2]), "", "it never lands");
     assert_eq!(check(&[(4, 5)], &[dead, (8, 9, Read(1))]), "");

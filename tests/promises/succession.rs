@@ -272,6 +272,7 @@ impl Succession {
                 register,
                 start,
                 end,
+                only_for: None,
             })),
             Err(_) => caller.record.calls.extend(registers.take(1).map(|register| Call {
                 node: Heir,
@@ -302,6 +303,7 @@ fn record_finals(caller: &mut Caller, first_call: usize, start: Duration) {
         register: it.register,
         start,
         end: it.end,
+        only_for: None,
     }));
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use onecopy_client::{Client, Placement, Source};
 use onecopy_cluster::Control;
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::session::{Action, Notice, Reason, ToServer};
+use onecopy_wire::session::{Action, Notice, Reason, ToNode, ToServer};
 use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
@@ -107,6 +107,23 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     fill(&volume, 0..1024, 0, Placement::Uncached);
     cluster.restart(server(1)).unwrap();
     cluster.wait_until(PATIENCE, |status| status.healthy).unwrap();
+}
+
+#[test]
+fn a_reader_that_cannot_reach_a_server_is_told_what_its_partner_leads() {
+    let cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
+    let entry = Control::new(&file).map().unwrap().shards[0];
+    let mut reader = Wire::open_for(&file, entry.primary.unwrap().server, entry.shard, node(1, 1));
+    reader.send(&ToServer::CannotReach(entry.mirror.unwrap().server, vec![entry.shard]));
+    reader.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
+    loop {
+        match onecopy_wire::frame::decode(&reader.next_body().unwrap()).unwrap() {
+            ToNode::Entries(told) => break assert_eq!(told[0].primary, entry.primary),
+            ToNode::Renewed { .. } => panic!("the complaint had no answer"),
+            _ => {}
+        }
+    }
 }
 
 /// Has a node that may write only `db` claim a later version than a restarted server's disk has.

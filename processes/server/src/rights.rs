@@ -8,7 +8,7 @@ use onecopy_net::{LinkId, Links};
 use onecopy_server_rules::Server;
 use onecopy_wire::inspect::Query;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
-use onecopy_wire::{LogicalTime, Version, VolumeId};
+use onecopy_wire::{LogicalTime, ServerId, Version, VolumeId};
 
 use crate::network::Remote;
 
@@ -62,8 +62,8 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Lend { addr, .. } if is_foreign(addr.volume()) => return Decision::Ignore,
         ToServer::Lend { addr, bytes, .. } => *bytes = bytes.filter(|_| may_write(addr.volume())),
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
-        // A reader must not be able to depose a server.
-        ToServer::CannotReach(..) if access.read_only => return Decision::Ignore,
+        // A reader must not be able to depose a server, so it names none. It still hears who leads.
+        ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
         // A false version would stop the shard for every volume. So only a writer is believed, and
         // only about a disk that may really have been set back.
         ToServer::Witness { shard, seen, .. }

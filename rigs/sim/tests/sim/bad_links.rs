@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::Progress;
-use onecopy_sim::{Config, Fault, Host, Load, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::session::Placement;
 
@@ -187,4 +187,24 @@ fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
             sim.finish()
         })
     });
+}
+
+/// A known issue: heartbeats still pass in time, so the link does not count as failed.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease() {
+    let mut sim = Sim::healthy(config()).unwrap();
+    sim.inject(&[Narrow(S0, Some(2_000_000))]).unwrap();
+    let writes = (0..2000).map(|_| sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap());
+    let last = writes.last().unwrap();
+    sim.wait(last).expect("a call waited");
+}
+
+/// A known issue: neither server is in every node's reach, and none passes calls on.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn two_nodes_that_are_each_cut_from_another_server_of_a_pair_are_both_served() {
+    let mut sim = busy(config(), Load::default()).unwrap();
+    let cuts = [Cut(N0, S0), Cut(Host::Node(1), S1)];
+    sim.inject(&cuts).and_then(|()| sim.run_for(ms(35_000))).expect("a call waited");
 }

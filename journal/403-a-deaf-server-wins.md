@@ -1,0 +1,29 @@
+# A deaf server won its shards
+
+## How it showed
+
+One of two servers got no packets from its partner or its nodes, and still reached the coordinators. If their leader failed just then, or no node ran,
+it threw the healthy server out. All 64 writers failed.
+
+## Cause
+
+"One that hears nobody proposes nothing" needed several partners, and an election outlasts the 500 ms that a deaf server deferred.
+
+## Fix
+
+A server that hears no node, and no partner well, gives no silent partner up. Neither does one whose partner last said that it missed this server
+and no other, since it may be mute. A partner that hangs up without that, as at a crash, has failed at once.
+
+With one partner and no node, a deaf server and a mute partner look the same, so both wait for the first node. A server that misses several partners
+says so in its heartbeats, and each of them then goes on without it.
+
+## Tests
+
+`a_deaf_server_does_not_win_after_an_election` and `neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs`. With real processes, six rounds
+with an election and four with no node had no failed write, and none over 5 s.
+
+## Cost
+
+A server with one partner and no node leaves a frozen or unpowered partner in the map until a node arrives. If it restarts meanwhile, the shard waits for both.
+
+Found by: the review of 317d1f6.
