@@ -33,14 +33,15 @@ An echo counts for one second. At three, those of an earlier fault let a sick se
 ## Tests
 
 The simulator's `bad_links`, which switch each guard off. Its plan of single faults now draws a link of 8 KB/s, one with 600 ms each way and one that drops
-large packets, and lets the leader fail with every fault but a stalled disk. With real processes in a debug build, one run each, the longest call was:
+large packets, and lets the leader fail with every fault but that one and a stalled disk. With real processes in a debug build, on an overloaded host, the longest call of each run was:
 
 | fault | seconds |
 |---|--:|
-| one of four servers at 1 Mbit/s | 1.7 |
+| one of four servers at 1 Mbit/s | 1.7, 3.2 |
 | one of two at 1 Mbit/s | 1.1 |
 | the same, with two of the three coordinators behind that link | 3.4 |
-| 20% loss | 2.5 |
+| 20% loss, at one of four | 2.5, 4.3 |
+| the same, at one of two | 4.2 |
 | 300 and 600 ms each way | 1.2 and 1.0 |
 | 50 Mbit/s, with 3,072 calls in flight | 5.6 |
 
@@ -52,12 +53,16 @@ A server whose own link is saturated is thrown out, and its shards have one copy
 A congested link between two servers that both reach their nodes promptly costs one of them its place, as a cut does. Where nodes are over 25 ms away, a silent
 server fails over 500 ms later, and a slow one not at all. A lane in doubt sends 80 KB a second at most. Heartbeats have three more fields, and `Echo` is new.
 
+With all four links at 2 Mbit/s and far more load than they carry, two runs had 4 and 24 changes of the map, against 75 before. But calls took longer: 1 and 5 failed after 30 s, where the
+longest had taken 16 s. The shards now keep both copies on those links, and echoes take a share too.
+
 ## Left open
 
 A link that is too narrow for its load, and still carries heartbeats within a lease, is not failed. Calls queue at it.
 `calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease` shows it, and is expected to fail. At 200 KB/s, 2 of 2,000 seeds had a call over 5 s.
 
 The plan leaves out two more things that broke the 5 s in those seeds. A disk that takes most of a second for each record cost up to 6.3 s in four of them.
-And an election can put off the write that shows a disk to hang, which cost 5.0 and 5.1 s in 6,000 seeds.
+And an election can put off the write that shows a disk to hang, which cost 5.0 and 5.1 s in 6,000 seeds. With a link that drops large packets it cost 5.7 s in one of 20,000,
+where the sick server was also let in again at once.
 
 Found by: the review of 317d1f6.

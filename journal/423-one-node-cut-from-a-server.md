@@ -4,7 +4,7 @@ Its calls to that server's shards failed after 30 s. Complaints counted only if 
 
 The mirror now passes any complaint on in its heartbeat, and the primary hands the shard over. Both stay in sync. Nothing is handed to a server that a
 node has complained of in the last 5 s, so a link that comes and goes does not move the lead each time. A complaint within 2.75 s of a new link is forgotten
-sooner, or every restart would wait for its shards. With real processes the longest call took 1.5 s.
+sooner, or every restart would wait for its shards. With real processes the longest call took 1.5 and 2.1 s.
 
 `a_shard_is_led_by_the_server_that_every_node_reaches_and_keeps_its_mirror` fails without the rule.
 

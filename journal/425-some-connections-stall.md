@@ -17,13 +17,18 @@ That counts for 2.5 s, as the node may be dead.
 ## Tests
 
 `of_two_partners_that_lose_each_other_the_one_that_a_node_has_lost_too_leaves`. `promises_hold_while_some_links_stall` had a call of 5.2 s in one of two runs before
-this rule, and none over 2.9 s in 15 runs with it. Which connections stall is left to chance there, so it shows a rate and no proof.
+this rule. With it, 20 of 21 runs had none over 5 s.
 
-Five of those runs reported a stale read. Two were traced, and in both the test was wrong: a node read a block after giving up its own write, and the judge took that as final for
+Five of the first 15 reported a stale read. Two were traced, and in both the test was wrong: a node read a block after giving up its own write, and the judge took that as final for
 another node's write too, which needs a `settle`. Such a read now binds only the reader's own write.
 
 ## Cost
 
 A server that falls silent together with a node fails over 500 ms later. Writes to that node's blocks wait for its lease anyway.
+
+## Left open
+
+The other run had calls of up to 6.1 s, with over ten runnable threads for each core. It was not traced. A server whose stalled connections all belong to partners, or
+stall only towards nodes that go on speaking, may still win. So the test stays among the known issues.
 
 Found by: the review of 317d1f6.

@@ -16,6 +16,6 @@ A server whose nodes [echo no block](420-a-slow-link.md) waits 2 s longer than i
 
 ## Tests
 
-`a_server_that_drops_large_packets_does_not_win_after_an_election` fails without that wait, and the random plans draw the fault. One run with real processes had no call over 1.3 s.
+`a_server_that_drops_large_packets_does_not_win_after_an_election` fails without that wait, and the random plans draw the fault. Four runs with real processes, one of them with two servers, had no call over 2.7 s.
 
 Found by: repeated runs of this fault with real processes.

@@ -34,9 +34,9 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, load: &Load) -> Verdict {
     sim.run_without_failover(ms(2000))
 }
 
-/// An election can put off the write that shows a disk to hang, and the two waits add up.
+/// An election can put off the write that shows a disk to hang or a link to drop it, and the waits add up.
 fn may_lose_leader(faults: &[Fault]) -> bool {
-    !matches!(faults, [Fault::DeclareLost(_) | Fault::StallSyncs(_), ..])
+    !matches!(faults, [Fault::DeclareLost(_) | Fault::StallSyncs(_) | Fault::DropLarge(_), ..])
 }
 
 fn failure(sim: &Sim, dice: &mut Dice, server: usize) -> Vec<Fault> {
