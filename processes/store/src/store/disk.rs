@@ -121,7 +121,7 @@ impl Store {
         self.shared.with(|state| state.facts.has_barriers)
     }
 
-    /// Call it at a start. It waits for one at which no write of an earlier release can be in doubt.
+    /// Blocks. Call it at a start. It does nothing until one at which no write of an earlier release can be in doubt.
     pub(crate) fn note_barriers(&mut self) {
         let is_settled = self.catalog.torn.is_empty()
             && self.shards().all(|shard| self.uncommitted(shard).next().is_none());
@@ -129,6 +129,7 @@ impl Store {
         if is_settled && has_room && !self.has_barriers() {
             self.shared.with(|state| state.facts.has_barriers = true);
             self.add_entry(&Entry::Barriers);
+            self.flush();
         }
     }
 
