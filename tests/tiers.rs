@@ -94,3 +94,20 @@ fn a_lost_or_stale_flash_device_gives_no_old_block() {
     cluster.settle();
     cluster.onecopy("audit").ok();
 }
+
+#[test]
+fn a_server_whose_disk_has_lost_its_last_rounds_starts_and_gives_no_old_block() {
+    let (mut cluster, volume) = tiered_pair();
+    let disk = cluster.data_dir(server(0)).join("disk/blocks");
+    cluster.kill(server(0));
+    let older = fs::read(&disk).unwrap();
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    fill(&volume, ALL, 1, Placement::Uncached);
+    cluster.kill(server(0));
+    fs::write(&disk, older).unwrap();
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+    cluster.kill(server(1));
+    assert_holds(&volume, ALL, 1);
+}

@@ -61,16 +61,18 @@ fn the_acknowledged_version_comes_back_after_a_sealed_write_that_only_the_primar
     writer.write(7, &pattern(7, 1)).unwrap_err();
     drop(writer);
     [primary, mirror].into_iter().for_each(|id| cluster.kill(server(id)));
-    assert!(onecopy_store::damage_block(cluster.data_dir(server(primary)), addr).unwrap());
     inject(&cluster, mirror, "");
-    // Going on alone, the primary cannot know that the mirror never had the write.
+    // Going on alone, the primary can still read the write, and so commits it.
     let others = cluster.processes().into_iter().filter(|&it| it != server(mirror));
     Vec::from_iter(others).into_iter().for_each(|role| cluster.restart(role).unwrap());
     eventually("the primary serves alone", || {
         cluster.onecopy(&format!("declare-lost {mirror} --yes")).output();
         cluster.onecopy("status").json()["verdict"] == "degraded"
     });
-    cluster.restart(server(mirror)).unwrap();
+    assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
+    cluster.kill(server(primary));
+    assert!(onecopy_store::damage_block(cluster.data_dir(server(primary)), addr).unwrap());
+    [primary, mirror].into_iter().for_each(|id| cluster.restart(server(id)).unwrap());
     eventually("it is lost", || {
         let status = onecopy_inspect::status(cluster.file());
         status.shards.unprotected.is_empty() && status.damage.lost_blocks == 1

@@ -8,7 +8,7 @@ use onecopy_wire::BlockAddr;
 
 use crate::common::{TestCluster, eventually, pattern, server};
 use crate::detour::Detour;
-use crate::{filled, kill_coordinators, rot, staged};
+use crate::{BLOCKS, filled, kill_coordinators, rot, staged};
 
 /// Leaves round 1 of block 7 on the dead primary alone. Returns that server, and its successor.
 fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
@@ -29,7 +29,8 @@ fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
     let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 7);
     let [primary, mirror] = map.locate(addr).home.map(|id| id.0);
     let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
-    let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+    let open = || Client::connect(cluster.file(), options.clone()).unwrap().volume("db").unwrap();
+    let (writer, reader) = (open(), open());
     writer.scan(7).unwrap();
 
     let coordinators = kill_coordinators(&mut cluster)?;
@@ -39,6 +40,8 @@ fn after_a_takeover() -> Option<(TestCluster, [u32; 2])> {
     cluster.kill(server(primary));
     coordinators.iter().for_each(|&role| cluster.restart(role).unwrap());
     eventually("the mirror leads", || {
+        // A server that hears neither its partner nor any node takes nothing over.
+        let _ = reader.read_many(BLOCKS.step_by(16));
         control.map().is_ok_and(|map| map.locate(addr).primary.unwrap().server.0 == mirror)
     });
     // Until it learns that it leads, it would still take the write.

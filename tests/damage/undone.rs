@@ -231,17 +231,34 @@ fn writes_that_one_disk_lost_and_the_other_never_stored_are_undone_when_both_res
     }
 }
 
-/// Here the writes take effect, as nothing shows that nobody was told of them.
+fn let_keeper_go_on_alone(cluster: &mut TestCluster) {
+    restart_in_lanes(cluster, KEEPER, 2);
+    eventually("the keeper serves alone", || {
+        cluster.onecopy(&format!("declare-lost {HEIR} --yes")).output();
+        cluster.onecopy("status").json()["verdict"] == "degraded"
+    });
+}
+
+#[test]
+fn so_are_they_when_the_other_is_declared_lost() {
+    for flash_cache in TIERS {
+        let mut cluster = written_to_one_disk(flash_cache);
+        erase(&cluster, KEEPER, 1);
+        let_keeper_go_on_alone(&mut cluster);
+        assert_whole(&cluster);
+    }
+}
+
+/// Here the writes have taken effect before the disk loses them.
 #[test]
 fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost() {
     for flash_cache in TIERS {
         let mut cluster = written_to_one_disk(flash_cache);
+        let_keeper_go_on_alone(&mut cluster);
+        cluster.client(0).volume("db").unwrap().read_many(written()).unwrap();
+        cluster.kill(server(KEEPER));
         erase(&cluster, KEEPER, 1);
-        restart_in_lanes(&mut cluster, KEEPER, 2);
-        eventually("the keeper serves alone", || {
-            cluster.onecopy(&format!("declare-lost {HEIR} --yes")).output();
-            cluster.onecopy("status").json()["verdict"] == "degraded"
-        });
+        restart_in_lanes(&mut cluster, KEEPER, 3);
         under_load(&mut cluster, |cluster| {
             restart_in_lanes(cluster, HEIR, 4);
             eventually("they are lost", || {

@@ -11,7 +11,7 @@ use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device, FILE_NAME, FileDevice, Slot, byte_offset, load};
 use crate::error::{StoreError, Unusable};
-use crate::format::{HEAD_MAGIC, Location, PAGE_MAGIC, claimed_format};
+use crate::format::{HEAD_MAGIC, Location, PAGE_BYTES, PAGE_MAGIC, claimed_format};
 use crate::recovery::{self, Found, Recovered, read_heads};
 use crate::scrub::bad_copies;
 use crate::shared::SEAL_DELAY;
@@ -23,7 +23,7 @@ pub enum Target {
     Block(BlockAddr),
     /// A head: 0 is the newest.
     Head(usize),
-    /// A full page of the journal: 0 is the oldest.
+    /// A full page of the journal, whose commit has ended: 0 is the oldest.
     Page(usize),
 }
 
@@ -134,7 +134,10 @@ pub(crate) fn slots_of(device: &dyn Device, target: Target) -> Result<Vec<Slot>,
             Vec::from_iter(heads.all.get(age).into_iter().flat_map(|head| head.slots()))
         }
         (Found::Current(heads), Target::Page(at)) => {
-            let pages = Recovered::read(device, &heads)?.pages;
+            let Recovered { head, mut pages, .. } = Recovered::read(device, &heads)?;
+            // A commit that has yet to read its pages back would write a damaged one again.
+            let ended = (head.durable / PAGE_BYTES as u64).saturating_sub(head.start.page());
+            pages.truncate(ended as usize);
             Vec::from_iter(pages.get(at).into_iter().flat_map(|page| page.slots))
         }
         (_, Target::Block(addr)) => block_slots(&catalog(device)?, &mut |other| other == addr),
