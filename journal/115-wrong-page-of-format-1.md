@@ -13,7 +13,8 @@ Every page ends in its own CRC for some seed, so no look at one page can tell. L
 **Tests.** `a_wrong_page_is_not_served_while_the_mirror_is_away`, `every_uncompared_page_waits_and_only_until_the_mirror_is_replaced`.
 
 **Cost.** If a server is down before the pass that follows an upgrade from 0.2.0 has ended, reads of the blocks that it has not compared wait for it, and fail at
-their timeout. Starting it, even on an empty directory, ends that.
+their timeout. Starting it, even on an empty directory, ends that. A run that stopped a server as soon as the cluster was `healthy` had 8 of 8,192 reads fail, so
+`status` and `ok-to-stop` now wait for the pass (`blocks_that_are_yet_to_be_compared_are_no_sound_copy`).
 
 **No fix exists for the rest.** A wrong page still repairs a rotten copy, and fills an empty disk. The servers see one copy that passes its CRC and one that is gone, whether the
 first is right or wrong. Refusing the repair would lose a block to one bad disk, to avoid a wrong answer that needs two.

@@ -20,7 +20,7 @@ pub struct Damage {
     pub failing_disks: Vec<ServerId>,
     /// The servers whose disks have shown damage or may be old, and have yet to be read in full.
     pub rereading: Vec<ServerId>,
-    /// The shards that have any of these.
+    /// The shards that have any of these, or blocks of an earlier release that are yet to be compared.
     pub shards: Vec<ShardId>,
 }
 
@@ -56,7 +56,10 @@ impl Damage {
             _ if self.is_empty() => None,
             (0, Some(servers)) => Some(format!("most reads fail on {servers}")),
             (0, None) if self.damaged_copies == 0 => {
-                name_some("server", &self.rereading).map(|it| format!("searching {it} for damage"))
+                Some(match name_some("server", &self.rereading) {
+                    Some(servers) => format!("searching {servers} for damage"),
+                    None => "comparing both copies of the blocks of an earlier release".into(),
+                })
             }
             (0, None) => Some(format!("{} with a damaged copy", blocks(self.damaged_copies))),
             (lost, _) => Some(format!("{} lost", blocks(lost))),
@@ -64,9 +67,9 @@ impl Damage {
     }
 }
 
-/// Whether the server can supply every block of its copy of the shard, as far as it knows.
+/// Whether the server can supply every block of its copy of the shard by itself, as far as it knows.
 pub(crate) fn is_sound(status: &ServerStatus, shard: &ShardStatus) -> bool {
-    !status.fails_reads && !status.is_rereading && shard.damage.owed == 0
+    !status.fails_reads && !status.is_rereading && shard.damage.owed + shard.damage.unconfirmed == 0
 }
 
 /// How many blocks the server should have and cannot read.

@@ -146,3 +146,13 @@ fn every_lost_block_is_listed_once_and_a_repairable_one_is_only_counted() {
     fake.change(|world| world.frozen.insert(Place::Ram(ServerId(0))));
     assert_eq!(lost_blocks(&fake.file).unknown.len(), 8);
 }
+
+/// No server reads such a block without its partner.
+#[test]
+fn blocks_that_are_yet_to_be_compared_are_no_sound_copy() {
+    let fake = Fake::start(3, 2, 10);
+    assert!(status(&fake.file).healthy);
+    fake.change(|world| world.unconfirmed = 1);
+    let status = status(&fake.file);
+    assert!(!status.healthy && status.damage.summary().unwrap().contains("comparing"));
+}

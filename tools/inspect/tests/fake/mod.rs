@@ -35,6 +35,8 @@ pub struct World {
     /// Primaries give no version.
     pub is_fenced: bool,
     pub overcounting: Option<Place>,
+    /// Of each copy of each shard.
+    pub unconfirmed: u64,
     pub outdated_disk: Option<(ServerId, ShardId)>,
     /// That disk leaves its shard as soon as it is compared.
     pub drops_outdated_disk: bool,
@@ -223,7 +225,7 @@ impl World {
                 damage: Damage {
                     owed: self.owed_by(server, entry.shard).count() as u64,
                     lost: self.owed_by(server, entry.shard).filter(|it| it.is_lost).count() as u64,
-                    unconfirmed: 0,
+                    unconfirmed: self.unconfirmed,
                 },
             }
         };
