@@ -292,9 +292,7 @@ fn pair_and_lose_the_disk_again(cluster: &mut TestCluster) -> Process {
     newcomer
 }
 
-// A known issue: the map forgets a holder that is given up while others are merged.
 #[test]
-#[should_panic(expected = "came back")]
 fn a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up() {
     let mut cluster = TestCluster::start(2);
     let (late, (newcomer, port)) = lose_the_disk_during_a_move(&mut cluster);

@@ -1,9 +1,11 @@
 //! A leader's ongoing work: telling the links that it leads, committing their proposals, and
 //! passing the lead on.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::Proposal;
@@ -15,7 +17,7 @@ use crate::Error;
 use crate::consensus::Raft;
 use crate::ledger::{Command, Ledger};
 use crate::node::{Node, fatal};
-use crate::peers::Request;
+use crate::peers::{Peer, Request};
 
 /// How many frames of proposals may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
@@ -27,6 +29,12 @@ const LEAST_REIGN: Duration = Duration::from_secs(1);
 
 /// How long a leader's own disk may hold up an entry that a follower has stored.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A longer round trip to a majority leaves little of Raft's lease, without which nothing commits.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
+const SLOW_PROBES: u32 = 3;
+/// If every link is slow, the lead must not go round all the time.
+const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
 
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
 pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
@@ -114,6 +122,38 @@ pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
             other => stuck = (other.map(|(_, done)| done), Instant::now()),
         }
     }
+}
+
+/// Passes the lead on while a majority is slow to answer. The followers still hear its heartbeats,
+/// so they would not elect another. The probes wait for no disk.
+pub async fn resign_if_links_lag(node: &Node, raft: &Raft) -> Infallible {
+    let voters = node.machine.ledger.borrow().voters.clone();
+    // By follower, how many probes in a row were slow or failed.
+    let lapses = parking_lot::Mutex::new(BTreeMap::new());
+    let next_resignation = parking_lot::Mutex::new(Instant::now());
+    let probe = async |mut peer: Peer| loop {
+        sleep(SLOW_ROUND_TRIP).await;
+        if !raft.metrics().borrow_watched().state.is_leader() {
+            lapses.lock().clear();
+            continue;
+        }
+        let (id, began) = (peer.entry.id, Instant::now());
+        let has_answered = peer.ask::<()>(Request::Vet).await.is_ok();
+        let is_prompt = has_answered && began.elapsed() <= SLOW_ROUND_TRIP;
+        let lagging = {
+            let mut lapses = lapses.lock();
+            let count: &mut u32 = lapses.entry(id).or_default();
+            *count = if is_prompt { 0 } else { count.saturating_add(1) };
+            lapses.values().filter(|&&it| it >= SLOW_PROBES).count()
+        };
+        if has_answered && lagging > voters.len() / 2 && began >= *next_resignation.lock() {
+            *next_resignation.lock() = began + AFTER_SLOW_LINKS;
+            tracing::warn!("its links to the others are slow, so coordinator {id} is to lead");
+            let _ = raft.trigger().transfer_leader(id).await;
+        }
+    };
+    join_all(node.peers().into_iter().filter(|it| voters.contains(&it.entry.id)).map(&probe)).await;
+    std::future::pending().await
 }
 
 /// Asks the leader for the lead, for a server that reaches this coordinator and not that one.

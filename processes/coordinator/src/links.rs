@@ -14,7 +14,7 @@ use onecopy_cluster::messages::{
 use onecopy_protocol::lone_lease::{LeaseRequest, MAX_TERMS};
 use onecopy_protocol::runs::Run;
 use onecopy_wire::history::Epoch;
-use onecopy_wire::map::{MapUpdate, Proposal};
+use onecopy_wire::map::{Change, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -37,21 +37,39 @@ const FLOOR_STEP: u64 = 256;
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
-/// The servers that have lately refused this coordinator's map, and when.
+/// The servers that have refused this coordinator's map, and have not taken it since.
 #[derive(Default)]
-pub struct Refusers(Mutex<BTreeMap<ServerId, Instant>>);
+pub struct Refusers(Mutex<BTreeMap<ServerId, Refusal>>);
+
+struct Refusal {
+    at: Instant,
+    /// It has seen a later map of the same history.
+    is_ahead: bool,
+}
 
 impl Refusers {
+    /// Those that have done so lately.
     pub fn list(&self) -> Vec<ServerId> {
-        let mut all = self.0.lock();
-        all.retain(|_, at| at.elapsed() < REFUSAL_LIFE);
-        all.keys().copied().collect()
+        let all = self.0.lock();
+        all.iter().filter(|(_, it)| it.at.elapsed() < REFUSAL_LIFE).map(|(&id, _)| id).collect()
     }
 
-    fn note(&self, holder: &Holder, refuses: bool) {
-        match *holder {
-            Holder::Server(id) if refuses => self.0.lock().insert(id, Instant::now()),
-            Holder::Server(id) => self.0.lock().remove(&id),
+    /// Whether `change` goes on without a server that is ahead of the map. That one may have gone on
+    /// alone, so its partner's blocks may be old.
+    fn forbids(&self, entry: &ShardEntry, change: Change) -> bool {
+        let Change::Members { primary, mirror, .. } = change else { return false };
+        let stays = |id| primary.server == id || mirror.is_some_and(|it| it.server == id);
+        let is_ahead = |id| self.0.lock().get(&id).is_some_and(|it| it.is_ahead);
+        entry.in_sync().any(|it| !stays(it.server) && is_ahead(it.server))
+    }
+
+    /// A refusal says whether the holder is ahead.
+    fn note(&self, holder: &Holder, refusal: Option<bool>) {
+        match (holder, refusal) {
+            (&Holder::Server(id), Some(is_ahead)) => {
+                self.0.lock().insert(id, Refusal { at: Instant::now(), is_ahead })
+            }
+            (Holder::Server(id), None) => self.0.lock().remove(id),
             _ => None,
         };
     }
@@ -160,7 +178,12 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
 /// Returns the shards whose entries answer the proposals: none, unless a majority has seen them.
 async fn propose(node: &Node, server: ServerId, mut proposals: Vec<Proposal>) -> BTreeSet<ShardId> {
     let shards = proposals.iter().map(|proposal| proposal.shard).collect();
-    proposals.retain(|it| rights::concerns(server, it, node.machine.ledger.borrow().state.map()));
+    proposals.retain(|it| {
+        let ledger = node.machine.ledger.borrow();
+        let (map, shard) = (ledger.state.map(), it.shard.0 as usize);
+        rights::concerns(server, it, map)
+            && !map.shards.get(shard).is_some_and(|entry| node.refusers.forbids(entry, it.change))
+    });
     if node.proposals.submit(proposals).await { shards } else { BTreeSet::new() }
 }
 
@@ -237,10 +260,9 @@ impl Link<'_> {
             sleep(PAUSE).await;
             return self.announce().await;
         }
-        let unknown = unknown();
-        self.node.refusers.note(&self.framed.peer().holder, unknown.is_some());
-        if let Some(mark) = unknown {
-            let is_ours = ledger.borrow().history == Some(mark.history);
+        let refusal = unknown().map(|mark| ledger.borrow().history == Some(mark.history));
+        self.node.refusers.note(&self.framed.peer().holder, refusal);
+        if let Some(is_ours) = refusal {
             return self.send(if is_ours { ToLink::SetBack } else { ToLink::OtherHistory }).await;
         }
         if let Some(run) = self.introduced.take() {
@@ -286,5 +308,27 @@ impl Link<'_> {
     async fn send(&mut self, message: ToLink) -> Result<(), Ended> {
         self.last_sent = Instant::now();
         self.framed.reply(message).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::{Incarnation, Member};
+
+    use super::*;
+
+    #[test]
+    fn no_shard_goes_on_without_a_server_that_has_seen_a_later_map() {
+        let home = [ServerId(0), ServerId(1)];
+        let [ahead, other] = home.map(|server| Member { server, incarnation: Incarnation(1) });
+        let unformed = ShardEntry::unformed(ShardId(0), home);
+        let entry = ShardEntry { primary: Some(ahead), mirror: Some(other), ..unformed };
+        let takeover = Change::Members { primary: other, mirror: None, position: Version::ZERO };
+        let refusers = Refusers::default();
+        let forbidden = [Some(false), Some(true), None].map(|refusal| {
+            refusers.note(&Holder::Server(ahead.server), refusal);
+            refusers.forbids(&entry, takeover)
+        });
+        assert_eq!(forbidden, [false, true, false]);
     }
 }

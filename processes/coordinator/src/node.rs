@@ -141,6 +141,7 @@ impl Node {
             biased;
             result = leading::announce_reigns(self, raft) => result,
             never = leading::resign_if_disk_lags(self, raft) => match never {},
+            never = leading::resign_if_links_lag(self, raft) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
         }
     }

@@ -48,7 +48,7 @@ pub fn check_proposals(holder: &Holder, proposals: &[Proposal]) -> Result<Server
     let is_by = |server, proposal: &Proposal| match proposal.change {
         Change::Members { primary, .. } => primary.server == server,
         Change::Returned(returned) => returned == server,
-        Change::Floor(_) | Change::Checked { .. } | Change::Absent(_) => true,
+        Change::Floor(_) | Change::Checked { .. } | Change::Absent(_) | Change::Released => true,
     };
     match *holder {
         Holder::Server(server) if proposals.iter().all(|it| is_by(server, it)) => Ok(server),

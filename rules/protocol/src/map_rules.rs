@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use onecopy_wire::Member;
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal};
+use onecopy_wire::map::{Change, ClusterMap, GivenUp, MapUpdate, Proposal};
 use serde::{Deserialize, Serialize};
 
 pub use self::loss::{LossReport, NOBODY};
@@ -33,6 +33,7 @@ pub const RECEIPTS: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapState {
     map: ClusterMap,
+    /// With [`NOBODY`] for its run, a member stands for a banished server.
     lost: BTreeSet<Member>,
     receipts: VecDeque<(u64, Outcome)>,
 }
@@ -67,7 +68,7 @@ impl MapState {
         let Proposal { shard, revision, change } = *proposal;
         let entry = self.map.shards.get_mut(shard.0 as usize).filter(|it| it.revision == revision);
         match (change, entry) {
-            (Change::Returned(server), _) => self.set_absent(server, false, update),
+            (Change::Returned(server), _) => self.readmit(server, revision, update),
             (_, None) => {}
             (Change::Floor(floor), Some(entry)) => entry.floor = entry.floor.max(floor),
             (Change::Checked { is_whole }, Some(entry)) => {
@@ -76,6 +77,16 @@ impl MapState {
                 forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
+            }
+            (Change::Released, Some(entry)) => {
+                let released = std::mem::take(&mut entry.former);
+                let may_hold_given_up = entry.given_up != GivenUp::default();
+                forget_given_up(entry);
+                entry.revision += 1;
+                update.shards.push(*entry);
+                if may_hold_given_up {
+                    self.banish(released.iter(), update);
+                }
             }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {

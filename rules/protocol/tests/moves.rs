@@ -57,7 +57,7 @@ impl Cluster {
             self.propose(entry, members(entry.home[0], mirror));
         }
         while let Some(&entry) = self.shards().iter().find(|it| it.is_moving()) {
-            self.propose(entry, Change::Checked { is_whole: true });
+            self.propose(entry, Change::Released);
         }
         std::mem::take(&mut self.copies)
     }
@@ -144,6 +144,30 @@ fn an_absent_servers_shards_go_to_many_at_once_and_come_back_when_it_does() {
     cluster.propose(cluster.shards()[0], Change::Returned(gone));
     assert_eq!(cluster.settle(), 16);
     cluster.assert_even(0..36);
+}
+
+#[test]
+fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() {
+    let (mut cluster, gone) = (Cluster::new(3, 3), ServerId(2));
+    let its_shards = |cluster: &Cluster| {
+        Vec::from_iter(cluster.shards().iter().copied().filter(|it| it.involves(gone)))
+    };
+    its_shards(&cluster).into_iter().for_each(|it| cluster.propose(it, members(gone, None)));
+    let action = Action::DeclareLost { server: gone, accept_loss: true };
+    let basis = cluster.state.basis(&action);
+    cluster.state.execute(&Order { id: u64::MAX, basis, action }, 0).unwrap();
+    for entry in its_shards(&cluster) {
+        cluster.propose(entry, members(entry.partner_of(gone), None));
+    }
+    cluster.order(None, &[gone.0]).unwrap();
+    cluster.settle();
+    cluster.add(gone.0, &[]);
+    let current = cluster.state.map().servers.revision;
+    for revision in [0, current - 1, current] {
+        assert_eq!(its_shards(&cluster), []);
+        cluster.propose(ShardEntry { revision, ..cluster.shards()[0] }, Change::Returned(gone));
+    }
+    assert_ne!(its_shards(&cluster), []);
 }
 
 #[test]

@@ -14,6 +14,8 @@ pub(crate) struct Presence {
     revision: u64,
     is_called_absent: bool,
     next_objection: Time,
+    /// The lane may still have blocks of a shard whose entry does not name this server.
+    pub has_leftovers: bool,
 }
 
 impl Presence {
@@ -21,6 +23,11 @@ impl Presence {
         let mut presence = Self::default();
         presence.adopt(me, servers);
         presence
+    }
+
+    /// The revision of the servers, if the lane has freed all that had left it by then. Otherwise zero.
+    pub fn cleared_at(&self) -> u64 {
+        if self.has_leftovers { 0 } else { self.revision }
     }
 
     pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
@@ -42,7 +49,9 @@ impl Cx<'_> {
         if presence.is_called_absent && is_fit && self.now >= presence.next_objection {
             presence.next_objection = self.now + GAP;
             let change = Change::Returned(self.host.me.server);
-            self.net.propose(&[Proposal { shard: ShardId(0), revision: 0, change }]);
+            let others = self.host.siblings.fresh().map(|report| report.cleared_at);
+            let revision = others.fold(presence.cleared_at(), u64::min);
+            self.net.propose(&[Proposal { shard: ShardId(0), revision, change }]);
         }
     }
 }

@@ -30,6 +30,8 @@ pub struct LaneReport {
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,
     pub(crate) is_catching_up: bool,
+    /// See [`Presence::cleared_at`](crate::presence::Presence::cleared_at).
+    pub(crate) cleared_at: u64,
     /// It draws on the budget for resyncs.
     pub(crate) is_copying: bool,
     /// It has waited too long for an answer to its floors.

@@ -344,6 +344,10 @@ pub enum Change {
     },
     /// The primary has gone too long without this server, which should be taking its writes.
     Absent(ServerId),
-    /// The proposer is absent no more. The shard and the revision play no part.
+    /// The proposer is absent no more. The shard plays no part. The revision is that of the servers
+    /// if it has freed every shard that has left it, and otherwise zero.
     Returned(ServerId),
+    /// The holders have read all their blocks and owe none, so the former holders may free theirs.
+    /// Earlier releases wrote `Checked`, which forgets who may hold writes that were given up.
+    Released,
 }

@@ -89,7 +89,12 @@ async fn travel(from: Option<u32>, to: Option<u32>) {
     while with(|world| world.cuts.iter().any(|&cut| Some(cut) == from.zip(to))) {
         sleep(RETRANSMIT).await;
     }
-    sleep(with(|world| world.delay())).await;
+    let ends = from.into_iter().chain(to);
+    sleep(with(|it| {
+        it.delay()
+            + ends.filter_map(|id| it.machines.get(&id)).map(|it| it.distance).sum::<Duration>()
+    }))
+    .await;
 }
 
 fn hung_up() -> Ended {

@@ -38,6 +38,8 @@ pub struct Machine {
     pub frozen: bool,
     /// How much longer each sync takes.
     pub slow: Duration,
+    /// How much longer each message to or from it takes.
+    pub distance: Duration,
     pub node: Option<Arc<Node>>,
     /// The generation that it was in after its last step, and whether it voted.
     pub phase: Option<(u64, bool)>,
@@ -58,6 +60,7 @@ impl Machine {
             is_running: false,
             frozen: false,
             slow: Duration::ZERO,
+            distance: Duration::ZERO,
             node: None,
             phase: None,
         }

@@ -57,6 +57,19 @@ pub async fn hung_leader() {
     pass();
 }
 
+/// The leader's link is slow, but not so slow that the followers miss its heartbeats.
+pub async fn distant_leader() {
+    calm(any_size()).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let distance = Duration::from_millis(with(|world| world.rng.random_range(200..480)));
+    with(|world| world.machine(leader).distance = distance);
+    sleep(Duration::from_secs(6)).await;
+    if timeout(Duration::from_secs(1), operators::create_volume()).await.is_err() {
+        with(|world| world.broken(format!("slow: the leader keeps the lead at {distance:?}")));
+    }
+    pass();
+}
+
 /// Every disk is slow, and the leader dies.
 pub async fn slow_election() {
     const SYNC: Duration = Duration::from_millis(700);

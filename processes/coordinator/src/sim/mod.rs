@@ -223,6 +223,11 @@ fn slow_disks_delay_the_first_commit_after_an_election_by_few_syncs() {
 }
 
 #[test]
+fn a_leader_on_a_slow_link_makes_way_for_a_sound_majority() {
+    always(minority::distant_leader);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..8).into_par_iter().for_each(|seed| {
         let first = run(seed, None);

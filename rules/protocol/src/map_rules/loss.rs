@@ -106,8 +106,7 @@ impl MapState {
             assert_stays_valid(&old, entry);
             update.shards.push(*entry);
         }
-        // Or the next plan of moves would make one of them a newcomer again.
-        holders.iter().for_each(|&id| self.set_absent(id, true, update));
+        self.banish(holders.iter().copied(), update);
         Ok(report)
     }
 

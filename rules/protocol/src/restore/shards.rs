@@ -60,7 +60,12 @@ impl<'a> Copies<'a> {
         entry.newcomer = None;
         // A disk that was not surveyed never joins, so nobody should wait for it.
         entry.former.iter().for_each(|id| entry.former.remove(id));
-        holders().filter(|id| !entry.home.contains(id)).for_each(|id| entry.former.push_front(id));
+        // A full list keeps the first few and the last, so the furthest must be those.
+        let mut others = Vec::from_iter(holders().filter(|id| !entry.home.contains(id)));
+        if let Some(surplus) = others.get_mut(entry.former.servers.len() - 1..) {
+            surplus.reverse();
+        }
+        others.into_iter().for_each(|id| entry.former.push_front(id));
     }
 
     /// The first leads alone, and its partner is then made equal to it.
@@ -118,10 +123,8 @@ mod tests {
         assert_eq!((entry.primary, entry.awaits_merge, copies.is_behind), (mirror, true, false));
     }
 
-    // A known issue: an entry has room for a pair and four former holders.
-    #[test]
-    #[should_panic(expected = "is left out of the merge")]
-    fn a_merge_asks_each_of_seven_holders() {
+    /// The entry after a restore from seven incomplete copies, of which server 0's is the furthest.
+    fn with_seven_holders() -> ShardEntry {
         let mut entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
         let surveys = Vec::from_iter((0..7).map(|id| {
             let copy = ShardCopy { position: Version(9 - u64::from(id)), ..ShardCopy::default() };
@@ -129,7 +132,21 @@ mod tests {
             Survey { server: ServerId(id), shards, ..Survey::default() }
         }));
         Copies::of(&surveys, &entry).rehome(&mut entry, &Servers::default());
-        for Survey { server, .. } in surveys {
+        entry
+    }
+
+    #[test]
+    fn a_merge_leaves_out_only_the_most_outdated() {
+        let entry = with_seven_holders();
+        assert!((2..6).all(|id| entry.former.contains(ServerId(id))), "{:?}", entry.former);
+    }
+
+    // A known issue: an entry has room for a pair and four former holders.
+    #[test]
+    #[should_panic(expected = "is left out of the merge")]
+    fn a_merge_asks_each_of_seven_holders() {
+        let entry = with_seven_holders();
+        for server in (0..7).map(ServerId) {
             let is_asked = entry.involves(server) || entry.former.contains(server);
             assert!(is_asked, "{server} is left out of the merge");
         }

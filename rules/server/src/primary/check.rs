@@ -160,7 +160,7 @@ impl Primary {
             && (own.owed == own.lost || mirrored.owed == 0);
         (is_whole || has_asked && !former.is_checked).then(|| {
             self.check.next_report = cx.now + REPORT_GAP;
-            Change::Checked { is_whole }
+            if is_whole { Change::Released } else { Change::Checked { is_whole } }
         })
     }
 
