@@ -30,6 +30,14 @@ start the lost server on an empty directory and use `accept-loss`.
 | The list of former holders has overflowed | Those left out were erased unread, with no word. The heir has no link to them, so the command now says so and needs `--force`. `no_command_gives_up_a_holder_that_a_full_list_left_out` |
 | A loss with every holder silent, a pairing, and a second loss | The newcomer brought back blocks that had been read as zeros, as the pairing cleared the entry's given-up range. It now lasts while there is a newcomer or a former holder. Each source applies it, unless its own disk was made equal after that loss. `a_second_loss_brings_back_nothing_that_a_newcomer_kept_from_the_first` |
 
-Still open: a holder that is given up while others are merged leaves no trace in the entry. If it is given the shard again before it has freed its old blocks, and a second loss is
-accepted before its resync ends, its writes come back. One range cannot tell its versions from those that were merged, so the cure is a list of such holders in the stored map.
-`a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up` shows it, as an expected failure.
+## A holder that was given up
+
+It left no trace in the entry. If it was given the shard again before it had freed its old blocks, and a second loss was accepted before its resync ended, its writes came back.
+No range can tell its versions from those that were merged, so it must free them first.
+
+The coordinators now banish it: it stays absent, whatever `add-server` says, until all its lanes have freed every shard that has left it. It says so with the servers' revision, so a late word does not count.
+Former holders that are released while the entry has a given-up range are banished too, as the range is then forgotten. A server that a list without overflow does not name now frees its blocks at once.
+
+Tests: `a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up` and `a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them`.
+
+Cost: the change `Released`, and such a server's resync starts from nothing. A holder that an overflowed list left out is not banished.

@@ -20,7 +20,8 @@ had left listed in a reused slot. It now reads the bytes too.
 **Cost.** A shard that merges waits for its other holders. A crash during a resync can make the plan ask for `--accept-data-loss`, for a write
 that only the newcomer had and nobody was told of.
 
-**What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then.
+**What no plan can know.** A lone disk that was set back, if no other server has seen the map since, looks like one that stopped then. No fix exists: a cluster that did stop then leaves the same backup and the same
+disks, byte for byte, and there the plan is right. Only naming every shard that had one copy would cover both.
 
 The plan now says that it has not checked this. `a_plan_names_a_lone_disk_that_was_set_back_to_after_the_backup` shows it, as an expected failure.
 

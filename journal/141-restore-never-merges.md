@@ -10,4 +10,4 @@
 
 **Tried against it.** An old disk led a shard that had left it, and each of the two later holders had lost a page. That held: `a_restore_takes_the_blocks_that_only_a_third_holder_has`.
 
-**Still open.** An entry lists six holders of a shard, so a seventh is not read. More would change the stored map. `a_merge_asks_each_of_seven_holders` shows it, as an expected failure.
+**Still open.** An entry lists six holders of a shard, so a seventh is not read. More would change the stored map, and was not tried. The one that was left out was the sixth furthest, and is now the most outdated (`a_merge_leaves_out_only_the_most_outdated`). `a_merge_asks_each_of_seven_holders` shows it, as an expected failure.

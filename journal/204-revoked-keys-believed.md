@@ -19,5 +19,6 @@ Without coordinators they take the other servers' word, and `credential revoke` 
 **Tried against it.** One server could make `status` call every other revoked, though the coordinators answered. The tools now ask the map before they
 believe that (`the_tools_believe_the_coordinators_over_a_server_that_calls_another_revoked`). A command that reaches only a revoked server, on a host without
 `revoked.txt`, cannot tell it from the last true one. `a_command_that_reaches_only_a_revoked_server_refuses_it` shows that, and is expected to fail.
+No fix exists for a command that must work without the coordinators: its files and all that it hears are the same as if nothing had been revoked.
 
 **Cost.** A new frame from coordinators, a field in a server's status, and a file. `status` asks the servers twice once anything has been revoked.
