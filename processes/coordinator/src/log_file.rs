@@ -14,6 +14,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use onecopy_cluster::DataDir;
 use onecopy_os::durable;
@@ -160,6 +161,25 @@ pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)
     Ok(sender)
 }
 
+/// Repeats a `write` that finds the disk full, and that leaves the file as it was then. Meanwhile the
+/// coordinator is like one whose disk hangs, and the others go on without it.
+fn until_there_is_room(mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    let mut has_warned = false;
+    loop {
+        match write() {
+            Err(cause)
+                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("{NAME} waits for room on its disk; free some space ({cause})");
+                }
+                thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 struct Writer {
     dir: Arc<DataDir>,
     file: Option<File>,
@@ -177,7 +197,16 @@ impl Writer {
                     added.clear();
                     // Closed, the old file's space goes back to the reserve.
                     self.file = None;
-                    self.dir.replace(NAME, bytes).map_err(io::Error::other)?;
+                    until_there_is_room(|| {
+                        self.dir.replace(NAME, bytes).map_err(|error| {
+                            let kind = if error.is_full() {
+                                ErrorKind::StorageFull
+                            } else {
+                                ErrorKind::Other
+                            };
+                            io::Error::new(kind, error)
+                        })
+                    })?;
                     let file =
                         durable::open(&self.dir.path().join(NAME), File::options().append(true))?;
                     self.dir.check().map_err(io::Error::other)?;
@@ -192,9 +221,9 @@ impl Writer {
             self.dir.expect_length(NAME, u64::MAX);
             return Err(io::Error::other("it was overwritten"));
         }
-        self.dir.with_reserve(|| {
-            file.write_all(&added).or_else(|cause| file.set_len(self.length).and(Err(cause)))
-        })?;
+        let mut append =
+            || file.write_all(&added).or_else(|cause| file.set_len(self.length).and(Err(cause)));
+        until_there_is_room(|| self.dir.with_reserve(&mut append))?;
         self.length += added.len() as u64;
         self.dir.expect_length(NAME, self.length);
         if is_awaited {
