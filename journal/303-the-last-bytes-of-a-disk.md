@@ -10,9 +10,11 @@ shortens it, 32 KiB at a time, and is made again. It is filled up whenever a fil
 **Tests.** `a_store_that_takes_its_space_again_leaves_the_last_of_it_to_others` and `coordinators_on_a_full_disk_change_the_map_and_restart`.
 
 **Tried against it.** A program that went on writing took what each step left, so the reserve lasted for about 128 KiB of log. A write now takes that
-back at once: `a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys_reserve`. Still open, each with a test that is expected to fail:
+back at once: `a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys_reserve`.
 
-- A program that takes every byte in the moment that it is free. Avoiding that needs files that are overwritten in place, and so a new format for `map.log`.
-- A coordinator's first start after an upgrade, on a disk with no byte left. It has no reserve yet, and nothing that it could give up.
+A coordinator with no reserve left, as at its first start after an upgrade on a full disk (304), now waits for room and no longer exits. The others go on without it.
+Test: `a_coordinator_that_is_upgraded_on_a_full_disk_waits_for_room_while_the_others_serve`. It replaces one that wanted the log rewritten with no free byte, which only an overwrite that a crash could tear would do.
+
+Still open, with a test that is expected to fail: a program that takes every byte in the moment that it is free drains the reserve. Avoiding that needs files that are overwritten in place, which was not tried.
 
 **Cost.** 1 MiB for each directory. On tmpfs, refilled holes are now written with zeros too.

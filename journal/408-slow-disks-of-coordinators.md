@@ -10,7 +10,7 @@ has waited a second for its own disk. Tests: `a_leader_whose_syncs_hang_makes_wa
 - A coordinator grants no pre-vote while its vote is being synced, nor for as long again.
 
 In the simulator, over 100 seeds, the first read after a leader's death took 3.1 to 31 s with the first change alone, and 2.3 to 8.2 s with two. With all three it takes under 3.8 s
-(`slow_disks_delay_the_first_commit_after_an_election_by_few_syncs`). Syncing no vote at all lost: a term could be used twice if the one disk with its entries were away at a cold start.
+(`slow_disks_delay_the_first_commit_after_an_election_by_few_syncs`). Of the next 600 seeds not all do: 187 takes 5.8 s. Syncing no vote at all lost: a term could be used twice if the one disk with its entries were away at a cold start.
 
 409 is still open: on real processes the failover fell from about 9 s to 5.9 s, in one run. The new primary and the witness of its first write each wait for further syncs.
 
