@@ -215,6 +215,26 @@ fn a_move_that_is_called_off_keeps_a_copy_that_has_become_the_last() -> Verdict 
     sim.finish()
 }
 
+/// The block's holder cannot answer, so the holders' pass would read the version before.
+#[test]
+fn nor_is_such_a_copy_freed_while_its_write_has_yet_to_commit() -> Verdict {
+    let mut config = config_with_spare();
+    config.server.resync_blocks_per_s = 1000;
+    let mut sim = filled(config)?;
+    sim.write(0, BLOCK, Placement::Keep)?;
+    sim.inject(&[Drain(1)])?;
+    sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+    sim.inject(&[Freeze(Host::Node(0))])?;
+    let write = sim.call(1, BLOCK, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(20))?;
+    sim.inject(&[Damage(0, BLOCK), Damage(1, BLOCK), Replace(2, 1)])?;
+    assert_eq!(sim.good_holders(BLOCK), [2]);
+    sim.wait(write)?;
+    sim.run_for(ms(5000))?;
+    assert_eq!(sim.good_holders(BLOCK), [0, 1]);
+    sim.finish()
+}
+
 #[test]
 fn a_block_that_is_lost_everywhere_is_listed_and_holds_up_no_drain() -> Verdict {
     for wear in [Rot(100), BadSectors(100)] {

@@ -99,6 +99,7 @@ impl Primary {
         self.partner = entry.partner_of(cx.host.me.server);
         self.call_off_hand_over(cx);
         self.check.on_entry(entry);
+        self.check_after = Version(self.log.next_version().0 - 1);
         self.followers.retain_mut(|follower| {
             follower.sync_state = SyncState::InSync;
             entry.mirror == Some(follower.member)

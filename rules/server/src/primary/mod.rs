@@ -111,6 +111,9 @@ pub(super) struct Primary {
     settles: Settles,
     hand_over: HandOver,
     check: Check,
+    /// The last write from before this revision. A former holder may have its only good copy, and a
+    /// check reads only what has committed.
+    check_after: Version,
     scrub: Scrub,
     /// Blocks that the previous primary had in RAM, and how often each was read.
     warm: Vec<(BlockAddr, u8)>,
@@ -160,6 +163,7 @@ impl Primary {
             settles: Settles::default(),
             hand_over: HandOver::default(),
             check: Check::new(entry),
+            check_after: start,
             scrub: Scrub::new(cx, entry.term.0),
             warm,
             witnessing: Witnessing::default(),
@@ -204,7 +208,9 @@ impl Primary {
         self.log.examine_again();
         self.commit_durable(cx);
         self.pump_resyncs(cx);
-        self.pump_check(cx);
+        if self.log.committed() >= self.check_after {
+            self.pump_check(cx);
+        }
         self.scrub(cx);
         self.send_warm_list(cx);
         if self.may_cache(cx.now) {
