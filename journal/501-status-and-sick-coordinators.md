@@ -8,6 +8,8 @@
 
 **Test.** `status_warns_of_a_coordinator_that_is_cut_from_the_other_two`.
 
+A [hung disk](408-slow-disks-of-coordinators.md) shows the same way. A server with a bad link now leaves service, which `status` shows, but for what remains of 420.
+
 **Cost.** None.
 
 Found by: the review of 317d1f6.
