@@ -48,19 +48,29 @@ fn the_acknowledged_version_comes_back_after_a_sealed_write_that_only_the_primar
 
     use crate::failing_reads::inject;
 
-    let mut cluster = filled(2);
-    let map = Control::new(cluster.file()).map().unwrap();
-    let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 7);
-    let [primary, mirror] = map.locate(addr).home.map(|id| id.0);
-    let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
-    let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
-    writer.read(7).unwrap();
-    let coordinators = cluster.processes().into_iter().filter(|it| !matches!(it, Role::Server(_)));
-    Vec::from_iter(coordinators).into_iter().for_each(|role| cluster.kill(role));
-    inject(&cluster, mirror, "hang");
-    writer.write(7, &pattern(7, 1)).unwrap_err();
-    drop(writer);
-    [primary, mirror].into_iter().for_each(|id| cluster.kill(server(id)));
+    let (mut cluster, addr, [primary, mirror]) = crate::staged(|| {
+        let mut cluster = filled(2);
+        let map = Control::new(cluster.file()).map().unwrap();
+        let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 7);
+        let [primary, mirror] = map.locate(addr).home.map(|id| id.0);
+        let options = Options { cache: 0, timeout: Duration::from_secs(2), ..Options::default() };
+        let writer = Client::connect(cluster.file(), options).unwrap().volume("db").unwrap();
+        writer.read(7).unwrap();
+        let coordinators =
+            cluster.processes().into_iter().filter(|it| !matches!(it, Role::Server(_)));
+        Vec::from_iter(coordinators).into_iter().for_each(|role| cluster.kill(role));
+        inject(&cluster, mirror, "hang");
+        writer.write(7, &pattern(7, 1)).unwrap_err();
+        drop(writer);
+        [primary, mirror].into_iter().for_each(|id| cluster.kill(server(id)));
+        // A commit that began before the hang may have taken the write to the mirror's disk too.
+        let has_it = |id| {
+            let disk = fs::read(cluster.data_dir(server(id)).join("blocks")).unwrap();
+            let page = pattern(7, 1);
+            disk.chunks(page.len()).any(|slot| slot == page)
+        };
+        (has_it(primary) && !has_it(mirror)).then_some((cluster, addr, [primary, mirror]))
+    });
     inject(&cluster, mirror, "");
     // Going on alone, the primary can still read the write, and so commits it.
     let others = cluster.processes().into_iter().filter(|&it| it != server(mirror));
