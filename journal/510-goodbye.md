@@ -6,7 +6,7 @@
 
 **Fix.** It now ends each connection with `Goodbye`. The server then grants nothing more on it, and ends that lane's sessions as it does at a hello.
 
-**Test.** `a_node_that_closes_with_a_read_in_flight_delays_nobody`, in the simulator's `outages`.
+**Test.** `a_node_that_closes_with_a_grant_on_its_way_delays_nobody`, in the simulator's `outages`.
 
 **Cost.** One more kind of message.
 

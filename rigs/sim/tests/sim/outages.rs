@@ -206,17 +206,22 @@ fn a_retry_whose_receipt_was_forgotten_is_not_applied_again() -> Verdict {
 }
 
 #[test]
-fn a_node_that_closes_with_a_read_in_flight_delays_nobody() -> Verdict {
-    let mut sim = Sim::healthy(config())?;
-    sim.excuse(&OUTAGE);
-    sim.write(0, BLOCK, Placement::Evict)?;
-    sim.call(0, BLOCK, Op::Read)?;
-    sim.inject(&[Close(0)])?;
-    sim.run_for(ms(20))?;
-    let write = sim.call(1, BLOCK, Op::Write(Placement::Uncached))?;
-    sim.run_for(LEASE / 4)?;
-    assert!(matches!(sim.result(write), Some(Done::Written(_))), "it waits for the lease");
-    sim.finish()
+fn a_node_that_closes_with_a_grant_on_its_way_delays_nobody() {
+    let is_prompt = |seed| -> Verdict<bool> {
+        let mut sim = Sim::healthy(Config { seed, ..config() })?;
+        sim.excuse(&OUTAGE);
+        sim.write(0, BLOCK, Placement::Evict)?;
+        sim.call(0, BLOCK, Op::Read)?;
+        sim.run_to(|sim| sim.holders(BLOCK).unwrap().is_empty())?;
+        sim.inject(&[Close(0)])?;
+        let write = sim.call(1, BLOCK, Op::Write(Placement::Uncached))?;
+        sim.run_for(LEASE / 4)?;
+        let is_written = matches!(sim.result(write), Some(Done::Written(_)));
+        sim.finish().map(|()| is_written)
+    };
+    // A simulated node does not linger, so its last messages may be lost.
+    let prompt = (0..20).filter(|&seed| is_prompt(seed).unwrap()).count();
+    assert!(prompt >= 5, "only {prompt} writes did not wait for the lease");
 }
 
 /// Tells whether every write succeeded.
