@@ -9,8 +9,7 @@ use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_inspect::{ServerState, status};
 use onecopy_protocol::timing::DISK_PATIENCE;
-use onecopy_wire::lanes::LaneTable;
-use onecopy_wire::{BlockAddr, LaneId, ServerId};
+use onecopy_wire::ServerId;
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
 use crate::load::under_load;
@@ -226,26 +225,14 @@ fn a_last_copy_stays_in_service_while_its_record_of_the_map_hangs() {
 }
 
 #[test]
-fn a_lane_that_stays_hung_ends_its_server_once_no_other_has_a_last_copy() {
+fn a_server_heals_by_itself_after_a_lane_has_hung_for_long() {
     let mut cluster = cluster_of(2);
-    cluster.allow_error("lane 1 had hung");
     let volume = cluster.client(0).volume("db").unwrap();
-    cluster.kill(server(1));
     fill(&volume, 0..1024, 0, Placement::Uncached);
-    let map = Control::new(cluster.file()).map().unwrap();
-    let table = LaneTable::deal(ServerId(0), &map.shards, 2);
-    let shard_of = |block| map.locate(BlockAddr::new(volume.id(), block)).shard;
-    let block = (0..1024).find(|&it| table.lane_of(shard_of(it)) == LaneId(0)).unwrap();
-
     let stopped = Stopped::idle_lane(&cluster, 1);
-    keep_writing(&cluster, block, Duration::from_secs(32));
+    keep_writing(&cluster, 0, Duration::from_secs(35));
     assert!(!stopped.has_ended());
-    cluster.restart(server(1)).unwrap();
-    eventually("it has ended", || stopped.has_ended());
-    eventually("it says why", || {
-        cluster.reap().iter().any(|it| it.to_string().contains("lane 1 had hung"))
-    });
-    cluster.restart(server(0)).unwrap();
+    drop(stopped);
     cluster.settle();
     assert_holds(&volume, 0..1024, 0);
 }

@@ -17,14 +17,11 @@ use onecopy_wire::map::MapUpdate;
 
 use crate::ServerError;
 use crate::lane::Lane;
-use crate::mail::{Letter, Mailbox, News};
+use crate::mail::{Letter, News};
 use crate::process::Process;
 
 /// A lane that has not ticked for this long has hung. Whoever dialled it has given up by then.
 const HUNG_AFTER: Duration = HANDSHAKE_TIMEOUT;
-/// After this long, the server stops for a restart. The lanes take turns to compact the journal and
-/// to make room on flash, and no other can take a hung one's turn.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct Watch {
@@ -40,10 +37,6 @@ pub struct Lanes {
     news: Receiver<(usize, News)>,
     watches: Vec<Watch>,
     stalls: Stalls,
-    /// The first map, and every update since.
-    map: MapUpdate,
-    /// The lane for whose sake it stops. That is a failure even if it wakes, or nothing would restart it.
-    given_up: Option<usize>,
 }
 
 impl Lanes {
@@ -53,9 +46,7 @@ impl Lanes {
         lanes: Vec<Lane>,
         news: Receiver<(usize, News)>,
     ) -> io::Result<Self> {
-        let map = process.map_link.first_map(Duration::ZERO).expect("it started on one").into();
-        let (watches, stalls, given_up) = Default::default();
-        let mut started = Self { process, news, watches, stalls, map, given_up };
+        let mut started = Self { process, news, watches: Vec::new(), stalls: Stalls::default() };
         for (index, lane) in lanes.into_iter().enumerate() {
             let to_front = lane.to_front();
             let run = move || {
@@ -87,7 +78,6 @@ impl Lanes {
 
     /// Every lane gets every update. A hung one gets those that it missed as one.
     pub fn pass_on(&mut self, update: &MapUpdate) {
-        add_update(&mut self.map, update);
         for watch in &mut self.watches {
             add_update(watch.unposted.get_or_insert_default(), update);
         }
@@ -101,30 +91,12 @@ impl Lanes {
             let is_hung = self.stalls.waited(self.process.mailboxes[lane].last_tick()) > HUNG_AFTER;
             match (std::mem::replace(&mut watch.is_hung, is_hung), is_hung) {
                 (false, true) => tracing::warn!(
-                    "lane {lane} has not run for {HUNG_AFTER:?}; if this lasts, the server will stop"
+                    "lane {lane} has not run for {HUNG_AFTER:?}; if this lasts, restart the server"
                 ),
                 (true, false) => tracing::info!("lane {lane} runs again"),
                 _ => {}
             }
         }
-        let is_given_up = |it: &Mailbox| self.stalls.waited(it.last_tick()) > GIVEN_UP_AFTER;
-        if let Some(lane) = self.process.mailboxes.iter().position(is_given_up)
-            && !self.serves_last_copy()
-            && !self.process.flags.is_leaving.swap(true, Relaxed)
-        {
-            tracing::warn!("lane {lane} has hung for {GIVEN_UP_AFTER:?}; handing the shards over");
-            self.given_up = Some(lane);
-            self.process.wake_lanes();
-        }
-    }
-
-    /// Whether a lane that still runs has the only copy of a shard that is in sync.
-    fn serves_last_copy(&self) -> bool {
-        self.map.shards.iter().any(|entry| {
-            entry.has_in_sync(self.process.me.server)
-                && entry.mirror.is_none()
-                && !self.is_hung(self.process.table.lane_of(entry.shard).0.into())
-        })
     }
 
     /// Has the lanes close the store, and waits for all that have not hung.
@@ -135,7 +107,6 @@ impl Lanes {
         self.watches
             .iter()
             .position(|it| !it.has_ended)
-            .or(self.given_up)
             .map(ServerError::LaneHung)
             .map_or(Ok(()), Err)
     }
