@@ -150,3 +150,34 @@ fn keep_writing(volume: &Volume, blocks: &[u64], done: &AtomicBool) {
         }
     }
 }
+
+#[test]
+fn a_disk_that_reads_far_slower_than_its_partners_is_dropped_once_its_queue_is_long() {
+    let mut cluster =
+        TestCluster::with(&Spec { servers: Some(2), ram: Some(1 << 20), ..Spec::default() });
+    let path = cluster.dir().join("slow.toml");
+    let mut slow = cluster.file().clone();
+    // About 210 reads a second, which is not yet crawling by itself.
+    slow.flash_latency = Duration::from_millis(600);
+    slow.save(&path).unwrap();
+    let blocks = Vec::from_iter(0..=*blocks_of_first(&cluster, 2500).last().unwrap());
+    let volume = open(cluster.file());
+    fill(&volume, 0..blocks.len() as u64, 1, Placement::Uncached);
+    cluster.set_cluster_file(server(FIRST.0), path);
+    cluster.terminate(server(FIRST.0)).unwrap();
+    cluster.restart(server(FIRST.0)).unwrap();
+    cluster.settle();
+
+    let terms = || {
+        let shards = Control::new(cluster.file()).map().unwrap().shards;
+        Vec::from_iter(shards.iter().map(|it| it.term))
+    };
+    let before = terms();
+    let scan = |queue: &mut Queue, block| queue.submit(&volume, block, Request::Scan(block));
+    eventually("its partner takes over", || {
+        for (block, result) in flood(&volume, &blocks, scan) {
+            assert!(result.unwrap().into_page().unwrap()[..] == pattern(block, 1), "block {block}");
+        }
+        terms() != before
+    });
+}

@@ -1,5 +1,6 @@
 //! The work that a server has given its disk, and whether the disk is still doing it.
 
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -10,10 +11,11 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_protocol::timing::{DISK_PATIENCE, Stalls};
-use onecopy_wire::peer::{DiskSpeed, Record};
+use onecopy_wire::peer::{DiskSpeed, ReadTimes, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::pace::Pace;
 use crate::Server;
 use crate::disk::{Intact, Queueing, ShardState, Ticket};
 use crate::failed_reads::FailedReads;
@@ -69,9 +71,13 @@ pub(crate) struct Device {
     own_wait: Duration,
     /// The same, of any lane.
     wait: Duration,
-    /// These leave out the time in the server's own queues, which load alone makes as long as it likes.
+    /// These leave out the time in the server's own queues, which load alone makes as long as it likes,
+    /// unless a partner's disk is far quicker.
     own_lag: Duration,
+    own_queue_lag: Duration,
     lag: Duration,
+    paces: [Pace; 2],
+    is_outpaced: bool,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
     queueing: Queueing,
@@ -80,6 +86,8 @@ pub(crate) struct Device {
     /// That of the last tick.
     now: Time,
     probation_ends: Time,
+    /// Until then, it may only have got through its share of a burst first.
+    judges_from: Time,
     distrust_ends: Time,
     /// It asks for no hand-back before this.
     leads_from: Time,
@@ -152,6 +160,23 @@ impl Device {
         self.has_time().then(|| self.reloads.pop_front())?
     }
 
+    /// Takes the store's account of its queues, and what the partners say of their disks.
+    fn compare_pace(
+        &mut self,
+        now: Time,
+        queueing: Queueing,
+        mut partners: impl Iterator<Item = ReadTimes>,
+    ) {
+        self.queueing = queueing;
+        self.paces.iter_mut().zip(queueing.service).for_each(|(pace, it)| pace.note(now, it));
+        self.is_outpaced = partners
+            .any(|times| self.paces.iter().zip(times).any(|(pace, it)| pace.is_outpaced_by(it)));
+    }
+
+    pub fn read_times(&self) -> ReadTimes {
+        self.paces.each_ref().map(Pace::time_per_read)
+    }
+
     /// Notes how far behind the disk is. It may be far behind and still make progress.
     pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, elsewhere: DiskHealth) {
         if self.unsynced.back().is_none_or(|&(last, _)| last < self.staged) {
@@ -164,12 +189,19 @@ impl Device {
             since.map_or(Duration::ZERO, |since| stalls.waited(since.max(not_before)))
         };
         self.own_wait = waited(read, Time::ZERO).max(waited(write, Time::ZERO));
-        self.own_lag = waited(read, self.queueing.reads_until)
-            .max(waited(write, self.queueing.writes_until))
+        let excused = if self.is_outpaced { Queueing::default() } else { self.queueing };
+        let queued_write = write.filter(|_| self.queueing.writes_until > Time::ZERO);
+        self.own_queue_lag =
+            waited(read, excused.reads_until).max(waited(queued_write, excused.writes_until));
+        self.own_lag = waited(write, excused.writes_until)
+            .max(self.own_queue_lag)
             .max(waited(self.recording_since, Time::ZERO));
         (self.wait, self.lag) =
             (self.own_wait.max(elsewhere.wait), self.own_lag.max(elsewhere.lag));
         self.now = now;
+        if self.own_queue_lag.max(elsewhere.queue_lag) > DISK_PATIENCE {
+            self.judges_from = now + PROBATION;
+        }
         if self.lag > DISK_PATIENCE {
             self.probation_ends = now + PROBATION;
         }
@@ -188,10 +220,12 @@ impl Device {
         }
     }
 
-    /// Whether it is so much quicker than a crawling disk that load alone cannot be the cause. One
-    /// that has just crawled too may only have finished its share first.
-    pub fn is_prompt(&self) -> bool {
-        self.lag < PROMPT && self.now >= self.probation_ends
+    /// Whether it is so much quicker than a partner's crawling disk that load alone cannot be the cause.
+    pub fn may_judge(&self, partner: ReadTimes) -> bool {
+        // Two flash caches say nothing of the disks behind them, so the last tier counts.
+        let last_tier = self.paces.iter().zip(partner).rfind(|(_, time)| time.is_some());
+        let is_quicker = last_tier.is_some_and(|(pace, time)| pace.outpaces(time));
+        self.lag < PROMPT && (self.now >= self.judges_from || is_quicker)
     }
 
     /// Whether its shards may come back. Their calls would wait for the hand-over, and then for the
@@ -218,7 +252,8 @@ impl Device {
     /// What this lane itself sees, so that no two lanes keep each other's verdict alive.
     pub fn health(&self) -> DiskHealth {
         let fails_reads = self.failed_reads.fails_now;
-        DiskHealth { wait: self.own_wait, lag: self.own_lag, is_stuck: self.is_stuck, fails_reads }
+        let (wait, lag, queue_lag) = (self.own_wait, self.own_lag, self.own_queue_lag);
+        DiskHealth { wait, lag, queue_lag, is_stuck: self.is_stuck, fails_reads }
     }
 }
 
@@ -227,7 +262,9 @@ impl Server {
     /// writing its record of the map, if it is. Say so before each tick.
     pub fn note_disk(&mut self, queueing: Queueing, recording_since: Option<Time>) {
         let (me, device) = (self.host.me.server, &mut self.host.device);
-        (device.queueing, device.recording_since) = (queueing, recording_since);
+        let linked = self.host.partners.links.values().filter(|it| it.link.is_some());
+        device.compare_pace(device.now, queueing, linked.map(|it| it.read_times));
+        device.recording_since = recording_since;
         device.is_in_sync = self.shards.by_id.values().any(|it| it.entry.has_in_sync(me));
     }
 }

@@ -152,13 +152,26 @@ impl<'a> Loaded<'a> {
     }
 }
 
-/// Up to these times, work has waited because there is much of it, and not for a slow device.
+/// Up to these times, work has waited in a queue, behind a device that was getting through it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Queueing {
     /// For reads.
     pub reads_until: Time,
     /// For records, which queue only while a flash cache makes room.
     pub writes_until: Time,
+    /// Of flash, and of the disk behind it.
+    pub service: [Service; 2],
+}
+
+/// What one device has done for all lanes since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Service {
+    /// How many reads it has ended.
+    pub reads: u64,
+    /// For how long it had any.
+    pub busy: std::time::Duration,
+    /// This lane has work that waits for its turn there.
+    pub has_queue: bool,
 }
 
 /// A crash-safe store of blocks. No method blocks or fails; results come later, as events.

@@ -73,6 +73,7 @@ impl Shards {
             disk_full,
             fails_reads: cx.host.device.failed_reads.is_failing,
             disk_speed,
+            read_times: cx.host.device.read_times(),
             fit_to_lead,
             is_leaving,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::timing::{LEASE, REDIAL, SUSPECT, Stalls, after_drift};
-use onecopy_wire::peer::{Beat, DiskSpeed, ReportedRole};
+use onecopy_wire::peer::{Beat, DiskSpeed, ReadTimes, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
@@ -60,6 +60,7 @@ pub(crate) struct Partner {
     pub disk_full: bool,
     pub fails_reads: bool,
     pub disk_speed: DiskSpeed,
+    pub read_times: ReadTimes,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
@@ -103,6 +104,7 @@ impl Partner {
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
+        self.read_times = beat.read_times;
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
         (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));

@@ -59,6 +59,8 @@ pub(crate) struct DiskHealth {
     pub wait: Duration,
     /// The same, without the time in the server's own queues.
     pub lag: Duration,
+    /// That of the work which queues, and so depends on load.
+    pub queue_lag: Duration,
     pub is_stuck: bool,
     pub fails_reads: bool,
 }
@@ -126,6 +128,7 @@ impl Siblings {
         reports.fold(DiskHealth::default(), |worst, report| DiskHealth {
             wait: worst.wait.max(report.disk.wait),
             lag: worst.lag.max(report.disk.lag),
+            queue_lag: worst.queue_lag.max(report.disk.queue_lag),
             is_stuck: worst.is_stuck || report.disk.is_stuck,
             fails_reads: worst.fails_reads || report.disk.fails_reads,
         })

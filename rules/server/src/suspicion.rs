@@ -66,11 +66,13 @@ impl Host {
         };
         let grace = if defers { DEFERENCE } else { Duration::ZERO };
         let silence = self.stalls.waited(partner.heard);
+        let crawls_alone =
+            partner.disk_speed == DiskSpeed::Crawling && self.device.may_judge(partner.read_times);
         match partner.link {
             Some(linked) if linked != member => true,
             _ if hearing.has_faded && self.hears_nobody() => false,
             _ if hearing.has_faded && self.is_to_blame(partner) && silence <= SELF_DOUBT => false,
-            Some(_) if partner.disk_speed == DiskSpeed::Crawling && self.device.is_prompt() => true,
+            Some(_) if crawls_alone => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
             Some(_) if partner.is_too_late(&self.stalls) && self.is_prompt() => true,
             Some(_) => silence > SUSPECT + grace,

@@ -105,6 +105,8 @@ pub struct Beat {
     pub fails_reads: bool,
     /// Whether its disk keeps up.
     pub disk_speed: DiskSpeed,
+    /// How quickly its disk has read lately.
+    pub read_times: ReadTimes,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.
@@ -112,6 +114,9 @@ pub struct Beat {
     /// The shards that the two share.
     pub shards: Vec<ShardBeat>,
 }
+
+/// The time per read of flash, and of the disk behind it, while each had reads. None if it has had too few.
+pub type ReadTimes = [Option<std::time::Duration>; 2];
 
 /// Whether a disk keeps up with its work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

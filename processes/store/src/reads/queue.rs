@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use onecopy_server_rules::disk::Service;
 use onecopy_wire::Time;
 
 use super::{FinishedRead, Loader, Request, SlowTier};
@@ -80,7 +81,7 @@ impl Reads {
         let read = self.loaded.pop_front_if(|read| read.due <= now)?;
         self.in_service -= 1;
         if read.pinned.is_some() {
-            self.slow_tier.throughput.note_read(now);
+            self.slow_tier.leave(read.due, now);
         }
         Some(read)
     }
@@ -92,6 +93,11 @@ impl Reads {
     /// Until when the device has kept up: it was getting through its reads, and held none of this lane's.
     pub fn kept_up_until(&self) -> Time {
         self.at_device.iter().copied().fold(self.slow_tier.throughput.since(), Time::min)
+    }
+
+    /// `holds_up_writes` says that records wait for its reads.
+    pub fn service(&self, holds_up_writes: bool) -> Service {
+        self.slow_tier.throughput.service(holds_up_writes || !self.waiting.is_empty())
     }
 
     pub fn is_busy(&self) -> bool {

@@ -29,6 +29,11 @@ impl SlowTier {
         self.places.len()
     }
 
+    /// Counts a read of the device that was `due` then, and has ended.
+    pub fn leave(&self, due: Time, now: Time) {
+        self.throughput.note_read(Time(due.0 - self.floor.as_nanos() as u64), now);
+    }
+
     /// When a read that arrives now is due.
     pub fn enter(&self, now: Time) -> Time {
         if self.floor.is_zero() {

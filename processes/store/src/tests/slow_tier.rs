@@ -10,6 +10,7 @@ use super::directories;
 use super::driver::{Driver, block};
 use super::model::{Change, Model};
 use super::tier_rig::{self, Rig};
+use crate::reads::SlowTier;
 use crate::{StoreOptions, TierOptions, Tiers};
 
 const FLOOR: Duration = Duration::from_micros(250);
@@ -51,6 +52,16 @@ fn a_queued_read_keeps_its_version_through_any_number_of_overwrites() {
     }
     assert_eq!(driver.unfinished_reads(), 2);
     driver.wait();
+}
+
+#[test]
+fn a_device_is_busy_only_while_it_has_reads_and_once_for_those_that_overlap() {
+    let (tier, at) = (SlowTier::new(FLOOR, 4), |floors| Time::ZERO + FLOOR * floors);
+    for began in [0, 0, 0, 10, 20] {
+        tier.leave(tier.enter(at(began)), at(began + 1));
+    }
+    let service = tier.throughput.service(false);
+    assert_eq!((service.reads, service.busy), (5, 3 * FLOOR));
 }
 
 /// The most lag that is left of 5 s of waiting, while a disk tier that takes `latency` for 4 reads has `work`.

@@ -1,6 +1,7 @@
 use onecopy_protocol::timing::TICK;
 
 use super::*;
+use crate::disk::Service;
 
 /// A device on a clock of its own.
 #[derive(Default)]
@@ -8,6 +9,10 @@ struct Watched {
     device: Device,
     stalls: Stalls,
     now: Time,
+}
+
+fn at_rate(rate: u32) -> ReadTimes {
+    [Some(Duration::from_secs(1) / rate), None]
 }
 
 impl Watched {
@@ -27,6 +32,18 @@ impl Watched {
         self.device.loads.insert(0, (load, self.now));
     }
 
+    /// A queue of reads goes on at `rate` a second, beside a partner that does `partners_rate`.
+    fn read_at(&mut self, rate: u32, partners_rate: u32, time: Duration) {
+        self.run(time, |device, now| {
+            let Service { reads, busy, .. } = device.queueing.service[0];
+            let reads = reads + (TICK * rate).as_secs_f64().round() as u64;
+            let service =
+                [Service { reads, busy: busy + TICK, has_queue: true }, Service::default()];
+            let queueing = Queueing { reads_until: now, writes_until: Time::ZERO, service };
+            device.compare_pace(now, queueing, [at_rate(partners_rate)].into_iter());
+        });
+    }
+
     fn read_for(&mut self, time: Duration) {
         self.begin_read();
         self.run(time, |_, _| {});
@@ -40,7 +57,7 @@ fn time_in_the_servers_own_queues_is_no_lag_but_ends_reading_ahead() {
     it.begin_read();
     it.device.staged = Ticket(1);
     it.run(2 * DISK_PATIENCE, |device, now| {
-        device.queueing = Queueing { reads_until: now, writes_until: now };
+        device.queueing = Queueing { reads_until: now, writes_until: now, ..Default::default() };
     });
     assert_eq!(it.device.speed(it.now), DiskSpeed::Normal);
     assert!(!it.device.has_time_ahead());
@@ -53,9 +70,9 @@ fn the_first_of_two_slow_disks_to_finish_judges_nobody() {
     let mut it = Watched::default();
     it.read_for(DISK_PATIENCE + TICK);
     it.run(PROBATION / 2, |_, _| {});
-    assert!(!it.device.is_prompt());
+    assert!(!it.device.may_judge(ReadTimes::default()));
     it.run(PROBATION / 2, |_, _| {});
-    assert!(it.device.is_prompt());
+    assert!(it.device.may_judge(ReadTimes::default()));
 }
 
 #[test]
@@ -64,6 +81,35 @@ fn a_record_of_the_map_that_hangs_silences_no_lane_that_is_in_sync() {
     (it.device.recording_since, it.device.is_in_sync) = (Some(it.now), true);
     it.run(2 * DISK_PATIENCE, |_, _| {});
     it.device.check_progress(&it.stalls, DiskHealth::default());
-    assert!(!it.device.is_hung && !it.device.is_prompt());
+    assert!(!it.device.is_hung && !it.device.may_judge(ReadTimes::default()));
     assert_eq!(it.device.speed(it.now), DiskSpeed::Crawling);
+}
+
+#[test]
+fn a_queue_is_lag_only_beside_a_partner_that_reads_far_quicker() {
+    for (partners_rate, speed) in [(600, DiskSpeed::Normal), (3000, DiskSpeed::Crawling)] {
+        let mut it = Watched::default();
+        it.read_at(3000, 3000, 2 * DISK_PATIENCE);
+        it.begin_read();
+        it.read_at(300, partners_rate, DISK_PATIENCE + 2 * TICK);
+        assert_eq!(it.device.speed(it.now), speed);
+    }
+}
+
+#[test]
+fn a_disk_that_has_recovered_from_slow_reads_judges_only_one_that_is_far_slower() {
+    let mut it = Watched::default();
+    it.read_for(DISK_PATIENCE + TICK);
+    it.read_at(3000, 3000, PROMPT);
+    assert!(it.device.may_judge(at_rate(300)) && !it.device.may_judge(at_rate(2000)));
+}
+
+#[test]
+fn a_disk_that_has_recovered_from_a_slow_sync_judges_at_once() {
+    let mut it = Watched::default();
+    it.device.staged = Ticket(1);
+    it.run(DISK_PATIENCE + 2 * TICK, |_, _| {});
+    assert_eq!(it.device.speed(it.now), DiskSpeed::Crawling);
+    it.run(TICK, |device, now| device.note_durable(now, Ticket(1)));
+    assert!(it.device.may_judge(ReadTimes::default()));
 }
