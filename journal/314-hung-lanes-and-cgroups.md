@@ -4,15 +4,14 @@
 
 **Causes.** Only `/proc/meminfo` was asked, which knows no cgroup. And only a lane can repeat its own part of the index, so one that hangs holds up the journal's compaction, and the rounds of a flash cache.
 
-**Fixes.** A server refuses a `ram` that reaches the lowest limit of its cgroup and of those above it, in either version. Once a lane has hung for 30 s, the server hands its shards over and exits
-with an error, so that its supervisor restarts it. It waits with that for as long as a lane that runs has a last copy.
+**Fix of the first.** A server refuses a `ram` that reaches the lowest limit of its cgroup and of those above it, in either version. `the_lowest_limit_of_a_cgroup_and_its_ancestors_counts` shows it.
+
+**Tried for the second, and undone.** Once a lane had hung for 30 s, the server handed its shards over and exited for a restart. But a lane can also wait in the file system, so a disk that hung for 45 s
+ended a server that used to heal by itself, and with no supervisor it stayed down. Without coordinators it could not hand over either. That was worse than a growing journal.
+`a_server_heals_by_itself_after_a_lane_has_hung_for_long` guards against it.
 
 **Option that lost**, on paper. Another thread could rebuild the hung lane's part from the journal. It would need a second index in memory, and a lane that wakes meanwhile could have its changes overwritten.
 
-**Tests.** `the_lowest_limit_of_a_cgroup_and_its_ancestors_counts` and `a_lane_that_stays_hung_ends_its_server_once_no_other_has_a_last_copy`.
+**Still open.** A server with a hung lane does not compact. `the_journal_is_compacted_while_a_lane_hangs` is expected to fail.
 
-**Still open.** A server that has both a hung lane and a last copy in another does not compact. `the_journal_is_compacted_while_a_lane_hangs` is expected to fail.
-
-**Cost.** One hung lane costs the whole server a restart, and with no supervisor it stays down. So does a thread that a debugger holds for 30 s.
-
-Found by: reading 317d1f6.
+Found by: reading 317d1f6, and the exit by a fault test of the fix.

@@ -296,7 +296,7 @@ fn two_lanes_cannot_write_one_shard() {
     }
 }
 
-// A known issue: a server that serves a last copy runs on with a hung lane.
+// A known issue: no other lane can take a hung one's turn.
 #[test]
 #[should_panic(expected = "never compacted")]
 fn the_journal_is_compacted_while_a_lane_hangs() {
