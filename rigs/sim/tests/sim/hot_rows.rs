@@ -236,18 +236,22 @@ fn a_slow_update_gets_a_longer_turn_though_quick_ones_keep_asking_first() -> Ver
 #[test]
 #[should_panic(expected = "a write waited")]
 fn a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn() {
-    let mut sim = calm(config()).unwrap();
-    let slow = update(ms(80), Ending::Write);
-    let mut updates =
-        Vec::from_iter([1, 2].map(|node| (node, sim.call(node, BLOCK, slow).unwrap())));
-    sim.run_for(ms(10)).unwrap();
-    let began = sim.now();
-    let writes = Vec::from_iter((0..100).map(|_| sim.call(0, BLOCK, Op::Write(Keep)).unwrap()));
-    while sim.now() - began < ms(4500) {
-        for (node, call) in &mut updates {
-            sim.wait(*call).unwrap();
-            *call = sim.call(*node, BLOCK, slow).unwrap();
+    for_each_timing(8, |config| {
+        let mut sim = calm(config)?;
+        let slow = update(ms(80), Ending::Write);
+        let mut updates =
+            Vec::from_iter([1, 2].map(|node| (node, sim.call(node, BLOCK, slow).unwrap())));
+        sim.run_for(ms(10)).unwrap();
+        let began = sim.now();
+        let writes = Vec::from_iter((0..100).map(|_| sim.call(0, BLOCK, Op::Write(Keep)).unwrap()));
+        while sim.now() - began < ms(4500) {
+            for (node, call) in &mut updates {
+                sim.wait(*call).unwrap();
+                *call = sim.call(*node, BLOCK, slow).unwrap();
+            }
         }
-    }
-    assert!(writes.iter().all(|&call| sim.result(call).is_some()), "a write waited");
+        assert!(writes.iter().all(|&call| sim.result(call).is_some()), "a write waited");
+        Ok(())
+    })
+    .unwrap();
 }

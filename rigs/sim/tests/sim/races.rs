@@ -43,19 +43,22 @@ fn a_notice_with_old_bytes_that_arrives_after_a_newer_write_is_ignored() {
 #[test]
 fn a_read_back_that_overtakes_the_population_leaves_one_copy() {
     needs(Guard::LoadStillAbsent, Promise::OneCopy, || {
-        let mut sim = Sim::healthy(config_with(Sharing::Move, Population::Reload))?;
-        sim.write(0, BLOCK, Placement::Keep)?;
-        // The scan leaves a read of flash under way, which the read-back joins.
-        sim.inject(&[StallReads(0)])?;
-        sim.perform(1, BLOCK, Op::Scan)?;
-        sim.evict(0, BLOCK)?;
-        sim.call(0, BLOCK, Op::Read)?;
-        sim.run_for(ms(20))?;
-        assert_eq!(sim.counters(0).reloads, 1);
-        sim.inject(&[ResumeDisk(0)])?;
-        sim.run_for(ms(20))?;
-        assert_eq!(sim.holders(BLOCK)?, [Host::Node(0)]);
-        sim.finish()
+        for_each_timing(8, |Config { seed, .. }| {
+            let mut sim =
+                Sim::healthy(Config { seed, ..config_with(Sharing::Move, Population::Reload) })?;
+            sim.write(0, BLOCK, Placement::Keep)?;
+            // The scan leaves a read of flash under way, which the read-back joins.
+            sim.inject(&[StallReads(0)])?;
+            sim.perform(1, BLOCK, Op::Scan)?;
+            sim.evict(0, BLOCK)?;
+            sim.call(0, BLOCK, Op::Read)?;
+            sim.run_for(ms(20))?;
+            assert_eq!(sim.counters(0).reloads, 1);
+            sim.inject(&[ResumeDisk(0)])?;
+            sim.run_for(ms(20))?;
+            assert_eq!(sim.holders(BLOCK)?, [Host::Node(0)]);
+            sim.finish()
+        })
     });
 }
 

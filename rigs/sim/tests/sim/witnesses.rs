@@ -266,15 +266,15 @@ fn nor_does_one_of_them_go_on_alone_before_the_earlier_writes_have_one() {
 #[test]
 #[should_panic(expected = "promise: Fresh")]
 fn a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back() {
-    let scenario = || {
-        let (mut sim, addr) = written(config(), &[])?;
+    let scenario = |config| {
+        let (mut sim, addr) = written(config, &[])?;
         sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
         sim.inject(&[Crash(Host::Coordinators)])?;
         sim.perform(0, addr, Op::Write(Uncached))?;
         sim.inject(&NODES_DIE)?;
         sim.inject(&[OldDisk(0), OldDisk(1)])?;
         sim.repair()?;
-        sim.perform(1, addr, Op::Read)
+        sim.perform(1, addr, Op::Read).map(drop)
     };
-    scenario().unwrap();
+    for_each_timing(8, scenario).unwrap();
 }
