@@ -211,12 +211,6 @@ fn check_merges_all(disks: &PartnerDisks, is_forced: bool) -> Result<()> {
              start it first, or add --force if its disk is lost too"
         );
     }
-    if let Some(shards) = name_some("shard", &disks.overflowed) {
-        bail!(
-            "more servers have left {shards} than the map can list, and this would erase their \
-             copies unread; copy the servers' directories first, and add --force"
-        );
-    }
     Ok(())
 }
 

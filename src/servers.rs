@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use onecopy_auth::Pass;
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal, Role, ServerEntry};
 use onecopy_inspect::{count, name_some};
 use onecopy_os::durable;
 use onecopy_wire::ServerId;
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::map::ServerInfo;
 use serde_json::json;
 
@@ -71,7 +73,7 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     let (address, domain) = (host.address(SERVER_PORT)?, domain.clone().or(host.domain.clone()));
     let (path, mut file) = (global.cluster_path()?, global.cluster_file()?);
     let (control, listed) = (Control::new(&file), file.servers.len());
-    let members = control.map()?.servers;
+    let ClusterMap { servers: members, revoked, .. } = control.map()?;
     file.learn_servers(&members);
     let known = file.servers.iter().position(|entry| entry.address == address);
     let next_id = file.servers.iter().map(|entry| entry.id.0.saturating_add(1)).max();
@@ -98,6 +100,8 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
     }
     let (info, is_listed) = (members.by_id.get(&id), known.is_some_and(|index| index < listed));
     let authority = (info.is_none() || !is_listed).then(|| file.authority()).transpose()?;
+    // A drain can be taken back on a host that has no authority.
+    let authority = authority.or_else(|| file.authority().ok());
     // The file comes last, so a server that only the map lists was left by an interrupted run.
     let is_in_map =
         !is_listed && info.is_some_and(|it| !it.is_draining && it.domain == entry.plain_domain());
@@ -106,9 +110,11 @@ fn try_add(AddOptions { host, domain, replaces }: &AddOptions, global: &Global) 
         Err(ControlError::Refused(Refusal::ServerExists(_))) if info.is_none() => return Ok(false),
         moving => moving?,
     };
+    let is_usable = |it: &Pass| {
+        it.holder == Role::Server(id).into() && !revoked.contains(&it.serial) && !it.has_expired()
+    };
     if let Some(authority) = authority
-        && (info.is_none()
-            || !authority.issued()?.iter().any(|it| it.holder == Role::Server(id).into()))
+        && (info.is_none() || !authority.issued()?.iter().any(is_usable))
     {
         authority.issue(Role::Server(id).into(), None)?;
     }

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use common::{TestCluster, assert_holds, eventually, fill, logs, server};
 use onecopy_client::{Placement, Volume};
+use onecopy_cluster::Control;
 use onecopy_launch::{Port, Process};
 use serde_json::Value;
 
@@ -81,6 +82,20 @@ fn a_dead_server_is_replaced_and_a_drained_one_frees_its_disk() {
     assert_eq!((column(&status, "id"), &status["warnings"]), (vec![2, 3], &Value::Array(vec![])));
     assert_holds(&volume, 0..BLOCKS, 1);
     cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn a_removed_server_that_is_added_again_gets_a_new_credential() {
+    let mut cluster = TestCluster::start(3);
+    cluster.onecopy("drain 2 --wait").ok();
+    cluster.kill(server(2));
+    let issued = cluster.file().authority().unwrap().issued().unwrap();
+    let old = issued.iter().find(|it| it.holder == server(2).into()).unwrap();
+    Control::new(cluster.file()).revoke(old.serial).unwrap();
+    cluster.onecopy(&format!("add-server {}", cluster.file().servers[2].address)).ok();
+    cluster.restart(server(2)).unwrap();
+    cluster.settle();
+    assert_eq!(column(&status(&cluster, cluster.file_path()), "id"), [0, 1, 2]);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_client::{Client, Options, Placement};
-use onecopy_cluster::{Control, ServerEntry};
+use onecopy_cluster::CoordinatorState;
+use onecopy_cluster::{Control, HostNotes, ServerEntry};
 use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
 use onecopy_server_rules::disk::Disk;
 use onecopy_store::{DISK_DIR, Target, TierOptions, Tiers, damage, offsets_of};
@@ -600,6 +601,24 @@ fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
             assert_holds(&opened, block..block + 1, 1);
         }
     }
+}
+
+#[test]
+fn a_map_that_was_rescued_before_a_restore_is_not_taken_up_after_it() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    lose_coordinators(&mut cluster);
+    let (role, backup) = (COORDINATORS[0], backup(&cluster));
+    let rescued = fs::read(backup.join("map.log")).unwrap();
+    HostNotes::new(cluster.file(), role).write("map", &rescued).unwrap();
+    restore_from(&mut cluster, &backup);
+    cluster.kill(role);
+    fs::remove_dir_all(cluster.data_dir(role)).unwrap();
+    cluster.restart(role).unwrap();
+    eventually("it follows", || {
+        let state = onecopy_inspect::status(cluster.file()).coordinators[0].state;
+        matches!(state, CoordinatorState::Follower | CoordinatorState::Leader)
+    });
 }
 
 /// The blocks that a stopped server has.

@@ -360,11 +360,12 @@ fn no_command_gives_up_a_holder_that_a_full_list_left_out() {
     }
     let map = Control::new(cluster.file()).map().unwrap();
     assert!(map.shards.iter().all(|it| it.former.has_overflowed));
-    eventually("every holder answers", || {
+    assert!(map.shards.iter().all(|it| it.may_have_left_out(ServerId(5))));
+    added.remove(3);
+    eventually("every other holder answers", || {
         let output = cluster.onecopy("accept-loss 0 --yes").output();
-        let is_silent = String::from_utf8_lossy(&output.stderr).contains("does not answer");
-        assert_fails(&output, if is_silent { "" } else { "than the map can list" });
-        !is_silent
+        assert_fails(&output, "does not answer");
+        String::from_utf8_lossy(&output.stderr).contains("server 5 may have a better copy")
     });
 
     // Draining a server lists it again, and the next takes its place.
@@ -377,6 +378,31 @@ fn no_command_gives_up_a_holder_that_a_full_list_left_out() {
     cluster.onecopy("drain 6").ok();
     assert!(!is_listed());
     assert_fails(&drain.wait_with_output().unwrap(), "erase no directory");
+}
+
+#[test]
+fn an_accepted_loss_keeps_the_blocks_of_a_holder_that_a_full_list_left_out() {
+    let mut cluster = TestCluster::start(2);
+    let (late, (_holder, port)) = lose_the_disk_during_a_move(&mut cluster);
+    cluster.restart(server(1)).unwrap();
+    let replace = |id| add_server(&cluster, &format!("--replaces {id}"));
+    let mut added = Vec::from_iter((2..6).map(replace));
+    // It returns and leaves again as the fourth, whose place the fifth takes.
+    cluster.onecopy(&format!("add-server {} --replaces 6", port.address())).ok();
+    added.extend([2, 7].map(replace));
+    let map = Control::new(cluster.file()).map().unwrap();
+    assert!(map.shards.iter().all(|it| it.may_have_left_out(ServerId(2))));
+    eventually("every holder answers", || {
+        let output = cluster.onecopy("accept-loss 0 --yes").output();
+        output.status.success() || {
+            assert_fails(&output, "does not answer");
+            false
+        }
+    });
+    eventually("it serves", || {
+        onecopy_inspect::status(cluster.file()).shards.not_serving.is_empty()
+    });
+    assert_holds(&cluster.client(0).volume("db").unwrap(), late, 1);
 }
 
 /// `recover` writes on this condition, since a repair may land after its last read.

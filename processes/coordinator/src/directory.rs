@@ -193,6 +193,16 @@ impl Memory {
     }
 }
 
+/// Keeps any start from taking up a map that this host rescued before a restore to `mark`.
+pub fn set_rescued_aside(file: &ClusterFile, id: u32, mark: Mark) -> Result<(), Error> {
+    let note = HostNotes::new(file, Role::Coordinator(id)).read(RESCUED);
+    match note.and_then(|it| better_than(&Found::Nothing, it)) {
+        Some((path, image)) if !image.holds(mark) => fs::rename(&path, path.with_extension(PARTED))
+            .map_err(|cause| Error::Disk { path, cause }),
+        _ => Ok(()),
+    }
+}
+
 fn boot_id() -> Vec<u8> {
     fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }

@@ -126,6 +126,7 @@ pub fn apply(file: &ClusterFile, id: u32, data: &Path, plan: &Plan) -> Result<()
         }
         dir.replace(log_file::NAME, &log_file::encode(&plan.image()))?;
     }
+    crate::directory::set_rescued_aside(file, id, plan.mark)?;
     Ok(dir.bind(history, None)?)
 }
 

@@ -32,8 +32,9 @@ impl Sim {
     pub(crate) fn accept_disk_loss(&mut self, at: usize) -> Verdict {
         let (server, at_risk) = (ServerId(at as u32), self.at_risk(ServerId(at as u32)));
         let (mut alone, mut shards, mut holders) = (Vec::new(), Vec::new(), Vec::new());
+        let servers = self.map().servers.clone();
         for &shard in &at_risk {
-            let sources = self.map().shards[shard.0 as usize].sources_of(server);
+            let sources = self.map().shards[shard.0 as usize].sources_of(server, &servers);
             let (up, down): (Vec<_>, Vec<_>) =
                 sources.partition(|&id| self.world.machine(id.into()).running);
             alone.extend(up.is_empty().then_some(shard));
@@ -45,7 +46,7 @@ impl Sim {
         }
         self.give_up_writes(&at_risk, |entry| match alone.contains(&entry.shard) {
             true => vec![server],
-            false => [server].into_iter().chain(entry.sources_of(server)).collect(),
+            false => [server].into_iter().chain(entry.sources_of(server, &servers)).collect(),
         });
         self.order(Action::AcceptDiskLoss(server, alone))
     }

@@ -79,13 +79,17 @@ impl MapState {
                 update.shards.push(*entry);
             }
             (Change::Released, Some(entry)) => {
-                let released = std::mem::take(&mut entry.former);
+                let servers = self.map.servers.by_id.keys().copied();
+                let released = Vec::from_iter(
+                    servers.filter(|&id| entry.may_be_on(id) && !entry.involves(id)),
+                );
+                entry.former = Former::default();
                 let may_hold_given_up = entry.given_up != GivenUp::default();
                 forget_given_up(entry);
                 entry.revision += 1;
                 update.shards.push(*entry);
                 if may_hold_given_up {
-                    self.banish(released.iter(), update);
+                    self.banish(released.into_iter(), update);
                 }
             }
             (Change::Absent(server), Some(entry)) => {

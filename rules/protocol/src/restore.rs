@@ -118,6 +118,13 @@ pub fn rebuild(
         copies.rehome(entry, &map.servers);
         copies.begin_term(entry);
     }
+    // Such a shard waits for every server that is not absent, and only surveyed disks can join.
+    if map.shards.iter().any(|it| it.former.has_overflowed) {
+        for (&id, info) in &mut map.servers.by_id {
+            info.is_absent = surveys.iter().all(|it| it.server != id || it.shards.is_empty());
+        }
+        map.servers.revision += 1;
+    }
     volumes::name(&mut map.volumes, &ends, surveys, last_proven, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);

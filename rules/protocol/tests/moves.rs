@@ -1,8 +1,8 @@
 //! Which shards move when servers join, drain and stay away.
 
 use onecopy_protocol::map_rules::{Action, MapState, NewServer, Order, Refusal, initial_map};
-use onecopy_wire::map::{Change, Proposal, ServerInfo, ShardEntry};
-use onecopy_wire::{Incarnation, Member, ServerId, Version};
+use onecopy_wire::map::{Change, GivenUp, Proposal, ServerInfo, ShardEntry};
+use onecopy_wire::{Incarnation, Member, ServerId, ShardId, Version};
 
 /// A formed cluster whose servers do at once whatever the map asks.
 struct Cluster {
@@ -168,6 +168,37 @@ fn a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them() 
         cluster.propose(ShardEntry { revision, ..cluster.shards()[0] }, Change::Returned(gone));
     }
     assert_ne!(its_shards(&cluster), []);
+}
+
+/// Seven servers, and a shard that server 0 leads alone. Its list has left server 5 out.
+fn with_an_overflowed_list(given_up: GivenUp) -> Cluster {
+    let mut map = Cluster::new(7, 99).state.map().clone();
+    let unformed = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
+    let mut entry = ShardEntry { primary: Some(member(ServerId(0))), given_up, ..unformed };
+    (2..7).for_each(|id| entry.former.push_front(ServerId(id)));
+    assert!(entry.may_have_left_out(ServerId(5)));
+    map.shards = vec![entry];
+    Cluster { state: MapState::new(map), domains: 99, copies: 0 }
+}
+
+#[test]
+fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out() {
+    let mut cluster = with_an_overflowed_list(GivenUp { above: Version(1), below: Version(9) });
+    cluster.propose(cluster.shards()[0], Change::Released);
+    cluster
+        .propose(ShardEntry { revision: 0, ..cluster.shards()[0] }, Change::Returned(ServerId(5)));
+    assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent);
+}
+
+#[test]
+fn a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up() {
+    let mut cluster = with_an_overflowed_list(GivenUp::default());
+    let (server, holders) = (ServerId(0), [1, 2, 3, 4, 6].map(ServerId).into());
+    let action = Action::GiveUpHolders { server, shards: vec![ShardId(0)], holders };
+    let basis = cluster.state.basis(&action);
+    cluster.state.execute(&Order { id: 0, basis, action }, 0).unwrap();
+    let sources = cluster.shards()[0].sources_of(server, &cluster.state.map().servers);
+    assert_eq!(Vec::from_iter(sources), [ServerId(5)]);
 }
 
 #[test]

@@ -182,7 +182,7 @@ impl Cx<'_> {
 
     /// Keeps a link with each server that a shard needs one with.
     pub fn meet_peers(&mut self, entry: &ShardEntry) {
-        for id in entry.links_of(self.host.me.server) {
+        for id in self.host.linked_for(entry) {
             self.add_link(self.host.partners.lanes.locate(id, entry.shard), Partner::met_at);
             self.host.beat_now(entry.shard, id);
         }

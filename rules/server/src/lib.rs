@@ -117,7 +117,7 @@ impl Server {
                 cx.adopt_volumes(volumes);
             }
             if let Some(servers) = update.servers {
-                cx.host.presence.adopt(cx.host.me.server, &servers);
+                shards.adopt_servers(cx, &servers);
             }
             for entry in update.shards {
                 shards.adopt(cx, entry);

@@ -165,7 +165,7 @@ impl Shard {
     /// Whether the bytes may be another page that passes the block's CRC.
     /// The scrub makes its own comparison.
     fn needs_comparing(&self, cx: &Cx<'_>, load: Load) -> bool {
-        let (shard, mut sources) = (self.entry.shard, self.entry.sources_of(cx.host.me.server));
+        let (shard, mut sources) = (self.entry.shard, cx.host.sources(&self.entry));
         cx.disk.damage(shard).unconfirmed > 0
             && cx.disk.condition(shard, load.addr).is_unconfirmed
             && !matches!(load.purpose, Purpose::Scrub(_))

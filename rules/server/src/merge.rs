@@ -48,7 +48,7 @@ impl Merge {
         cx.is_durable(self.staged)
     }
 
-    /// The link has changed, so an answer may be lost and the partner may have another disk.
+    /// A link or the sources have changed, so an answer may be lost and a disk may be another.
     pub fn restart(&mut self) {
         if !self.is_done() {
             *self = Self { staged: self.staged, ..Self::default() };
@@ -57,9 +57,7 @@ impl Merge {
 
     /// Whether it waits for a server whose disk an operator may yet give up too.
     pub fn lacks_a_source(cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        entry
-            .sources_of(cx.host.me.server)
-            .any(|id| cx.host.live_partner(entry.shard, id).is_none())
+        cx.host.sources(entry).any(|id| cx.host.live_partner(entry.shard, id).is_none())
     }
 
     /// Asks for the next page, once the last one is durable.
@@ -68,7 +66,7 @@ impl Merge {
         if self.is_done() || is_waiting || !self.is_durable(cx) {
             return;
         }
-        let source = entry.sources_of(cx.host.me.server).nth(self.finished);
+        let source = cx.host.sources(entry).nth(self.finished);
         let Some(source) = source.and_then(|id| cx.host.live_partner(entry.shard, id)) else {
             return;
         };
@@ -111,7 +109,7 @@ impl Merge {
         self.asked_at = None;
         if self.next.region == REGIONS {
             self.finished += 1;
-            self.is_done = entry.sources_of(cx.host.me.server).count() == self.finished;
+            self.is_done = cx.host.sources(entry).count() == self.finished;
         }
         cx.host.review_due |= self.is_done();
         self.ask(cx, entry);

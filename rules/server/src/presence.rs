@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use onecopy_wire::map::{Change, Proposal, Servers};
+use onecopy_wire::map::{Change, Proposal, Servers, ShardEntry};
 use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 
-use crate::host::Cx;
+use crate::host::{Cx, Host};
 
 const GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Presence {
-    revision: u64,
+    /// As the lane last heard of them.
+    pub servers: Servers,
     is_called_absent: bool,
     next_objection: Time,
     /// The lane may still have blocks of a shard whose entry does not name this server.
@@ -27,14 +28,26 @@ impl Presence {
 
     /// The revision of the servers, if the lane has freed all that had left it by then. Otherwise zero.
     pub fn cleared_at(&self) -> u64 {
-        if self.has_leftovers { 0 } else { self.revision }
+        if self.has_leftovers { 0 } else { self.servers.revision }
     }
 
     pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
-        if servers.revision > self.revision {
-            self.revision = servers.revision;
+        if servers.revision > self.servers.revision {
+            self.servers = servers.clone();
             self.is_called_absent = servers.by_id.get(&me).is_some_and(|info| info.is_absent);
         }
+    }
+}
+
+impl Host {
+    /// The servers that this one asks for a shard's blocks.
+    pub fn sources(&self, entry: &ShardEntry) -> impl Iterator<Item = ServerId> + use<> {
+        entry.sources_of(self.me.server, &self.presence.servers)
+    }
+
+    /// The servers that it keeps a link with for a shard.
+    pub fn linked_for(&self, entry: &ShardEntry) -> impl Iterator<Item = ServerId> + use<> {
+        entry.links_of(self.me.server, &self.presence.servers)
     }
 }
 

@@ -293,7 +293,7 @@ impl Repairs {
 
 impl Search {
     fn ask(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, wanted: Wanted) {
-        let sources = entry.sources_of(cx.host.me.server);
+        let sources = cx.host.sources(entry);
         self.asked =
             sources.filter(|&id| cx.host.live_partner(entry.shard, id).is_some()).collect();
         (self.rounds, self.deadline) = (self.rounds + 1, Some(cx.now + PATIENCE));
@@ -345,7 +345,7 @@ impl Search {
         is_current: bool,
     ) -> LoadFailure {
         let host = &*cx.host;
-        let silent = || entry.sources_of(host.me.server).filter(|id| !self.refused.contains(id));
+        let silent = || host.sources(entry).filter(|id| !self.refused.contains(id));
         let is_lost = silent().all(|id| host.has_stayed_away(entry.shard, id, cx.now));
         let may_answer = silent()
             .any(|id| entry.has_in_sync(id) || host.is_within_reach(entry.shard, id, cx.now));

@@ -2,14 +2,14 @@
 
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
 use crate::host::Cx;
 use crate::leftovers::Leftovers;
 use crate::primary::Primary;
-use crate::shard::Shard;
+use crate::shard::{Role, Shard};
 
 pub(crate) struct Shards {
     pub by_id: FxHashMap<ShardId, Shard>,
@@ -48,7 +48,7 @@ impl Shards {
         let host = &*cx.host;
         let entries = self.by_id.values().map(|shard| &shard.entry).chain(&self.entries);
         entries
-            .filter(move |entry| entry.links_of(host.me.server).any(|id| id == other))
+            .filter(move |entry| host.linked_for(entry).any(|id| id == other))
             .filter(|entry| host.has_shard(entry.shard))
             .map(move |entry| host.partners.lanes.locate(other, entry.shard))
     }
@@ -79,6 +79,21 @@ impl Shards {
         self.entries.get(shard.0 as usize).copied()
     }
 
+    /// A shard whose list of former holders has overflowed takes its sources from these.
+    pub fn adopt_servers(&mut self, cx: &mut Cx<'_>, servers: &Servers) {
+        cx.host.presence.adopt(cx.host.me.server, servers);
+        for entry in self.entries.iter().filter(|it| it.former.has_overflowed) {
+            if cx.host.has_shard(entry.shard) {
+                cx.meet_peers(entry);
+            }
+            if let Some(Role::Outside(heir)) =
+                self.by_id.get_mut(&entry.shard).map(|it| &mut it.role)
+            {
+                heir.merge.restart();
+            }
+        }
+    }
+
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
         if let Some(shard) = self.by_id.get_mut(&heard.shard) {
@@ -95,7 +110,10 @@ impl Shards {
         {
             if heard.involves(cx.host.me.server) {
                 self.take_up(cx, &heard);
-            } else if !(old.former.is_empty() && heard.former.is_empty()) {
+            } else if [old, heard]
+                .iter()
+                .any(|it| !it.former.is_empty() || it.former.has_overflowed)
+            {
                 self.leftovers.note(cx, &heard);
             }
         }

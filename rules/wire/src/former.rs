@@ -12,7 +12,7 @@ const LISTED: usize = 4;
 pub struct Former {
     /// Those that the holders ask for blocks, the last to leave first.
     pub servers: [Option<ServerId>; LISTED],
-    /// One had to be left out, so any server may have blocks of the shard.
+    /// One had to be left out, so any server may have blocks of the shard, and all are asked.
     pub has_overflowed: bool,
     /// The holders have since read all their blocks, and asked for those that they could not.
     pub is_checked: bool,

@@ -109,11 +109,30 @@ impl ShardEntry {
         std::iter::once(self.partner_of(server)).chain(newcomer)
     }
 
+    /// Whether `server` may have its blocks though it is not named, as the list had no room.
+    pub fn may_have_left_out(&self, server: ServerId) -> bool {
+        self.former.has_overflowed && !self.involves(server) && !self.former.contains(server)
+    }
+
+    /// Those that its list may have left out, and that are not absent.
+    pub fn unlisted(&self, servers: &Servers) -> Vec<ServerId> {
+        if !self.former.has_overflowed {
+            return Vec::new();
+        }
+        let present = servers.by_id.iter().filter(|(_, info)| !info.is_absent);
+        present.map(|(&id, _)| id).filter(|&id| self.may_have_left_out(id)).collect()
+    }
+
     /// The servers that an involved `server` asks for a block that it cannot read.
-    pub fn sources_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
+    pub fn sources_of(
+        &self,
+        server: ServerId,
+        servers: &Servers,
+    ) -> impl Iterator<Item = ServerId> + use<> {
         let is_home = self.home.contains(&server);
         let newcomer = self.newcomer.filter(|_| self.lone_leaver() == Some(server));
-        self.peers_of(server).chain(newcomer).chain(self.former.iter().filter(move |_| is_home))
+        let former = self.former.iter().chain(self.unlisted(servers));
+        self.peers_of(server).chain(newcomer).chain(former.filter(move |_| is_home))
     }
 
     /// The server that is to leave it, if that leads alone, and so cannot reach the newcomer's
@@ -124,9 +143,14 @@ impl ShardEntry {
     }
 
     /// The servers that any `server` keeps a link with for it.
-    pub fn links_of(&self, server: ServerId) -> impl Iterator<Item = ServerId> + use<> {
-        let sources = self.involves(server).then(|| self.sources_of(server));
-        let holders = self.former.contains(server).then_some(self.home);
+    pub fn links_of(
+        &self,
+        server: ServerId,
+        servers: &Servers,
+    ) -> impl Iterator<Item = ServerId> + use<> {
+        let sources = self.involves(server).then(|| self.sources_of(server, servers));
+        let is_asked = self.former.contains(server) || self.unlisted(servers).contains(&server);
+        let holders = is_asked.then_some(self.home);
         let leaver = self.lone_leaver().filter(|_| self.newcomer == Some(server));
         sources.into_iter().flatten().chain(holders.into_iter().flatten()).chain(leaver)
     }

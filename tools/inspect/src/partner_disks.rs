@@ -25,8 +25,6 @@ pub struct PartnerDisks {
     pub alone: Vec<ShardId>,
     /// Shards that only it held, of whose other holders some answered and some did not.
     pub partly_silent: Vec<ShardId>,
-    /// Shards that only it held, and that have former holders which no merge asks.
-    pub overflowed: Vec<ShardId>,
     /// The newcomers and former holders of shards that only it held, if they did not answer.
     pub silent_others: BTreeSet<ServerId>,
     /// The partners for shards that only it held, if they did not answer.
@@ -70,13 +68,17 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
             Some(Duty::Behind) | None => {}
             Some(_) => continue,
         }
-        found.overflowed.extend(entry.former.has_overflowed.then_some(shard));
         let is_silent = |&id: &ServerId| match entry.involves(id) {
             true => disk(id, shard).is_none(),
             false => !census.present().any(|it| it.member.server == id),
         };
-        let silent = Vec::from_iter(entry.sources_of(server).filter(is_silent));
-        if silent.len() == entry.sources_of(server).count() {
+        let sources = || entry.sources_of(server, &map.servers);
+        let mut silent = Vec::from_iter(sources().filter(is_silent));
+        let is_alone = silent.len() == sources().count();
+        // No merge asks these, though they may have its blocks.
+        let absent = map.servers.by_id.iter().filter(|(_, info)| info.is_absent);
+        silent.extend(absent.map(|(&id, _)| id).filter(|&id| entry.may_have_left_out(id)));
+        if is_alone {
             found.alone.push(shard);
         } else if !silent.is_empty() {
             found.partly_silent.push(shard);

@@ -48,7 +48,7 @@ impl Interest {
         match self {
             Self::Everything => true,
             Self::Server(server) => {
-                entry.involves(server) || entry.awaits_merge && entry.former.contains(server)
+                entry.involves(server) || entry.awaits_merge && entry.may_be_on(server)
             }
         }
     }

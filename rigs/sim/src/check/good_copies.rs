@@ -106,7 +106,9 @@ impl Sim {
     pub fn lost_blocks(&self) -> Vec<BlockAddr> {
         let lost_of = |entry: &ShardEntry| {
             let disk = &self.servers[entry.home[0].0 as usize].disk.durable;
-            let is_asked = |id| entry.involves(id) || entry.former.contains(id);
+            let unlisted = entry.unlisted(&self.map().servers);
+            let is_asked =
+                |id| entry.involves(id) || entry.former.contains(id) || unlisted.contains(&id);
             let blocks = disk.shard(entry.shard).blocks().iter().filter(|&(&addr, cell)| {
                 !self.good_copies(addr, cell.version).any(is_asked)
                     && !self.map().volumes.is_deleted(addr.volume())

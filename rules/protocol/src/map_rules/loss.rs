@@ -96,6 +96,15 @@ impl MapState {
             let old = *entry;
             entry.newcomer.take_if(|id| holders.contains(id));
             holders.iter().for_each(|&id| entry.former.remove(id));
+            // An overflowed list must still name one for the partner's place, and one for a check to release.
+            let mut unlisted =
+                entry.unlisted(&self.map.servers).into_iter().filter(|id| !holders.contains(id));
+            while entry.former.iter().count() < 2 && entry.former.has_overflowed {
+                match unlisted.next() {
+                    Some(id) => entry.former.push_front(id),
+                    None => entry.former.has_overflowed = false,
+                }
+            }
             if holders.contains(&entry.partner_of(server))
                 && let Some(other) = entry.newcomer.take().or(entry.former.iter().next())
             {

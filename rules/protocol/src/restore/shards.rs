@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use onecopy_wire::former::Former;
 use onecopy_wire::map::{Servers, ShardEntry};
 use onecopy_wire::{Member, ServerId, Term, Version};
 
@@ -59,13 +60,9 @@ impl<'a> Copies<'a> {
         }
         entry.newcomer = None;
         // A disk that was not surveyed never joins, so nobody should wait for it.
-        entry.former.iter().for_each(|id| entry.former.remove(id));
-        // A full list keeps the first few and the last, so the furthest must be those.
-        let mut others = Vec::from_iter(holders().filter(|id| !entry.home.contains(id)));
-        if let Some(surplus) = others.get_mut(entry.former.servers.len() - 1..) {
-            surplus.reverse();
-        }
-        others.into_iter().for_each(|id| entry.former.push_front(id));
+        entry.former = Former::default();
+        let others = holders().filter(|id| !entry.home.contains(id));
+        others.for_each(|id| entry.former.push_front(id));
     }
 
     /// The first leads alone, and its partner is then made equal to it.
@@ -103,9 +100,11 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::ShardId;
+    use onecopy_wire::map::{ClusterMap, ServerInfo};
+    use onecopy_wire::{ShardId, VolumeId};
 
     use super::*;
+    use crate::restore::{Findings, rebuild};
 
     #[test]
     fn a_disk_with_a_torn_write_is_merged_into_its_partners_and_is_no_risk() {
@@ -123,32 +122,21 @@ mod tests {
         assert_eq!((entry.primary, entry.awaits_merge, copies.is_behind), (mirror, true, false));
     }
 
-    /// The entry after a restore from seven incomplete copies, of which server 0's is the furthest.
-    fn with_seven_holders() -> ShardEntry {
-        let mut entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
-        let surveys = Vec::from_iter((0..7).map(|id| {
+    #[test]
+    fn a_merge_asks_each_of_nine_holders_and_no_disk_that_was_not_surveyed() {
+        let entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
+        let mut map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
+        let info = |id| ServerInfo { is_absent: id % 2 == 1, ..ServerInfo::default() };
+        map.servers.by_id.extend((0..11).map(|id| (ServerId(id), info(id))));
+        let surveys = Vec::from_iter((0..9).map(|id| {
             let copy = ShardCopy { position: Version(9 - u64::from(id)), ..ShardCopy::default() };
             let shards = [(entry.shard, copy)].into();
             Survey { server: ServerId(id), shards, ..Survey::default() }
         }));
-        Copies::of(&surveys, &entry).rehome(&mut entry, &Servers::default());
-        entry
-    }
-
-    #[test]
-    fn a_merge_leaves_out_only_the_most_outdated() {
-        let entry = with_seven_holders();
-        assert!((2..6).all(|id| entry.former.contains(ServerId(id))), "{:?}", entry.former);
-    }
-
-    // A known issue: an entry has room for a pair and four former holders.
-    #[test]
-    #[should_panic(expected = "is left out of the merge")]
-    fn a_merge_asks_each_of_seven_holders() {
-        let entry = with_seven_holders();
-        for server in (0..7).map(ServerId) {
-            let is_asked = entry.involves(server) || entry.former.contains(server);
-            assert!(is_asked, "{server} is left out of the merge");
-        }
+        rebuild(&mut map, &surveys, VolumeId(0), &mut Findings::default());
+        let mut asked = Vec::from_iter(map.shards[0].sources_of(ServerId(0), &map.servers));
+        asked.sort();
+        assert!(map.shards[0].awaits_merge);
+        assert_eq!(asked, Vec::from_iter((1..9).map(ServerId)));
     }
 }
