@@ -7,7 +7,7 @@
 //! - **A leader** that has just committed an entry without it. That entry follows all that the
 //!   coordinator acknowledged, and its holders refuse any candidate that it voted for.
 //! - **Its own last process**, if that stopped in good order and left its image with others (see
-//!   `deposits`), when too few are voting to have a leader.
+//!   `deposits`), when no leader can commit without it.
 //! - **Its own memory**, if a new set was handed to this very process, and to a majority of those
 //!   that answer (see `founders`).
 //! - **The most advanced log of all**, with the highest vote of all, failing those. That takes an
@@ -174,22 +174,13 @@ impl Recovery<'_> {
         answers.truncate(self.peers.len());
         self.check_voters(&own.voters)?;
         self.choose_lineage(&mut answers);
-        let heard =
-            || answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
-        if heard().filter(|(_, progress)| progress.voting).count() > own.voters.len() / 2 {
-            let leaders = heard().filter(|(_, progress)| progress.leading);
-            let newest = leaders.max_by_key(|(_, progress)| *progress.vote.leader_id());
-            let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
-            // The process before this one may only be frozen, so a majority must turn from it.
-            let reached = self.peers.iter_mut().zip(&answers).filter(|(_, answer)| answer.is_ok());
-            let vetted = join_all(reached.map(|(peer, _)| fetch::<()>(peer, Request::Vet))).await;
-            if vetted.iter().flatten().count() <= own.voters.len() / 2
-                && Guard::MajorityVetsSuccessor.holds()
-            {
-                vetted.into_iter().collect::<Result<(), _>>()?;
+        let mut without_leader = None;
+        if answers.iter().flatten().filter(|it| it.voting).count() > own.voters.len() / 2 {
+            match self.leaders_image(&answers, own.voters.len()).await {
+                Ok(image) => return check_descent(self.node, &image).map(|()| image),
+                // One of the voters may have a disk that takes nothing.
+                Err(obstacle) => without_leader = Some(obstacle),
             }
-            let image = fetch(&mut self.peers[leader], Request::ConfirmedImage).await?;
-            return check_descent(self.node, &image).map(|()| image);
         }
         let voting = self.peers.iter_mut().zip(&answers);
         let voting = voting.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting));
@@ -198,6 +189,7 @@ impl Recovery<'_> {
             deposit.cold_start.map(|index| self.node.cold_start.set(index));
             return Ok(deposit.image);
         }
+        without_leader.map_or(Ok(()), Err)?;
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
             return Err(parted.clone());
@@ -236,6 +228,24 @@ impl Recovery<'_> {
         vetted.await.into_iter().collect::<Result<(), _>>()?;
         self.note_cold_start(&image, others.iter());
         Ok(image)
+    }
+
+    async fn leaders_image(
+        &mut self,
+        answers: &[Result<Progress, String>],
+        voters: usize,
+    ) -> Result<Image, String> {
+        let heard = answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
+        let leaders = heard.filter(|(_, progress)| progress.leading);
+        let newest = leaders.max_by_key(|(_, progress)| *progress.vote.leader_id());
+        let (leader, _) = newest.ok_or("it waits for the others to elect a leader")?;
+        // The process before this one may only be frozen, so a majority must turn from it.
+        let reached = self.peers.iter_mut().zip(answers).filter(|(_, answer)| answer.is_ok());
+        let vetted = join_all(reached.map(|(peer, _)| fetch::<()>(peer, Request::Vet))).await;
+        if vetted.iter().flatten().count() <= voters / 2 && Guard::MajorityVetsSuccessor.holds() {
+            vetted.into_iter().collect::<Result<(), _>>()?;
+        }
+        fetch(&mut self.peers[leader], Request::ConfirmedImage).await
     }
 
     /// Whoever leads first must know of a start that has had no epoch yet.

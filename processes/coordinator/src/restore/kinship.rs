@@ -90,7 +90,8 @@ impl<'a> Kinship<'a> {
                 gives_up_blocks(old, latest) && !self.is_vouched
                     || old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy))
             });
-        let forked = self.holders().filter(|it| self.was_forked_from(it));
+        let forked =
+            self.holders().filter(|it| self.was_forked_from(it) || self.have_branched(it, latest));
         BTreeSet::from_iter(replaced.chain(forked).map(|it| it.server)).into_iter().collect()
     }
 
@@ -101,6 +102,24 @@ impl<'a> Kinship<'a> {
             steps.any(|step| step[0].epoch == mark.epoch && step[1].position <= mark.position)
         };
         survey.mark.is_some_and(left_earlier) || self.kin().any(|it| outranks_volumes(it, survey))
+    }
+
+    /// Whether two disks' last epochs came of one earlier epoch, and neither of the other.
+    fn have_branched(&self, one: &Survey, other: &Survey) -> bool {
+        let (Some(one), Some(other)) = (one.epoch, other.epoch) else { return false };
+        let (ones, others) = (self.line_of(one), self.line_of(other));
+        !ones.contains(&other) && !others.contains(&one) && !ones.is_disjoint(&others)
+    }
+
+    /// An epoch, and all from which servers went on to it.
+    fn line_of(&self, epoch: u64) -> BTreeSet<u64> {
+        let steps = || self.surveys.iter().flat_map(|it| it.known.epochs.windows(2));
+        let (mut line, mut unvisited) = (BTreeSet::from([epoch]), vec![epoch]);
+        while let Some(later) = unvisited.pop() {
+            let earlier = steps().filter(|it| it[1].epoch.id == later).map(|it| it[0].epoch.id);
+            unvisited.extend(earlier.filter(|&id| line.insert(id)));
+        }
+        line
     }
 
     fn holders(&self) -> impl Iterator<Item = &'a Survey> + use<'a> {
@@ -252,5 +271,17 @@ mod tests {
                 Some(Volumes { revision, last_id: VolumeId(1), ..Volumes::default() });
         }
         assert!(at_risk(surveys), "the next epoch gave its volume's id out again");
+    }
+
+    #[test]
+    fn two_disks_that_left_one_epoch_for_two_others_are_a_risk() {
+        let mut backup = Ledger::blank([0, 1, 2].into());
+        backup.history = Some(HISTORY);
+        let at_risk = |entered| {
+            let surveys = [survey(0, &[(1, 1), (3, 20)], 30, false), survey(1, entered, 90, false)];
+            Kinship::check(&backup, &surveys, true).unwrap().superseded()
+        };
+        assert_eq!(at_risk(&[(1, 1), (3, 20), (2, 60)]), []);
+        assert_eq!(at_risk(&[(1, 1), (2, 60)]), [ServerId(0)]);
     }
 }

@@ -70,6 +70,21 @@ pub async fn distant_leader() {
     pass();
 }
 
+/// A follower's syncs hang, and another coordinator is restarted in good order.
+pub async fn restart_beside_a_hung_disk() {
+    let mut ids = calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let hung = ids.remove(usize::from(ids[0] == leader));
+    with(|world| world.machine(hung).slow = Duration::from_secs(1000));
+    operators::create_volume().await;
+    machine::stop(ids[0]).await;
+    machine::start(ids[0]);
+    if timeout(Duration::from_secs(30), operators::create_volume()).await.is_err() {
+        with(|world| world.broken("slow: it waits for the hung disk".into()));
+    }
+    pass();
+}
+
 /// Every disk is slow, and the leader dies.
 pub async fn slow_election() {
     const SYNC: Duration = Duration::from_millis(700);

@@ -218,6 +218,11 @@ fn a_leader_whose_syncs_hang_makes_way_for_a_sound_majority() {
 }
 
 #[test]
+fn a_coordinator_that_is_restarted_beside_a_hung_disk_makes_a_majority_again() {
+    always(minority::restart_beside_a_hung_disk);
+}
+
+#[test]
 fn slow_disks_delay_the_first_commit_after_an_election_by_few_syncs() {
     always(minority::slow_election);
 }
