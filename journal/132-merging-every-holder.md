@@ -27,7 +27,7 @@ start the lost server on an empty directory and use `accept-loss`.
 |---|---|
 | One source dies after the order, then another, and `--force` is repeated | The heir waits, and gives up only those that are silent then. `a_merge_outlasts_its_sources_and_a_repeated_force_gives_up_only_the_silent` |
 | A silent holder returns while the question waits | By reading, it was given up all the same. The command now looks again after the answer. No test shows that. |
-| The list of former holders has overflowed | Those left out were erased unread, with no word. The heir has no link to them, so the command now says so and needs `--force`. `no_command_gives_up_a_holder_that_a_full_list_left_out` |
+| The list of former holders has overflowed | Those left out were erased unread, with no word. The heir now [asks every server](141-restore-never-merges.md), and the command needs `--force` if any is silent or absent. `no_command_gives_up_a_holder_that_a_full_list_left_out` |
 | A loss with every holder silent, a pairing, and a second loss | The newcomer brought back blocks that had been read as zeros, as the pairing cleared the entry's given-up range. It now lasts while there is a newcomer or a former holder. Each source applies it, unless its own disk was made equal after that loss. `a_second_loss_brings_back_nothing_that_a_newcomer_kept_from_the_first` |
 
 ## A holder that was given up
@@ -40,4 +40,7 @@ Former holders that are released while the entry has a given-up range are banish
 
 Tests: `a_second_loss_brings_back_nothing_from_a_holder_that_was_given_up` and `a_released_holder_of_given_up_writes_gets_no_shard_until_it_has_freed_them`.
 
-Cost: the change `Released`, and such a server's resync starts from nothing. A holder that an overflowed list left out is not banished.
+Cost: the change `Released`, and such a server's resync starts from nothing.
+
+If the list has overflowed, any server may be such a holder. A forced loss banishes all that are silent, and a release all that the shard does not involve, which calls off moves to them.
+Tests: `a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out` and `a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up`.

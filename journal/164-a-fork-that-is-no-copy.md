@@ -8,6 +8,8 @@ The flag now clears that risk only where nothing points to a fork. These keep it
 - A disk entered a new epoch at a position that another had already passed in the old one.
 - A disk led a shard alone, and one of another epoch has a later term.
 - A list of volumes would replace another, though its epoch began without some of those.
+- Two disks' last epochs came of one earlier epoch, and neither of the other. Without this, one restart of the true coordinators hid the fork, and 384 of 512 blocks were cut off
+  (`two_disks_that_left_one_epoch_for_two_others_are_a_risk`). Two servers that each missed another start, with none that ran in both, are named too, unless the shards and volumes are as both left them.
 
 The plan then needs `--accept-data-loss`, and says to leave the forked disk out. Keeping `superseded` whatever the flag says lost: any server that was down over a start of the coordinators would need both flags.
 

@@ -14,6 +14,7 @@ use onecopy_cluster::{Control, HostNotes, ServerEntry};
 use onecopy_launch::{LocalCluster, Process, Role, Spec, spawn_tied};
 use onecopy_server_rules::disk::Disk;
 use onecopy_store::{DISK_DIR, Target, TierOptions, Tiers, damage, offsets_of};
+use onecopy_wire::history::{HistoryId, Mark};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use tempfile::TempDir;
@@ -619,6 +620,22 @@ fn a_map_that_was_rescued_before_a_restore_is_not_taken_up_after_it() {
         let state = onecopy_inspect::status(cluster.file()).coordinators[0].state;
         matches!(state, CoordinatorState::Follower | CoordinatorState::Leader)
     });
+}
+
+#[test]
+fn a_disk_that_has_since_forgotten_an_empty_volume_is_still_the_surveyed_one() {
+    use onecopy_server::restore::{apply, survey};
+
+    let mut cluster = filled(TestCluster::start(2));
+    kill_all(&mut cluster);
+    let (file, id, dir) = (cluster.file(), ServerId(0), cluster.data_dir(server(0)));
+    let mut surveys = [survey(file, id, dir).unwrap()];
+    let last = surveys[0].last_volume.0;
+    let is_taken = [last - 1, last + 1].map(|surveyed| {
+        surveys[0].last_volume = VolumeId(surveyed);
+        apply(file, id, dir, &surveys, Mark::start_of(HistoryId(7))).is_ok()
+    });
+    assert_eq!(is_taken, [false, true]);
 }
 
 /// The blocks that a stopped server has.

@@ -49,7 +49,12 @@ pub fn apply(
     // An earlier run may have got this far, and the server may have run since.
     let own = mark_of(&directories)?.filter(|it| it.history == mark.history);
     if own.is_none() {
-        if !surveys.contains(&found) {
+        // A volume with no block left counts until the journal is rewritten, as by the survey itself.
+        let shows = |it: &Survey| {
+            found.last_volume <= it.last_volume
+                && *it == Survey { last_volume: it.last_volume, ..found.clone() }
+        };
+        if !surveys.iter().any(shows) {
             return Err(ServerError::NotSurveyed(data.into()));
         }
         let origin: Origin = (found.history, found.epoch, found.mark);

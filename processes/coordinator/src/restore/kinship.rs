@@ -90,8 +90,9 @@ impl<'a> Kinship<'a> {
                 gives_up_blocks(old, latest) && !self.is_vouched
                     || old.shards.iter().any(|(shard, copy)| is_superseded(old, shard, copy))
             });
-        let forked =
-            self.holders().filter(|it| self.was_forked_from(it) || self.have_branched(it, latest));
+        let forked = self.holders().filter(|it| {
+            self.was_forked_from(it) || self.have_branched(it, latest) && !was_awaited(it, latest)
+        });
         BTreeSet::from_iter(replaced.chain(forked).map(|it| it.server)).into_iter().collect()
     }
 
