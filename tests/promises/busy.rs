@@ -100,24 +100,34 @@ fn hurry(caller: &mut Caller, nodes: &[(Process, Volume); 2]) {
         "ms that a call ran past its deadline",
         (now() - start).saturating_sub(limit).as_millis() as u64,
     );
+    note_writer(caller, *node, outcome);
     count("short writes of unknown outcome", matches!(outcome, Outcome::MayHaveWritten(_)).into());
-    let (writer, start) = (&nodes[random_range(0..2)], now());
+    let writer = &nodes[random_range(0..2)];
     if random_bool(0.6) {
         caller.node = writer.0;
         write(caller, &writer.1, number);
     } else {
-        caller.node = *node;
-        if let (Some(_), Outcome::MayHaveWritten(own)) =
-            (caller.read_block(volume, number), outcome)
-        {
-            let (register, only_for) = (block(number), Some(own));
-            caller.record.finals.push(Final { register, start, end: now(), only_for });
-        }
+        read_finally(caller, &nodes[0], number);
     }
-    for (node, volume) in nodes {
+    for node in nodes {
         sleep(Duration::from_millis(random_range(0..10)));
-        caller.node = *node;
-        caller.read_block(volume, number);
+        read_finally(caller, node, number);
+    }
+}
+
+/// A node's read is final for every write of the block that this node has given up.
+fn read_finally(caller: &mut Caller, (node, volume): &(Process, Volume), number: u64) {
+    let (register, only_for, start) = (block(number), Some(*node), now());
+    caller.node = *node;
+    if caller.read_block(volume, number).is_some() {
+        caller.record.finals.push(Final { register, start, end: now(), only_for });
+    }
+}
+
+/// A hurried call is recorded as the doomed node's, since it may fail.
+fn note_writer(caller: &mut Caller, node: Process, outcome: Outcome) {
+    if let Outcome::MayHaveWritten(value) = outcome {
+        caller.record.given_up_by.insert(value, node);
     }
 }
 
@@ -191,7 +201,8 @@ fn update(caller: &mut Caller, volume: &Volume) {
         }
         (run, result) => {
             let value = run.map_or_else(new_value, |it| it.2);
-            note(caller, number, start, kind_of(result)(value));
+            let outcome = note(caller, number, start, kind_of(result)(value));
+            note_writer(caller, node, outcome);
         }
     }
     caller.node = node;

@@ -66,6 +66,8 @@ pub struct Record {
     /// For each value, those that its node began to write to the same block before it.
     pub forerunners: HashMap<u64, Vec<u64>>,
     pub finals: Vec<Final>,
+    /// The node that gave each value up, where its call may name another.
+    pub given_up_by: HashMap<u64, Process>,
     pub audits: Vec<Value>,
     /// How many copies each answer of `where` listed.
     pub copies: Vec<usize>,
@@ -79,6 +81,7 @@ impl Record {
         self.swaps.extend(part.swaps);
         self.forerunners.extend(part.forerunners);
         self.finals.extend(part.finals);
+        self.given_up_by.extend(part.given_up_by);
         self.copies.extend(part.copies);
         self.audits.extend(part.audits);
         self.broken.extend(part.broken);
@@ -166,7 +169,7 @@ pub fn judge(record: &Record, outages: &[Outage], shards: &[u64]) -> Vec<String>
     broken.extend(record.broken.iter().take(3).cloned());
     let verdicts = histories.values().map(|calls| {
         late::check_overwrites(calls, &record.forerunners)?;
-        linearize(calls, &record.swaps, &late::deadlines(calls, &record.finals))
+        linearize(calls, &record.swaps, &late::deadlines(calls, record))
     });
     broken.extend(verdicts.filter_map(Result::err).take(20));
     let findings = record.audits.iter().filter(|audit| !is_clean(audit));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::judge::Outcome::{MayHaveWritten, Read, Wrote};
 use crate::judge::{Call, Record, Register};
+use crate::rig::Process;
 
 /// A `settle`, or a read that needs none. A write that was given up before its start has taken
 /// effect by its end, or never will.
@@ -13,8 +14,8 @@ pub struct Final {
     pub register: Register,
     pub start: Duration,
     pub end: Duration,
-    /// The value of the reader's own write, if other nodes may have given up writes too.
-    pub only_for: Option<u64>,
+    /// The reader, if other nodes may have given up writes too. Those need a `settle`.
+    pub only_for: Option<Process>,
 }
 
 /// When the last read of each value began.
@@ -57,11 +58,12 @@ pub fn check_overwrites(
 }
 
 /// For the writes of unknown outcome that did take effect, the time by which they must have.
-pub fn deadlines(calls: &[&Call], finals: &[Final]) -> HashMap<u64, Duration> {
-    let finals = Vec::from_iter(finals.iter().filter(|it| it.register == calls[0].register));
+pub fn deadlines(calls: &[&Call], record: &Record) -> HashMap<u64, Duration> {
+    let finals = Vec::from_iter(record.finals.iter().filter(|it| it.register == calls[0].register));
     let deadline = |(value, given_up)| {
+        let writer = record.given_up_by.get(&value).copied();
         let binds =
-            |it: &&&Final| it.start > given_up && it.only_for.is_none_or(|own| own == value);
+            |it: &&&Final| it.start > given_up && it.only_for.is_none_or(|node| Some(node) == writer);
         Some((value, finals.iter().filter(binds).map(|it| it.end).min()?))
     };
     landed(calls, &last_reads(calls)).into_iter().filter_map(deadline).collect()

@@ -108,7 +108,8 @@ fn take_over((pairing, steps): &(Pairing, Vec<Step>)) -> Verdict {
 #[test]
 fn the_fast_fence_is_safe_in_every_order() {
     orders().par_bridge().for_each(|order| {
-        run(&order).unwrap_or_else(|violation| panic!("{order:?}: {violation}"));
+        let verdict = take_over(&order).and_then(|()| run(&order));
+        verdict.unwrap_or_else(|violation| panic!("{order:?}: {violation}"));
     });
 }
 
