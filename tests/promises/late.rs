@@ -62,8 +62,9 @@ pub fn deadlines(calls: &[&Call], record: &Record) -> HashMap<u64, Duration> {
     let finals = Vec::from_iter(record.finals.iter().filter(|it| it.register == calls[0].register));
     let deadline = |(value, given_up)| {
         let writer = record.given_up_by.get(&value).copied();
-        let binds =
-            |it: &&&Final| it.start > given_up && it.only_for.is_none_or(|node| Some(node) == writer);
+        let binds = |it: &&&Final| {
+            it.start > given_up && it.only_for.is_none_or(|node| Some(node) == writer)
+        };
         Some((value, finals.iter().filter(binds).map(|it| it.end).min()?))
     };
     landed(calls, &last_reads(calls)).into_iter().filter_map(deadline).collect()

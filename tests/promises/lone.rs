@@ -1,4 +1,4 @@
-//! A server without its mirror is set back by a few writes, and no node that saw them is left.
+//! A server without its mirror has no node left to vouch for its writes, or for its link.
 
 use std::fs;
 use std::time::Duration;
@@ -15,6 +15,19 @@ use crate::rig::{Rig, within_a_minute};
 fn a_lone_server_that_is_set_back_serves_nothing_old() {
     // With two, only the coordinators can bear witness.
     [2, 3].repeat(crate::rounds()).into_iter().for_each(set_back);
+}
+
+#[test]
+fn a_server_goes_on_without_its_silent_partner_while_no_node_runs() {
+    let mut rig = Rig::start(2);
+    make_volume(&rig.cli);
+    rig.cli.settle().unwrap();
+    rig.pause(Server(1));
+    let is_alone = || rig.cli.json("status")["verdict"] == "degraded";
+    assert!(within_a_minute(is_alone), "it waits; logs are in {:?}", rig.keep());
+    rig.stop(Server(0));
+    rig.spawn(Server(0));
+    open(&rig.cli.file).read(2).unwrap();
 }
 
 fn set_back(servers: usize) {

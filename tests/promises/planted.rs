@@ -73,7 +73,8 @@ fn late_writes_are_caught() {
             only_for,
         });
         let given_up_by = [(1, Process::Library)].into();
-        let rest = Record { finals: finals.collect(), given_up_by, copies: vec![1], ..Record::default() };
+        let rest =
+            Record { finals: finals.collect(), given_up_by, copies: vec![1], ..Record::default() };
         verdict_with(rest, calls, Some(Excused::Everyone))
     };
     let check = |finals: &[_], calls: &[_]| check_for(None, finals, calls);
@@ -88,7 +89,11 @@ fn late_writes_are_caught() {
 
     let lands_between = [dead, (6, 7, Read(0)), (8, 9, Read(1))];
     assert_eq!(check(&[(4, 5)], &lands_between), "stale", "a final read was not");
-    assert_eq!(check_for(Some(Process::Library), &[(4, 5)], &lands_between), "stale", "nor was the writer's own");
+    assert_eq!(
+        check_for(Some(Process::Library), &[(4, 5)], &lands_between),
+        "stale",
+        "nor was the writer's own"
+    );
     assert_eq!(
         check_for(Some(Process::Heir), &[(4, 5)], &lands_between),
         "",

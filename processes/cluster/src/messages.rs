@@ -186,4 +186,6 @@ pub enum ToLink {
     Answer(u64, Answer),
     /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
     Promise(Promise),
+    /// A leader's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased, if any.
+    Silent(Vec<ServerId>),
 }

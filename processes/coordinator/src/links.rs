@@ -1,7 +1,7 @@
 //! Serves one process's map link: says when we lead, pushes changes, and takes proposals
 //! and calls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -36,6 +36,9 @@ const FLOOR_PERIOD: Duration = Duration::from_millis(500);
 const FLOOR_STEP: u64 = 256;
 /// How long `status` tells of a server that refused the map. One that is restarted asks again.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+/// How many heartbeats in a row a server's link brings before one that sent none counts as silent.
+/// They are counted and not timed, so that a pause of this process makes nobody silent.
+const SILENT_BEATS: usize = 5;
 
 /// The servers that have refused this coordinator's map, and have not taken it since.
 #[derive(Default)]
@@ -84,6 +87,10 @@ impl Heartbeats {
         self.0.lock().get(&server).map(Instant::elapsed)
     }
 
+    fn is_silent_since(&self, server: ServerId, since: Instant) -> bool {
+        self.0.lock().get(&server).is_none_or(|&heard| heard < since)
+    }
+
     fn note(&self, holder: &Holder) {
         if let Holder::Server(id) = *holder {
             self.0.lock().insert(id, Instant::now());
@@ -102,6 +109,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
         last_sent: Instant::now(),
         floors: BTreeMap::new(),
         floors_told: Instant::now(),
+        beats: VecDeque::new(),
     };
     let mut reign = node.reign.subscribe();
     let mut ledger = node.machine.ledger.subscribe();
@@ -136,7 +144,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         link.introduced = Some(run);
                     }
                     FromLink::Alive(run) => link.server_lock.defend(node, link.framed, run).await?,
-                    FromLink::Heartbeat => node.heartbeats.note(&link.framed.peer().holder),
+                    FromLink::Heartbeat => link.answer_heartbeat().await?,
                     FromLink::Call(number, _) if calls.len() == MAX_CALLS => {
                         let busy = Answer::TryAgain("the link has too many calls".into());
                         link.send(ToLink::Answer(number, busy)).await?;
@@ -201,6 +209,8 @@ struct Link<'a> {
     /// Those that a node has been told for their own sake.
     floors: BTreeMap<ShardId, Version>,
     floors_told: Instant,
+    /// When its last heartbeats came.
+    beats: VecDeque<Instant>,
 }
 
 impl Link<'_> {
@@ -226,6 +236,21 @@ impl Link<'_> {
         let leading = self.node.reign.borrow().is_some();
         // The reason for not leading may have changed, and a link that waits shows it.
         if leading { self.send(ToLink::StillHere).await } else { self.announce().await }
+    }
+
+    /// A server that hears nobody cannot tell by itself whether it is deaf or its partner is dead.
+    async fn answer_heartbeat(&mut self) -> Result<(), Ended> {
+        let node = self.node;
+        self.beats.push_back(Instant::now());
+        node.heartbeats.note(&self.framed.peer().holder);
+        let oldest = (self.beats.len() == SILENT_BEATS).then(|| self.beats.pop_front()).flatten();
+        let (Some(since), Some((Interest::Server(_), _))) = (oldest, self.watch) else {
+            return Ok(());
+        };
+        let mut servers =
+            Vec::from_iter(node.machine.ledger.borrow().state.map().servers.by_id.keys().copied());
+        servers.retain(|&server| node.heartbeats.is_silent_since(server, since));
+        if servers.is_empty() { Ok(()) } else { self.framed.reply(ToLink::Silent(servers)).await }
     }
 
     async fn give_lease(&mut self, seen: Mark, request: LeaseRequest) -> Result<(), Ended> {

@@ -12,7 +12,7 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{LaneId, Time};
+use onecopy_wire::{LaneId, ServerId, Time};
 
 use crate::partners::Partners;
 use crate::process::Process;
@@ -98,6 +98,10 @@ impl ServerNet for Network {
 
     fn leader_due(&self) -> Time {
         self.process.map_link.leader_due()
+    }
+
+    fn is_silent_to_leader(&self, server: ServerId) -> bool {
+        self.process.own_run.is_silent(server)
     }
 
     fn ask_lease(&mut self, request: LeaseRequest) {

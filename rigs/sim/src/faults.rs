@@ -256,6 +256,7 @@ impl Sim {
             Fault::MapMishaps(percent) => world.config.map_mishaps = f64::from(percent) / 100.0,
         }
         self.world.catch_watchers_up();
+        self.world.review_heartbeats();
         Ok(())
     }
 

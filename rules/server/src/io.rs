@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::lone_lease::LeaseRequest;
-use onecopy_wire::Time;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
+use onecopy_wire::{ServerId, Time};
 
 use crate::disk::Disk;
 use crate::siblings::LaneReport;
@@ -53,6 +53,10 @@ pub trait ServerNet {
     /// By when the coordinators' leader should next be heard. It is long past if they have none.
     fn leader_due(&self) -> Time {
         Time::NEVER
+    }
+    /// Whether that leader has just said that it has not heard this server for a few seconds.
+    fn is_silent_to_leader(&self, _server: ServerId) -> bool {
+        false
     }
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);

@@ -111,6 +111,9 @@ impl Shared {
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::Promise(promise) => self.note_promise(to.id, promise),
                 ToLink::StillHere => {}
+                ToLink::Silent(servers) => {
+                    own_run.inspect(|own| own.note_silent(servers));
+                }
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
                 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use onecopy_protocol::lone_lease::{Giver, LeaseRequest, Promise};
 use onecopy_protocol::map_rules::{Action, MapState, Order, VolumeEdit, VolumeRef};
 use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry};
-use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, VolumeId};
+use onecopy_wire::{BlockAddr, LaneId, ServerId, ShardId, Term, Time, VolumeId};
 
 use crate::config::Config;
 use crate::dice::ms;
@@ -19,6 +19,8 @@ use crate::trace::Short;
 use crate::world::World;
 
 const LATEST: Duration = ms(4000);
+/// How long a server sends no heartbeat before the others are told.
+const SILENCE: Duration = ms(3000);
 
 /// Volumes are named for their ids.
 pub fn volume_action(id: u32, edit: VolumeEdit) -> Action {
@@ -38,6 +40,8 @@ pub struct Coordinators {
     behind: BTreeSet<Host>,
     /// Processes that they neither tell nor hear, as another has taken their server's name.
     barred: BTreeSet<Host>,
+    /// Since when each server's heartbeats have not come.
+    silent_since: BTreeMap<Host, Time>,
     in_flight: BTreeMap<Host, usize>,
     /// How much longer than the rest a host's proposals take.
     pub detours: BTreeMap<Host, Duration>,
@@ -68,6 +72,7 @@ impl Coordinators {
             past: Vec::new(),
             behind: BTreeSet::new(),
             barred: BTreeSet::new(),
+            silent_since: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             detours: BTreeMap::new(),
             orders: 0,
@@ -117,6 +122,22 @@ impl World {
         self.is_awake(Host::Coordinators)
             && !self.network.is_cut(Host::Coordinators, host)
             && !self.coordinators.is_barred(host)
+    }
+
+    /// Follows every change to who runs and what is cut.
+    pub fn review_heartbeats(&mut self) {
+        for host in (0..self.config.servers).map(Host::Server) {
+            if self.is_awake(host) && !self.network.is_cut(host, Host::Coordinators) {
+                self.coordinators.silent_since.remove(&host);
+            } else {
+                self.coordinators.silent_since.entry(host).or_insert(self.timeline.now());
+            }
+        }
+    }
+
+    pub fn is_silent(&self, server: Host) -> bool {
+        let since = self.coordinators.silent_since.get(&server);
+        since.is_some_and(|&since| self.timeline.now() - since > SILENCE)
     }
 
     pub fn propose(&mut self, host: Host, proposals: &[Proposal]) {

@@ -163,6 +163,10 @@ impl ServerNet for ServerWires<'_> {
         self.world.propose(self.shared.host, proposals);
     }
 
+    fn is_silent_to_leader(&self, server: ServerId) -> bool {
+        self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
+    }
+
     fn ask_lease(&mut self, request: LeaseRequest) {
         self.world.ask_lease(self.shared.host, self.lane, request);
     }

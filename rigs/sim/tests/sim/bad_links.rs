@@ -107,6 +107,24 @@ fn neither_a_deaf_nor_a_mute_server_of_two_wins_while_no_node_runs() {
 }
 
 #[test]
+fn a_dead_server_of_two_leaves_the_map_while_no_node_runs() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let fault = [PowerCut, Freeze][config.seed as usize / 2 % 2];
+        let (config, dead) = pair(Config { nodes: 1, ..config });
+        let survivor = if dead == S0 { S1 } else { S0 };
+        let mut sim = Sim::healthy(config)?;
+        sim.inject(&[Close(0)])?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[fault(dead)])?;
+        sim.run_for(ms(5000))?;
+        ensure(has_last_copy(&sim, survivor), Progress, || format!("{dead:?} is in the map"))?;
+        sim.inject(&[Crash(survivor), Start(survivor), Start(N0)])?;
+        sim.set_load(Some(Load::default()));
+        sim.run_for(ms(6000))
+    })
+}
+
+#[test]
 fn a_node_that_is_cut_from_the_coordinators_hears_of_a_takeover_from_the_new_primary() {
     needs(Guard::ComplaintGetsEntry, Progress, || {
         let mut sim = busy(config(), Load::default())?;
@@ -198,6 +216,46 @@ fn calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease(
     let writes = (0..2000).map(|_| sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap());
     let last = writes.last().unwrap();
     sim.wait(last).expect("a call waited");
+}
+
+/// Nodes that are behind a delay themselves cannot be served in time, so only the map is judged.
+fn stays_behind_delay(slow_nodes: &[usize], millis: u64) -> Verdict<bool> {
+    let mut sim = busy(pair(Config { nodes: 5, ..config() }).0, Load::default())?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&Vec::from_iter(slow_nodes.iter().map(|&it| Delay(Host::Node(it), millis))))?;
+    // By degrees, as a sudden delay is a silence.
+    for millis in [150, 300, 450, 600] {
+        sim.inject(&[Delay(S1, millis)])?;
+        sim.run_for(ms(500))?;
+    }
+    Ok(!sim.run_until(ms(5000), |sim| has_last_copy(sim, S0))?)
+}
+
+/// A known issue: the healthy server blames itself for slow echoes, as from nodes on the other's host.
+#[test]
+#[should_panic(expected = "the slow server stays")]
+fn a_slow_server_leaves_although_most_nodes_are_slow_too() {
+    assert!(!stays_behind_delay(&[], 0).unwrap());
+    assert!(!stays_behind_delay(&[1, 2, 3, 4], 300).unwrap(), "the slow server stays");
+}
+
+/// A known issue: no echo is prompt, so neither server blames the other.
+#[test]
+#[should_panic(expected = "the slow server stays")]
+fn a_slow_server_leaves_although_the_nodes_are_30_ms_away() {
+    assert!(!stays_behind_delay(&[0, 1, 2, 3, 4], 5).unwrap());
+    assert!(!stays_behind_delay(&[0, 1, 2, 3, 4], 15).unwrap(), "the slow server stays");
+}
+
+/// A known issue: both copies of each write, and the echoes, go over links that are full already.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn calls_do_not_queue_when_every_servers_link_is_narrow() {
+    let mut sim = busy(pair(config()).0, heavy()).unwrap();
+    let faults = [S0, S1].map(|server| Narrow(server, Some(125_000)));
+    let Err(broken) = sim.inject(&faults).and_then(|()| sim.run_for(ms(35_000))) else { return };
+    assert_eq!(broken.promise, Progress, "{broken}");
+    panic!("a call waited");
 }
 
 /// A known issue: neither server is in every node's reach, and none passes calls on.
