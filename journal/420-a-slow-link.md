@@ -61,6 +61,17 @@ longest had taken 16 s. The shards now keep both copies on those links, and echo
 A link that is too narrow for its load, and still carries heartbeats within a lease, is not failed. Calls queue at it.
 `calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease` shows it, and is expected to fail. At 200 KB/s, 2 of 2,000 seeds had a call over 5 s.
 
+Three more cases each have an expected failure in `bad_links`. The times are the longest calls on healthy nodes, with four real servers on an overloaded host.
+
+| case | cause | seconds |
+|---|---|--:|
+| Nodes on the sick server's host | Their slow echoes make the healthy partner doubt its own link. | 3.9 to 26.6 |
+| Nodes 30 ms away | No echo is prompt, so nobody is blamed. | 7.3 to 30 |
+| Every link narrow | See the cost above. | 29.4 to 30 |
+
+The simulator has no shared hosts. It delays four of five nodes by 300 ms instead, as three were not enough. No fix was tried. Leaving out the nodes at a server's
+address leaves none where every node shares a host with one. A longer limit for echoes lets a server behind a narrow link pass for prompt, and so win.
+
 The plan leaves out two more things that broke the 5 s in those seeds. A disk that takes most of a second for each record cost up to 6.3 s in four of them.
 And an election can put off the write that shows a disk to hang, which cost 5.0 and 5.1 s in 6,000 seeds. With a link that drops large packets it cost 5.7 s in one of 20,000,
 where the sick server was also let in again at once.

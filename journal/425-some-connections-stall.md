@@ -20,7 +20,7 @@ That counts for 2.5 s, as the node may be dead.
 this rule. With it, 20 of 21 runs had none over 5 s.
 
 Five of the first 15 reported a stale read. Two were traced, and in both the test was wrong: a node read a block after giving up its own write, and the judge took that as final for
-another node's write too, which needs a `settle`. Such a read now binds only the reader's own write.
+another node's write too, which needs a `settle`. Such a read now binds every write that the reader's node has given up, and no other.
 
 ## Cost
 
