@@ -241,7 +241,6 @@ fn a_commit_is_not_acknowledged_while_the_stamp_cannot_change() {
     let draft = site.path(&format!("data-{FIRST}/onecopy_stamp.new"));
     eventually("no draft is in the way", || fs::create_dir(&draft).is_ok());
     fails(&mut site.psql(FIRST, "db", "INSERT INTO t VALUES (2)"), &["connection"]);
-    fs::remove_dir(draft).unwrap();
 }
 
 /// Only the table's file has its size, so the copy would show it empty.

@@ -143,10 +143,14 @@ impl Instance {
         fs::read_to_string(&self.log).unwrap()
     }
 
+    pub fn signal(&self, signal: Signal) {
+        send_signal(&self.postmaster, signal);
+    }
+
     /// Ends the postmaster with this signal, and waits until its children are gone too.
     pub fn end(mut self, signal: Signal) {
         let children = self.children();
-        send_signal(&self.postmaster, signal);
+        self.signal(signal);
         eventually("PostgreSQL has ended", || {
             self.has_ended() && children.iter().all(|&child| title(child).is_empty())
         });

@@ -1,6 +1,7 @@
 //! Storage that stalls or refuses writes.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 
 use rustix::process::{Signal, kill_process};
@@ -105,6 +106,27 @@ fn a_restart_is_tried_until_storage_is_back_or_postgresql_is_stopped() {
 
     crash_on_full_disks(&site, &mut postgres);
     postgres.end(Signal::INT);
+}
+
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_stop_between_a_crash_and_a_failing_restart_ends_postgresql() {
+    let site = Site::new("1GiB");
+    let mut postgres = site.set_up("autovacuum = off");
+    let data = site.path(&format!("data-{FIRST}"));
+    // No agent can start while this is in the way.
+    eventually("there is no draft", || fs::create_dir(data.join("onecopy_stamp.new")).is_ok());
+    // The postmaster reads this file just before it starts the agent, and a pipe holds it there.
+    let control = data.join("global/pg_control");
+    site.sh(&format!("cd data-{FIRST}/global; mv pg_control kept; mkfifo pg_control"));
+    kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
+    eventually("PostgreSQL restarts", || postgres.log().contains("reinitializing"));
+    let mut pipe = File::options().write(true).open(&control).unwrap();
+    fs::rename(control.with_file_name("kept"), &control).unwrap();
+
+    postgres.signal(Signal::INT);
+    pipe.write_all(&fs::read(&control).unwrap()).unwrap();
+    eventually("PostgreSQL has ended", || postgres.has_ended());
 }
 
 #[test]

@@ -1,8 +1,6 @@
 /* Settings, the agent's start and stop, the lease, and onecopy_stats. */
 #include "postgres.h"
 
-#include <signal.h>
-
 #include "access/xact.h"
 #include "executor/executor.h"
 #include "funcapi.h"
@@ -22,9 +20,6 @@ bool		uses_volume;
 
 static char *cluster;
 static char *volume;
-static const int stop_signals[] = {SIGTERM, SIGINT, SIGQUIT};
-/* One of those, if it came during a restart. */
-static volatile sig_atomic_t stop_signal;
 static shmem_startup_hook_type next_shmem_startup;
 static ExecutorCheckPerms_hook_type next_statement_start;
 
@@ -41,47 +36,24 @@ stop_agent(int code, Datum arg)
 	onecopy_stop(&agent);
 }
 
-static void
-note_stop(int number)
-{
-	stop_signal = number;
-}
-
-static bool
-is_stopping(void)
-{
-	return stop_signal != 0;
-}
-
 static Failure
 try_start(const char *program, bool *is_refused)
 {
-	return onecopy_start(&agent, program, cluster, volume, NBuffers, is_stopping, is_refused);
+	return onecopy_start(&agent, program, cluster, volume, NBuffers, ShutdownIsPending, is_refused);
 }
 
-/*
- * Nobody is there to start it again, so this outlasts any fault of storage.
- * The postmaster's own handlers would only note a stop for its main loop.
- */
+/* Nobody is there to start it again, so this outlasts any fault of storage. */
 static Failure
 restart(const char *program)
 {
-	struct sigaction noting = {.sa_handler = note_stop, .sa_flags = SA_RESTART};
-	struct sigaction usual[lengthof(stop_signals)];
 	bool		is_refused = false;
 	Failure		failure;
 
-	for (int i = 0; i < lengthof(stop_signals); i++)
-		sigaction(stop_signals[i], &noting, &usual[i]);
-	while ((failure = try_start(program, &is_refused)) && !is_refused && !is_stopping())
+	while ((failure = try_start(program, &is_refused)) && !is_refused && !ShutdownIsPending())
 	{
 		ereport(LOG, errmsg("onecopy: %s; trying again", failure));
 		pg_usleep(1000000);
 	}
-	for (int i = 0; i < lengthof(stop_signals); i++)
-		sigaction(stop_signals[i], &usual[i], NULL);
-	if (is_stopping())
-		raise(stop_signal);
 	return failure;
 }
 
