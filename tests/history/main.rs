@@ -6,6 +6,7 @@ mod common;
 #[cfg(debug_assertions)]
 mod backups;
 mod copies;
+mod cut_off;
 mod domains;
 #[cfg(debug_assertions)]
 mod epochs;

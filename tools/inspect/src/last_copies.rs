@@ -8,7 +8,8 @@ use onecopy_wire::{Member, ServerId, ShardId};
 use crate::census::Census;
 use crate::status::PATIENCE;
 
-/// The shards that rest on `stopping`: no other server that answers has them in sync and undamaged.
+/// The shards that rest on `stopping`: no other server that answers, and hears the coordinators,
+/// has them in sync and undamaged.
 ///
 /// It fails without a majority of the coordinators, as then no shard could be handed over.
 pub fn last_copies(
@@ -19,10 +20,12 @@ pub fn last_copies(
     let mut census = Census::take(&file.as_of(&map), PATIENCE);
     census.learn(map.shards);
     let remains = |member: Member, shard| {
-        let is_hung = |it: &ServerStatus| it.member == member && it.disk_hung;
+        // Going on alone takes the coordinators.
+        let is_stuck =
+            |it: &ServerStatus| it.member == member && (it.disk_hung || it.misses_coordinators);
         !stopping.contains(&member.server)
             && census.is_sound(member, shard)
-            && !census.present().any(is_hung)
+            && !census.present().any(is_stuck)
     };
     // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {

@@ -30,6 +30,8 @@ pub struct ServerReport {
     pub problem: Option<String>,
     /// Where a copy of it was refused, if that was in the last ten minutes.
     pub refused_copy: Option<String>,
+    /// It has not heard the coordinators' leader for seconds.
+    pub misses_coordinators: bool,
     /// How many shards it serves as primary.
     pub leads: usize,
     /// Blocks that it should have and cannot read.
@@ -133,6 +135,7 @@ impl ServerReport {
             refused_copy: status
                 .and_then(|status| status.refused_copy.clone())
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
+            misses_coordinators: status.is_some_and(|status| status.misses_coordinators),
             leads: shards.clone().filter(|shard| shard.duty == Duty::Serving).count(),
             damaged_copies: status.map_or(0, damaged_copies),
             unconfirmed_blocks: shards.map(|shard| shard.damage.unconfirmed).sum(),

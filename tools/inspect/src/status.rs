@@ -29,7 +29,7 @@ pub struct Status {
     /// Every shard has both copies in sync, on servers that answered and know of no damage.
     pub healthy: bool,
     /// It is healthy, every shard is in full service at its usual primary, none is moving, and the
-    /// coordinators have a leader and none that is catching up.
+    /// coordinators have a leader that every server hears, and none that is catching up.
     pub settled: bool,
     /// All that needs attention, the worst first.
     pub warnings: Vec<Warning>,
@@ -138,7 +138,8 @@ impl Status {
         let any = |state| coordinators.iter().any(|coordinator| coordinator.state == state);
         let coordinated = any(CoordinatorState::Leader)
             && !any(CoordinatorState::Recovering)
-            && !any(CoordinatorState::NoMajority);
+            && !any(CoordinatorState::NoMajority)
+            && !census.present().any(|server| server.misses_coordinators);
         let mut status = Self {
             verdict,
             healthy,

@@ -128,6 +128,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));
     if status.has_leader() {
         all.extend(troubled("coordinator", &coordinators, &[OUT_OF_THE_MAJORITY]));
+        all.extend(cut_off(status));
     }
     all.extend(refused_map(status));
     all.extend(copied(status));
@@ -175,6 +176,16 @@ fn no_leader(status: &Status) -> Option<Warning> {
         code: "no-leader",
         cause: "the coordinators have no leader, so nothing can fail over, start or resize".into(),
         remedy: "start the missing coordinators; shards in service go on meanwhile",
+    })
+}
+
+fn cut_off(status: &Status) -> Option<Warning> {
+    let cut_off = status.servers.iter().filter(|it| it.misses_coordinators);
+    let names = name_some("server", cut_off.map(|it| it.id))?;
+    Some(Warning {
+        code: "server-cut-off",
+        cause: format!("{names}: cannot hear the coordinators, so can take no shard over"),
+        remedy: "stop no other server; check its log, its cluster file and the network",
     })
 }
 

@@ -20,6 +20,7 @@ impl ServerStatus {
     pub fn add_lane(&mut self, lane: Self) {
         // Whoever waits for a revision must find it in every lane.
         self.volumes_revision = self.volumes_revision.min(lane.volumes_revision);
+        self.misses_coordinators &= lane.misses_coordinators;
         self.disk_full |= lane.disk_full;
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;

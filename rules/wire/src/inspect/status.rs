@@ -32,6 +32,8 @@ pub struct ServerStatus {
     pub work_micros: u64,
     /// What its data is on, such as `tmpfs` or `ext4`.
     pub device: String,
+    /// It has not heard the coordinators' leader for seconds, so it could take no shard over.
+    pub misses_coordinators: bool,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// Its disk has stopped answering.

@@ -250,6 +250,7 @@ impl World {
             disk_full: false,
             disk_hung: false,
             fails_reads: false,
+            misses_coordinators: false,
             is_rereading: false,
             ram_capacity: 1 << 20,
             ram_used: 0,

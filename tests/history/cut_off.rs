@@ -1,0 +1,72 @@
+//! A server that reaches everything but the coordinators.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use onecopy_client::{Client, Options};
+use onecopy_inspect::status;
+
+use crate::common::{PATIENCE, TestCluster, eventually, server};
+use crate::restored::Route;
+use crate::{BLOCKS, COORDINATORS, expect_warning, filled};
+
+/// A pair, and the route by which server 1 reaches the coordinators.
+fn routed_pair() -> (TestCluster, Route) {
+    let mut cluster = TestCluster::start(2);
+    let (route, mut file) = (Route::new(), cluster.file().clone());
+    file.coordinators.iter_mut().for_each(|it| it.address = route.to(it.address.clone()));
+    let path = cluster.dir().join("routed.toml");
+    file.save(&path).unwrap();
+    cluster.set_cluster_file(server(1), path);
+    cluster.terminate(server(1)).unwrap();
+    cluster.restart(server(1)).unwrap();
+    cluster.settle();
+    (filled(cluster), route)
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_deletion_fails_if_a_server_that_only_mirrors_cannot_hear_of_it() {
+    let (cluster, route) = routed_pair();
+    fs::write(cluster.data_dir(server(1)).join("fault"), "fail-reads 100").unwrap();
+    eventually("server 1 mirrors every shard", || {
+        crate::expect(&cluster, "v", 1);
+        let status = status(cluster.file());
+        status.shards.unprotected.is_empty() && status.servers[0].leads == status.shards.total
+    });
+    route.cut();
+    cluster.onecopy("volume delete v --yes").fails("is deleted, but server 1 cannot hear");
+}
+
+#[test]
+fn the_partner_of_a_server_that_is_cut_from_the_coordinators_may_not_be_stopped() {
+    let (cluster, route) = routed_pair();
+    route.cut();
+    expect_warning(&cluster, "server-cut-off", "server 1");
+    eventually("the pair is whole, and only server 1 may stop", || {
+        let may_stop = |id| cluster.onecopy(&format!("ok-to-stop {id}")).output().status.success();
+        let status = status(cluster.file());
+        status.healthy && !status.settled && !may_stop(0) && may_stop(1)
+    });
+}
+
+/// Known issue 414.
+#[test]
+#[should_panic(expected = "the pair has split")]
+fn a_pair_outlasts_a_short_return_of_the_coordinators_that_one_server_missed() {
+    let (mut cluster, route) = routed_pair();
+    let options = Options { cache: 0, timeout: Duration::from_secs(3), ..Options::default() };
+    let volume = Client::connect(cluster.file(), options).unwrap().volume("v").unwrap();
+    let identity = cluster.data_dir(server(0)).join("identity.toml");
+    let in_old_epoch = fs::read(&identity).unwrap();
+    COORDINATORS.into_iter().for_each(|role| cluster.kill(role));
+    route.cut();
+    COORDINATORS.into_iter().for_each(|role| cluster.restart(role).unwrap());
+    eventually("server 0 is in the new epoch", || fs::read(&identity).unwrap() != in_old_epoch);
+    cluster.freeze_together(COORDINATORS).unwrap();
+
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        assert!(volume.read_many(BLOCKS).is_ok(), "the pair has split");
+    }
+}
