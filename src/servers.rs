@@ -229,7 +229,7 @@ pub fn ok_to_stop(servers: Servers, global: &Global) -> Result<()> {
     let last = onecopy_inspect::last_copies(&file, &ids)?;
     let text = match name_some("shard", &last) {
         Some(shards) => {
-            format!("NO: no other server that answers has a current, undamaged copy of {shards}")
+            format!("NO: no other server has a current, undamaged copy of {shards} and could go on")
         }
         None => format!("yes: every shard has a current copy without {names}"),
     };
