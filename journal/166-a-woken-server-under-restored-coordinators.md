@@ -8,6 +8,12 @@ Test: `no_shard_goes_on_without_a_server_that_has_seen_a_later_map`, and the kno
 **Still open.** If the partner is down, or has refused only an earlier leader, nothing that runs knows of the later map. That looks the same as a server that died while the coordinators restarted, which must fail over.
 `woken_under_restored_coordinators.py` shows it, as an expected failure.
 
+**Tried.** After a start with none voting, the leader took no proposal that drops a server which it had not heard since. The script then gave no old block.
+But the same script with no backup, in which the coordinators only restart and one server is dead, failed all 128 reads, which are otherwise served. It was not kept.
+
+No rule can tell those two runs apart. A server that is cut first from the coordinators and then from its partner sees what it would if they had stopped and the partner had then died.
+Coordinators that go back with their hosts' notes hold what they would after a plain restart. So either both runs fail over, or every such restart needs `declare-lost`, after which the old blocks are served all the same.
+
 Cost: a server's copy from a copy of the cluster that dials the original's leader keeps the true server from failing over, until that one dials again or the lead moves.
 
 Found by: a tester of the operator's tools.

@@ -195,7 +195,7 @@ fn an_upgrade_on_a_full_disk_serves_the_data() {
 /// It has no reserve yet, and must write its log anew.
 #[test]
 fn a_coordinator_that_is_upgraded_on_a_full_disk_waits_for_room_while_the_others_serve() {
-    let Some(disk) = SmallDisk::new(8) else { return };
+    let disk = SmallDisk::new(8).expect("only a small disk can be filled");
     let dir = scratch();
     let mut cluster = stored_cluster(dir.path(), "coordinator-0", &disk);
     let log = || fs::read(dir.path().join("coordinator-0/map.log")).unwrap();
