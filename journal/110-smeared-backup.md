@@ -21,4 +21,7 @@ whose stops leave no note. With real servers, `a_store_that_is_not_as_its_server
 **Cost.** After a crash, a kill, a move of the directory or an upgrade, one pass over the disk at `resync_rate`: by arithmetic, 4.6 hours a TiB at the default. The server serves
 and is in sync meanwhile, but the cluster is not `healthy`. `a_disk_that_has_only_lost_its_power_is_not_read_in_full` asserted the opposite, and is gone.
 
+A full store did not record that it needed rereading, so an orderly stop ended the reading. It now does as it closes:
+`a_full_store_that_is_closed_remembers_that_it_needs_rereading`.
+
 Found by: a test with real servers and a piecewise copy. The remainder, by an attempt to break the first fix.

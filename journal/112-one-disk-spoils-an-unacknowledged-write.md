@@ -34,9 +34,10 @@ A restore or an accepted loss puts that bound past all that the disk has. An ear
 at which none of its writes is in doubt, and only from then does a lone server undo. `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost`,
 `a_server_that_goes_on_alone_undoes_no_acknowledged_write` and `a_store_has_barriers_from_its_first_start_with_no_write_in_doubt` show it. It costs a new entry in the journal.
 
-**Limits.** These are from reading the code, and each needs a further fault.
+**Limits.** Each needs a further fault, and no fix was tried.
 
-- A crash in the middle of an undo leaves a gap, so the remaining writes may need `recover` too.
-- Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes.
+- A crash in the middle of an undo leaves a gap, so the remaining writes may need `recover` too: `an_undo_outlasts_a_power_cut`.
+- Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes:
+  `a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release`.
 
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

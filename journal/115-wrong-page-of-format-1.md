@@ -16,6 +16,10 @@ Every page ends in its own CRC for some seed, so no look at one page can tell. L
 their timeout. Starting it, even on an empty directory, ends that. A run that stopped a server as soon as the cluster was `healthy` had 8 of 8,192 reads fail, so
 `status` and `ok-to-stop` now wait for the pass (`blocks_that_are_yet_to_be_compared_are_no_sound_copy`).
 
+**Waiting for ever.** At first `declare-lost` did not end the wait, as the map kept no word of it. A server's flag for absence now has a third value, and nobody waits for one that is
+lost or absent (`no_page_waits_for_a_mirror_that_is_declared_lost`). 0.2.0 recorded nothing for a server that was out of sync already, so one that it had not yet called absent
+must be declared again. The warning `blocks-uncompared` says so.
+
 **No fix exists for the rest.** A wrong page still repairs a rotten copy, and fills an empty disk. The servers see one copy that passes its CRC and one that is gone, whether the
 first is right or wrong. Refusing the repair would lose a block to one bad disk, to avoid a wrong answer that needs two.
 `a_wrong_page_does_not_repair_a_rotten_copy` shows it.

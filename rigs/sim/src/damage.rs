@@ -31,6 +31,8 @@ pub enum Wear {
     LoseIndex(u8),
     /// Every block is as the store's format 1 left it, with only a CRC. The server restarts.
     Migrate,
+    /// Its last writes may be those of an earlier release, which had no barriers.
+    LackBarriers,
 }
 
 /// The lasting faults of a disk, as chances.
@@ -75,6 +77,7 @@ impl Sim {
             Wear::TearAll => self.tear(at, usize::MAX),
             Wear::LoseIndex(percent) => self.lose_index(at, chance(percent)),
             Wear::Migrate => self.migrate(at),
+            Wear::LackBarriers => self.servers[at].disk.lacks_barriers = true,
         }
     }
 

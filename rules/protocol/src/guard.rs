@@ -116,7 +116,7 @@ pub enum Guard {
     LoneCommitWitnessed,
     /// 18: so does a whole pair, while the witness is in reach.
     PairedCommitWitnessed,
-    /// 18: neither of a pair goes on alone with a write that has no witness.
+    /// 18: neither of a pair goes on alone with a write that has no witness, or beside the pair's lease.
     PartingIsWitnessed,
     /// 18: a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysFloor,
@@ -328,7 +328,7 @@ pub enum Guard {
 
 #[cfg(all(feature = "sabotage", debug_assertions))]
 thread_local! {
-    static DISABLED: std::cell::Cell<[Option<Guard>; 2]> = const { std::cell::Cell::new([None; 2]) };
+    static DISABLED: std::cell::Cell<[Option<Guard>; 3]> = const { std::cell::Cell::new([None; 3]) };
 }
 
 impl Guard {
@@ -347,7 +347,7 @@ impl Guard {
     #[inline]
     pub fn all_hold() -> bool {
         #[cfg(all(feature = "sabotage", debug_assertions))]
-        if DISABLED.get() != [None; 2] {
+        if DISABLED.get() != [None; 3] {
             return false;
         }
         true
@@ -368,7 +368,7 @@ impl Guard {
     /// another backs up.
     #[cfg(all(feature = "sabotage", debug_assertions))]
     pub fn without<T>(self, test: impl FnOnce() -> T) -> T {
-        let before = DISABLED.replace([Some(self), DISABLED.get()[0]]);
+        let before = DISABLED.replace([Some(self), DISABLED.get()[0], DISABLED.get()[1]]);
         let result = test();
         DISABLED.set(before);
         result

@@ -9,6 +9,7 @@ use crate::guard::Guard;
 pub fn merge_entry(known: &mut ShardEntry, heard: ShardEntry) -> Option<ShardEntry> {
     if heard.revision == known.revision {
         known.floor = known.floor.max(heard.floor);
+        known.awaits_merge &= heard.awaits_merge;
         return None;
     }
     let is_news = heard.revision > known.revision || !Guard::MapNeverGoesBack.holds();

@@ -70,7 +70,11 @@ impl MapState {
         match (change, entry) {
             (Change::Returned(server), _) => self.readmit(server, revision, update),
             (_, None) => {}
-            (Change::Floor(floor), Some(entry)) => entry.floor = entry.floor.max(floor),
+            (Change::Floor(floor), Some(entry)) => {
+                entry.floor = entry.floor.max(floor);
+                // Only now can the heir's disk from before the merge no longer pass.
+                entry.awaits_merge &= floor < entry.start;
+            }
             (Change::Checked { is_whole }, Some(entry)) => {
                 let checked = Former { is_checked: !entry.former.is_empty(), ..entry.former };
                 entry.former = if is_whole { Former::default() } else { checked };
@@ -102,6 +106,7 @@ impl MapState {
                     [Some(primary), mirror].iter().flatten().any(|it| self.lost.contains(it));
                 if !is_lost && admits(entry, primary, mirror, position) {
                     loss::note_heir(entry, position);
+                    entry.awaits_merge &= mirror.is_none();
                     set_members(entry, primary, mirror, position, unix_seconds);
                     update.shards.push(*entry);
                 }
@@ -161,7 +166,9 @@ impl MapState {
                 Outcome::Volume(volume)
             }
             Action::DeclareLost { server, accept_loss } => {
-                Outcome::Loss(self.declare_lost(server, accept_loss, unix_seconds, &mut update)?)
+                let report = self.declare_lost(server, accept_loss, unix_seconds, &mut update)?;
+                self.note_lost(server, &mut update);
+                Outcome::Loss(report)
             }
             Action::DeclareLostAndBar { server, accept_loss } => {
                 let members = self.map.shards.iter().flat_map(|entry| entry.in_sync());

@@ -8,7 +8,7 @@ mod volumes;
 use std::collections::BTreeMap;
 
 use onecopy_wire::history::{HistoryId, Mark};
-use onecopy_wire::map::{ClusterMap, ShardEntry};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
 use onecopy_wire::{ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -121,7 +121,9 @@ pub fn rebuild(
     // Such a shard waits for every server that is not absent, and only surveyed disks can join.
     if map.shards.iter().any(|it| it.former.has_overflowed) {
         for (&id, info) in &mut map.servers.by_id {
-            info.is_absent = surveys.iter().all(|it| it.server != id || it.shards.is_empty());
+            info.standing = Standing::absent_if(
+                surveys.iter().all(|it| it.server != id || it.shards.is_empty()),
+            );
         }
         map.servers.revision += 1;
     }
@@ -142,7 +144,7 @@ fn is_missing(map: &ClusterMap, surveys: &[Survey], id: ServerId) -> bool {
     }
     let info = &map.servers.by_id[&id];
     let was_given_none =
-        info.is_draining || info.is_absent || survey.is_some_and(|it| it.known.volumes.is_some());
+        info.is_draining || info.is_absent() || survey.is_some_and(|it| it.known.volumes.is_some());
     let is_needed = |it: &ShardEntry| it.involves(id) && (it.primary.is_some() || survey.is_none());
     !was_given_none || map.shards.iter().any(is_needed)
 }

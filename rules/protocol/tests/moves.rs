@@ -187,7 +187,7 @@ fn a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out(
     cluster.propose(cluster.shards()[0], Change::Released);
     cluster
         .propose(ShardEntry { revision: 0, ..cluster.shards()[0] }, Change::Returned(ServerId(5)));
-    assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent);
+    assert!(cluster.state.map().servers.by_id[&ServerId(5)].is_absent());
 }
 
 #[test]

@@ -8,6 +8,7 @@ use onecopy_wire::{Member, ShardId};
 use crate::cursor::Cursor;
 use crate::host::Cx;
 use crate::merge;
+use crate::parting;
 use crate::partner::Partner;
 use crate::shard::Role;
 use crate::{Server, ServerIo, Shards};
@@ -93,15 +94,20 @@ impl Shards {
                 partner.answered = partner.answered.max(asked);
                 partner.pace.note_round_trip(cx.now - asked);
                 for (shard, term) in shards {
-                    if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term))
-                    {
+                    let paired = self.by_id.get_mut(&shard).filter(|it| !it.may_have_parted(cx));
+                    if let Some(it) = paired.and_then(|it| it.led(sender, term)) {
                         it.on_leased(cx, sender, asked, roster_revision);
                     }
                 }
             }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
-            PeerMessage::Relay(proposal) => self.relay_floor(cx, sender, proposal),
+            PeerMessage::Relay(proposal) => match self.by_id.get(&proposal.shard) {
+                Some(it) if parting::withdrawal(&it.entry) == Some(proposal.change) => {
+                    cx.net.propose(&[proposal]);
+                }
+                _ => self.relay_floor(cx, sender, proposal),
+            },
             PeerMessage::ToMirror(shard, term, message) => {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);

@@ -1,42 +1,43 @@
 //! Whether a proposal to go on without the partner may yet commit.
 //!
-//! It can lie in a leader's log for a whole outage, and then leave one disk alone with the floor from
-//! before. So meanwhile the pair acknowledges no write without a witness.
+//! It can lie in a leader's log for a whole outage, or commit unheard. The map then lets one disk
+//! lead alone, even an old one or a copy. So meanwhile the pair has no lease, and acknowledges no
+//! write without a witness. Only a new revision of the entry ends a proposal that has left.
 
 use std::time::Duration;
 
-use onecopy_wire::{Time, Version};
+use onecopy_wire::Time;
+use onecopy_wire::map::{Change, ShardEntry};
 
 /// A proposal that has not left by then never will.
 const HELD: Duration = Duration::from_secs(1);
-/// After this, a floor's report no longer overtakes it on its way.
-const UNDER_WAY: Duration = Duration::from_secs(5);
 
 /// The proposals at one revision of the entry.
 #[derive(Clone, Copy)]
 pub(crate) struct Parting {
     first: Time,
     last: Time,
-    /// A floor past this has committed behind them, so they were lost or refused.
-    overtaken_by: Option<Version>,
 }
 
 impl Parting {
     pub fn after(earlier: Option<Self>, now: Time) -> Self {
-        Self { first: earlier.map_or(now, |it| it.first), last: now, overtaken_by: None }
+        Self { first: earlier.map_or(now, |it| it.first), last: now }
     }
 
     /// `leader_due` is later than the leader was last heard, and no proposal leaves without that.
-    pub fn has_ended(
-        &mut self,
-        now: Time,
-        leader_due: Time,
-        [floor, position]: [Version; 2],
-    ) -> bool {
-        let waited = now - self.last;
-        waited > HELD && leader_due < self.first
-            || waited > UNDER_WAY && floor > *self.overtaken_by.get_or_insert(position)
+    pub fn may_have_left(self, leader_due: Time) -> bool {
+        leader_due >= self.first
     }
+
+    pub fn has_lapsed(self, now: Time, leader_due: Time) -> bool {
+        now - self.last > HELD && !self.may_have_left(leader_due)
+    }
+}
+
+/// The same pair again, whose new revision voids every open proposal.
+pub(crate) fn withdrawal(entry: &ShardEntry) -> Option<Change> {
+    let (primary, mirror) = entry.primary.zip(entry.mirror)?;
+    Some(Change::Members { primary, mirror: Some(mirror), position: entry.start })
 }
 
 #[cfg(test)]
@@ -48,13 +49,10 @@ mod tests {
     }
 
     #[test]
-    fn it_ends_only_if_it_never_left_or_a_later_write_is_witnessed() {
-        let versions = |floor, position| [floor, position].map(Version);
-        let mut parting = Parting::after(Some(Parting::after(None, at(10))), at(20));
-        assert!(!parting.has_ended(at(20), at(9), versions(1, 1)));
-        assert!(parting.has_ended(at(22), at(9), versions(1, 1)));
-        assert!(!parting.has_ended(at(22), at(11), versions(2, 3)));
-        assert!(!parting.has_ended(at(99), at(11), versions(4, 4)));
-        assert!(parting.has_ended(at(100), at(100), versions(5, 5)));
+    fn it_lapses_only_if_it_never_left() {
+        let parting = Parting::after(Some(Parting::after(None, at(10))), at(20));
+        assert!(!parting.has_lapsed(at(20), at(9)));
+        assert!(parting.has_lapsed(at(22), at(9)));
+        assert!(!parting.has_lapsed(at(99), at(11)));
     }
 }

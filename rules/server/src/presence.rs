@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onecopy_wire::map::{Change, Proposal, Servers, ShardEntry};
+use onecopy_wire::map::{Change, Proposal, Servers, ShardEntry, Standing};
 use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 
 use crate::host::{Cx, Host};
@@ -31,10 +31,15 @@ impl Presence {
         if self.has_leftovers { 0 } else { self.servers.revision }
     }
 
+    /// Whether the server was declared lost or has stayed away too long, and has not returned.
+    pub fn is_given_up(&self, server: ServerId) -> bool {
+        self.servers.by_id.get(&server).is_some_and(|info| info.standing != Standing::Expected)
+    }
+
     pub fn adopt(&mut self, me: ServerId, servers: &Servers) {
         if servers.revision > self.servers.revision {
             self.servers = servers.clone();
-            self.is_called_absent = servers.by_id.get(&me).is_some_and(|info| info.is_absent);
+            self.is_called_absent = self.is_given_up(me);
         }
     }
 }

@@ -315,11 +315,15 @@ impl Search {
     /// Whether the partner has yet to say if this disk's unconfirmed bytes are another page. Pages
     /// that end in their own CRC pass for each other, and with a private seed any page may be one.
     fn awaits_partner(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
-        let has_refused = self.refused.contains(&entry.partner_of(cx.host.me.server));
+        let partner = entry.partner_of(cx.host.me.server);
+        let has_refused = self.refused.contains(&partner);
+        let is_gone = cx.host.presence.is_given_up(partner)
+            && cx.host.live_partner(entry.shard, partner).is_none();
         // A resync goes to a partner that lacks the version, or to the server that replaces it.
         let is_copied = self.loads.iter().any(|it| matches!(it.purpose, Purpose::Resync(_)));
         self.offered.is_none()
             && !has_refused
+            && !is_gone
             && !is_copied
             && Guard::BlindCrcAwaitsPartner.holds()
             && Guard::UnconfirmedIsCompared.holds()

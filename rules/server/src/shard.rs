@@ -6,7 +6,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
-use onecopy_wire::peer::{ReportedRole, ShardBeat, ToMirror};
+use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
 use onecopy_wire::session::{Failure, Reply, Request};
 use onecopy_wire::{Member, NodeId, ServerId, Term, Time, Version};
 
@@ -16,7 +16,7 @@ use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::nodes::Caller;
-use crate::parting::Parting;
+use crate::parting::{self, Parting};
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
@@ -170,6 +170,10 @@ impl Shard {
     fn change_role(&mut self, cx: &mut Cx<'_>, old: &ShardEntry) {
         let (entry, me) = (&self.entry, Some(cx.host.me));
         let old_role = std::mem::replace(&mut self.role, Role::Outside(Candidate::default()));
+        let unwitnessed = match &old_role {
+            Role::Mirror(mirror) if entry.mirror.is_some() => mirror.marks[0],
+            _ => Version::ZERO,
+        };
         let (previous_term, warm) = match old_role {
             Role::Mirror(mut mirror) if old.mirror == me => {
                 self.inherited = std::mem::take(&mut mirror.inherited);
@@ -184,7 +188,10 @@ impl Shard {
             _ => (PreviousTerm::unknown(cx.now, None), Vec::new()),
         };
         if entry.primary == me {
-            self.role = Role::Primary(Box::new(Primary::new(cx, entry, previous_term, warm)));
+            let mut primary = Primary::new(cx, entry, previous_term, warm);
+            // A hand-over may have overtaken the old primary's floor.
+            primary.note_stored(cx, unwitnessed);
+            self.role = Role::Primary(Box::new(primary));
         } else if entry.mirror == me {
             self.role = Role::Mirror(Mirror::new(entry, self.partner(), previous_term));
         }
@@ -195,9 +202,7 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
-        let versions = [self.entry.floor, cx.disk.state(self.entry.shard).position];
-        if self.parting.take_if(|it| it.has_ended(cx.now, cx.net.leader_due(), versions)).is_some()
-        {
+        if self.parting.take_if(|it| it.has_lapsed(cx.now, cx.net.leader_due())).is_some() {
             self.note_pairing();
         }
         let (entry, reported_role) =
@@ -211,7 +216,8 @@ impl Shard {
             Role::Primary(primary) => {
                 primary.review(cx, entry, &self.reported_roles, &mut self.witnesses)
             }
-        }?;
+        };
+        let change = self.withdraw_parting(cx, change).or(change)?;
         if !cx.may_propose(&self.entry, change) || self.defers(cx) != Some(false) {
             return None;
         }
@@ -234,6 +240,32 @@ impl Shard {
             self.note_pairing();
         }
         Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+    }
+
+    /// Whether the map may have it alone already, so that the pair's lease would prove nothing.
+    pub fn may_have_parted(&self, cx: &Cx<'_>) -> bool {
+        self.parting.is_some_and(|it| it.may_have_left(cx.net.leader_due()))
+            && Guard::PartingIsWitnessed.holds()
+    }
+
+    /// Takes back a proposal to part that is no longer `wanted`, or that it cannot see through.
+    /// The partner passes that on, as it may be the only one to reach the coordinators.
+    fn withdraw_parting(&self, cx: &mut Cx<'_>, wanted: Option<Change>) -> Option<Change> {
+        let is_wanted = matches!(wanted, Some(Change::Members { .. }));
+        if !self.may_have_parted(cx)
+            || matches!(self.role, Role::Outside(_))
+            || is_wanted && cx.now <= cx.net.leader_due()
+            || self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP)
+        {
+            return None;
+        }
+        let ShardEntry { shard, revision, .. } = self.entry;
+        let change = parting::withdrawal(&self.entry)?;
+        if cx.may_propose(&self.entry, change) {
+            let relay = PeerMessage::Relay(Proposal { shard, revision, change });
+            cx.tell_partner(shard, self.partner(), &relay);
+        }
+        (!is_wanted).then_some(change)
     }
 
     fn parts(&self, change: Change) -> bool {
@@ -283,11 +315,12 @@ impl Shard {
             self.reported_roles.insert(sender.server, beat.reported_role);
             self.note_pairing();
         }
+        let may_have_parted = self.may_have_parted(cx);
         match &mut self.role {
             Role::Mirror(mirror)
                 if self.entry.primary == Some(sender) && self.entry.term == beat.entry.term =>
             {
-                mirror.on_reported_role(cx, beat.reported_role)
+                mirror.on_reported_role(cx, beat.reported_role) && !may_have_parted
             }
             Role::Primary(primary) if self.entry.mirror == Some(sender) => {
                 primary.on_mirror_damage(beat.damage);

@@ -15,7 +15,7 @@ use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeI
 pub struct ShardEntry {
     /// The shard.
     pub shard: ShardId,
-    /// Rises with every change, except to `floor`.
+    /// Rises with every change, except to `floor` and the end of `awaits_merge`.
     pub revision: u64,
     /// Rises when another process becomes primary.
     pub term: Term,
@@ -38,7 +38,7 @@ pub struct ShardEntry {
     /// server may lead with whatever its disk holds.
     pub loss_accepted_below: Version,
     /// A loss has just been accepted, and the primary's server must take what only its partner's
-    /// disk has before it leads.
+    /// disk has before it leads. It ends with the heir's first floor.
     pub awaits_merge: bool,
     /// The writes that the shard has gone on without, and that a disk out of sync may still hold.
     pub given_up: GivenUp,
@@ -119,7 +119,7 @@ impl ShardEntry {
         if !self.former.has_overflowed {
             return Vec::new();
         }
-        let present = servers.by_id.iter().filter(|(_, info)| !info.is_absent);
+        let present = servers.by_id.iter().filter(|(_, info)| !info.is_absent());
         present.map(|(&id, _)| id).filter(|&id| self.may_have_left_out(id)).collect()
     }
 
@@ -273,8 +273,35 @@ pub struct ServerInfo {
     pub domain: Option<String>,
     /// An operator wants it empty.
     pub is_draining: bool,
-    /// It has stayed away too long, and is given no shard until it returns.
-    pub is_absent: bool,
+    /// Whether anyone still waits for it.
+    pub standing: Standing,
+}
+
+impl ServerInfo {
+    /// Whether it is given no shard.
+    pub fn is_absent(&self) -> bool {
+        self.standing == Standing::Absent
+    }
+}
+
+/// Whether the cluster has given a server up, until that returns. The first two are stored as the
+/// flag that earlier releases had here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has not.
+    #[default]
+    Expected,
+    /// It has stayed away too long, and is given no shard.
+    Absent,
+    /// An operator has declared it lost. It keeps its shards until it is absent.
+    Lost,
+}
+
+impl Standing {
+    /// Either absent or expected.
+    pub fn absent_if(is_absent: bool) -> Self {
+        if is_absent { Self::Absent } else { Self::Expected }
+    }
 }
 
 /// Every server that the cluster has ever had.

@@ -115,6 +115,19 @@ pub(crate) fn rereading_warning(Status { damage, .. }: &Status) -> Option<Warnin
     })
 }
 
+pub(crate) fn uncompared_warning(status: &Status) -> Option<Warning> {
+    let servers = name_servers(status, |it| it.unconfirmed_blocks > 0)?;
+    Some(Warning {
+        code: "blocks-uncompared",
+        cause: format!(
+            "{servers}: blocks of an earlier release have yet to be compared, \
+             and their reads wait while the other copy's server is away"
+        ),
+        remedy: "start every server and stop none; if one is gone for good, \
+                 run `onecopy declare-lost` on it, even if you did before the upgrade",
+    })
+}
+
 pub(crate) fn errors_warning(status: &Status) -> Option<Warning> {
     let errors = |it: &ServerReport| it.counters.failed_reads + it.counters.bookkeeping_repairs;
     let servers = name_servers(status, |it| errors(it) > 0)?;

@@ -76,7 +76,7 @@ pub fn partner_disks(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> 
         let mut silent = Vec::from_iter(sources().filter(is_silent));
         let is_alone = silent.len() == sources().count();
         // No merge asks these, though they may have its blocks.
-        let absent = map.servers.by_id.iter().filter(|(_, info)| info.is_absent);
+        let absent = map.servers.by_id.iter().filter(|(_, info)| info.is_absent());
         silent.extend(absent.map(|(&id, _)| id).filter(|&id| entry.may_have_left_out(id)));
         if is_alone {
             found.alone.push(shard);

@@ -123,6 +123,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(unprotected(status));
     all.extend(damage::damaged_warning(status));
     all.extend(damage::rereading_warning(status));
+    all.extend(damage::uncompared_warning(status));
     all.extend(no_leader(status));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));

@@ -155,4 +155,5 @@ fn blocks_that_are_yet_to_be_compared_are_no_sound_copy() {
     fake.change(|world| world.unconfirmed = 1);
     let status = status(&fake.file);
     assert!(!status.healthy && status.damage.summary().unwrap().contains("comparing"));
+    assert!(status.warnings.iter().any(|it| it.code == "blocks-uncompared"));
 }

@@ -10,7 +10,7 @@ use onecopy_protocol::map_rules::MapState;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::{
-    ClusterMap, GivenUp, ServerInfo, Servers, ShardEntry, Share, Volume, Volumes,
+    ClusterMap, GivenUp, ServerInfo, Servers, ShardEntry, Share, Standing, Volume, Volumes,
 };
 use onecopy_wire::{
     Incarnation, Member, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId,
@@ -115,6 +115,6 @@ fn info(old: &old::ServerInfo) -> ServerInfo {
         address: old.address.clone(),
         domain: old.domain.clone(),
         is_draining: old.is_draining,
-        is_absent: old.is_absent,
+        standing: Standing::absent_if(old.is_absent),
     }
 }

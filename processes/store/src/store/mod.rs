@@ -221,6 +221,10 @@ impl Store {
     /// Makes all that is staged durable. Blocks.
     pub fn close(mut self) -> Result<(), StoreError> {
         self.release_replaced();
+        // A full store has put this off, and a start after an orderly stop would not know.
+        if self.shared.with(|state| state.facts.needs_rereading) {
+            self.stage_entry(&Entry::Rereading(true));
+        }
         self.shared.with(|state| {
             state.close_group();
             if state.journal.is_unsealed() {

@@ -183,6 +183,20 @@ fn a_full_store_with_many_tombstones_takes_discards_that_free_nothing_without_en
 }
 
 #[test]
+fn a_full_store_that_is_closed_remembers_that_it_needs_rereading() {
+    let (medium, driver) = with_tombstones();
+    driver.store.close().unwrap();
+    let mut image = medium.image();
+    image.slots = image.durable.keys().max().unwrap() + 1;
+    let (slots, medium) = (image.slots, Medium::of(image));
+    medium.state.lock().max_slots = Some(slots);
+    let mut store = medium.open().unwrap();
+    store.set_needs_rereading(true);
+    store.close().unwrap();
+    assert!(medium.open().unwrap().needs_rereading());
+}
+
+#[test]
 fn a_store_that_an_earlier_release_filled_has_room_for_the_discards_that_free_some() {
     let (medium, mut driver) = with_tombstones();
     let written = TOMBSTONES..TOMBSTONES + 2000;

@@ -56,7 +56,7 @@ impl Sim {
                 && [entry.primary, entry.mirror] == entry.home.map(member)
         };
         self.map().shards.iter().all(at_home)
-            && self.map().servers.by_id.values().all(|info| !info.is_absent)
+            && self.map().servers.by_id.values().all(|info| !info.is_absent())
             && self.servers.iter().all(|server| !server.is_leaving && !server.is_fileless)
             && (0..self.servers.len()).all(|server| {
                 self.status(server).is_some_and(|status| {

@@ -48,6 +48,7 @@ pub struct SimDisk {
     /// What a power cut would leave at the least.
     pub durable: Image,
     pub full: bool,
+    pub lacks_barriers: bool,
     pub unreliability: Unreliability,
     /// The writes with bytes that the latest sync ended with.
     pub last_writes: Vec<(ShardId, Torn)>,
@@ -418,7 +419,7 @@ impl Disk for SimDisk {
     }
 
     fn has_barriers(&self) -> bool {
-        true
+        !self.lacks_barriers
     }
 
     fn needs_rereading(&self) -> bool {

@@ -98,6 +98,31 @@ fn a_pause_with_the_clock_standing_still_ends_its_lease() {
     });
 }
 
+/// One server pauses, and the other's proposal to go on alone commits unheard behind a cut.
+#[test]
+fn a_pair_answers_nothing_while_a_copy_of_one_of_them_may_lead_alone() {
+    for survivor in [0, 1] {
+        needs(Guard::PartingIsWitnessed, Fresh, || {
+            let [alone, other] = [survivor, 1 - survivor].map(Host::Server);
+            let mut sim = Sim::healthy(config())?;
+            sim.excuse(&OUTAGE);
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[S0, S1, N0].map(|host| Cut(Host::Coordinators, host)))?;
+            sim.inject(&[Freeze(other)])?;
+            sim.run_to(|sim| sim.in_sync() == [alone])?;
+            sim.inject(&apart(&[S0, S1, N0], &OUTSIDE))?;
+            sim.inject(&[Thaw(other)])?;
+            // A copy of the survivor would have waited out its fence by then.
+            sim.run_for(ms(3000))?;
+            let read = sim.call(0, BLOCK, Op::Scan)?;
+            sim.run_for(ms(2000))?;
+            let is_silent = sim.result(read).is_none();
+            onecopy_sim::ensure(is_silent, Fresh, || "it answers under the pair's lease".into())?;
+            sim.finish()
+        });
+    }
+}
+
 // A known issue: a whole pair needs no coordinator, so nothing tells it of its end.
 #[test]
 #[should_panic(expected = "a pair that was declared lost acknowledges a write")]

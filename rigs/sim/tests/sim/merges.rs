@@ -60,6 +60,27 @@ fn a_merge_under_load_outlasts_a_fault_at_any_step() -> Verdict {
 }
 
 #[test]
+fn an_heir_that_goes_back_before_its_first_floor_merges_again() -> Verdict {
+    for_each_timing(5, |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::DiskBehind]);
+        sim.inject(&[BackUp(0)])?;
+        let version = sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(S1)])?;
+        sim.write(0, block(1), Placement::Uncached)?;
+        sim.inject(&[OldDisk(0), Start(S0), Start(S1)])?;
+        sim.run_to(|sim| sim.duty(0) == Duty::Behind)?;
+        sim.run_for(LEASE * 2)?;
+        sim.inject(&[AcceptDiskLoss(0)])?;
+        sim.run_to(|sim| sim.map().shards[0].start > sim.map().shards[0].loss_accepted_below)?;
+        sim.inject(&[OldDisk(0), Start(S0)])?;
+        sim.await_health()?;
+        assert_eq!(sim.read(2, BLOCK)?.0, version);
+        Ok(())
+    })
+}
+
+#[test]
 fn an_heir_waits_for_its_partner_until_that_disk_is_given_up_too() -> Verdict {
     let mut sim = both_damaged(config())?;
     sim.inject(&[AcceptDiskLoss(0), PowerCut(S1)])?;

@@ -193,7 +193,10 @@ fn a_primary_that_keeps_raising_the_floor_does_not_keep_its_mirror_from_taking_o
     };
     scenario().unwrap();
     // As in a move, when the primary does not hand the shard over by itself.
-    Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
+    // The mirror's refusal of leases would also let it through, a lease later.
+    Guard::PartingIsWitnessed.without(|| {
+        Guard::LeadFollowsNodes.without(|| needs(Guard::TakeoverOutrunsFloor, Progress, scenario));
+    });
 }
 
 /// The snapshot is from when the mirror claimed a head start, and the shard has gone on since.
@@ -204,7 +207,7 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
         sim.inject(&[Cut(S1, Host::Coordinators), Cut(Host::Node(0), S0), Cut(Host::Node(1), S0)])?;
         sim.run_for(ms(2000)).map(|()| sim)
     };
-    needs(Guard::BehindDiskRefuses, Fresh, || {
+    let scenario = |outcome: (Vec<Host>, Duty)| {
         let (twin, mut sim) = (claiming()?, claiming()?);
         sim.excuse(&[Failure::DiskBehind, Failure::Unavailable, Failure::OutcomeUnknown]);
         sim.inject(&[Rejoin(Host::Node(0)), Rejoin(Host::Node(1))])?;
@@ -213,8 +216,13 @@ fn a_mirror_that_is_set_back_with_its_claim_to_a_head_start_serves_nothing_old()
         sim.restore_memory(twin, 1)?;
         sim.inject(&[Start(Host::Node(1))])?;
         sim.run_for(ms(4000))?;
-        assert_eq!((sim.in_sync(), sim.duty(1)), (vec![S1], Duty::Behind));
+        assert_eq!((sim.in_sync(), sim.duty(1)), outcome);
         Ok(())
+    };
+    // The claim has been withdrawn since, and so is void.
+    scenario((vec![S0, S1], Duty::Mirroring)).unwrap();
+    Guard::PartingIsWitnessed.without(|| {
+        needs(Guard::BehindDiskRefuses, Fresh, || scenario((vec![S1], Duty::Behind)));
     });
 }
 
@@ -260,6 +268,61 @@ fn nor_does_one_of_them_go_on_alone_before_the_earlier_writes_have_one() {
             for_each_timing(10, |config| parts_late(config, survivor, true))
         });
     }
+}
+
+/// A hand-over commits late, behind a write with no witness, and the old primary dies at once.
+#[test]
+fn nor_does_a_primary_that_was_just_handed_the_shard() -> Verdict {
+    for_each_timing(5, |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.inject(&[Crash(S0)])?;
+        sim.write(0, BLOCK, Uncached)?;
+        sim.inject(&[Start(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S1, S0])?;
+        sim.inject(&[Detour(S0, 6000)])?;
+        sim.run_to(|sim| sim.duty(1) != Duty::Serving)?;
+        sim.run_for(ms(300))?;
+        sim.inject(&[S0, S1].map(|host| Cut(host, Host::Coordinators)))?;
+        let version = sim.write(0, BLOCK, Uncached)?;
+        sim.run_to(|sim| sim.in_sync() == [S0, S1])?;
+        assert!(sim.map().locate(BLOCK).floor < version);
+        sim.inject(&[Crash(S1), Detour(S0, 0), Rejoin(S0)])?;
+        sim.run_to(|sim| sim.in_sync() == [S0])?;
+        let floor = sim.map().locate(BLOCK).floor;
+        ensure(floor >= version, Fresh, || format!("it is alone with {floor:?} for {version:?}"))
+    })
+}
+
+#[test]
+fn a_lost_proposal_to_part_is_withdrawn_before_the_next_outage() -> Verdict {
+    for_each_timing(8, |config| {
+        let (proposer, returns) = (config.seed as usize % 2, config.seed % 4 < 2);
+        let [proposer, other] = [proposer, 1 - proposer].map(Host::Server);
+        let (mut sim, addr) = written(config, &[])?;
+        sim.inject(&[Cut(proposer, Host::Coordinators), Freeze(other)])?;
+        sim.run_for(ms(1500))?;
+        sim.inject(&[Thaw(other)])?;
+        sim.run_for(ms(500))?;
+        if returns {
+            sim.inject(&[Rejoin(proposer)])?;
+        }
+        sim.run_for(ms(3000))?;
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.write(0, addr, Uncached)?;
+        assert_eq!(sim.in_sync(), [S0, S1]);
+        sim.finish()
+    })
+}
+
+// A known issue: the simulator's leader always counts as heard, as a real one with no majority does.
+#[test]
+#[should_panic(expected = "promise: Progress")]
+fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() {
+    let (mut sim, addr) = written(config(), &[]).unwrap();
+    sim.inject(&[Crash(Host::Coordinators), Freeze(S1)]).unwrap();
+    sim.run_for(ms(1500)).unwrap();
+    sim.inject(&[Thaw(S1)]).unwrap();
+    sim.perform(0, addr, Op::Scan).unwrap();
 }
 
 // A known issue: a pair goes on without the coordinators, and those writes have no witness.

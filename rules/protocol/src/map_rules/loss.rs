@@ -151,8 +151,7 @@ fn start_over(entry: &mut ShardEntry, server: ServerId, merges: bool, unix_secon
 /// A server is about to lead with its disk at `position`. If it is the heir of an accepted loss and
 /// has not merged, later writes are given up, and no later merge may bring them back.
 pub(super) fn note_heir(entry: &mut ShardEntry, position: Version) {
-    let has_merged = std::mem::take(&mut entry.awaits_merge);
-    if !has_merged && entry.primary.is_some_and(|it| it.incarnation == NOBODY) {
+    if !entry.awaits_merge && entry.primary.is_some_and(|it| it.incarnation == NOBODY) {
         let lost = GivenUp { above: position, below: entry.loss_accepted_below };
         entry.given_up = entry.given_up.and(lost);
     }

@@ -51,7 +51,7 @@ struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     fn new(servers: &'a Servers, shards: Vec<ShardEntry>) -> Self {
-        let open = servers.by_id.iter().filter(|(_, info)| !info.is_draining && !info.is_absent);
+        let open = servers.by_id.iter().filter(|(_, info)| !info.is_draining && !info.is_absent());
         let partners = open.map(|(&id, _)| (id, Vec::new())).collect();
         let mut plan = Self { servers, shards, partners };
         (0..plan.shards.len()).for_each(|shard| plan.tally(shard, Vec::push));
@@ -166,7 +166,7 @@ impl<'a> Plan<'a> {
 
     /// Whether the shard has given up waiting for this server.
     fn is_lost_to(&self, entry: &ShardEntry, id: ServerId) -> bool {
-        !entry.has_in_sync(id) && self.servers.by_id.get(&id).is_some_and(|info| info.is_absent)
+        !entry.has_in_sync(id) && self.servers.by_id.get(&id).is_some_and(|info| info.is_absent())
     }
 
     fn redirect(&mut self, shard: usize, leaver: ServerId, newcomer: Option<ServerId>) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_wire::map::{MapUpdate, ServerInfo, Servers};
+use onecopy_wire::map::{MapUpdate, ServerInfo, Servers, Standing};
 use onecopy_wire::{Member, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,8 @@ impl MapState {
         if let Some(new) = add {
             self.check_new(new, &servers)?;
             let NewServer { id, address, domain } = new.clone();
-            let is_absent = self.is_banished(id);
-            servers.by_id.insert(id, ServerInfo { address, domain, is_absent, is_draining: false });
+            let standing = Standing::absent_if(self.is_banished(id));
+            servers.by_id.insert(id, ServerInfo { address, domain, standing, is_draining: false });
         }
         let moving = self.replace_servers(servers, update)?;
         drain.iter().for_each(|&id| self.list_as_former(id, update));
@@ -106,7 +106,7 @@ impl MapState {
     ) {
         for server in servers {
             if let Some(info) = self.map.servers.by_id.get_mut(&server) {
-                info.is_absent = true;
+                info.standing = Standing::Absent;
                 self.lost.insert(banished(server));
             }
         }
@@ -129,11 +129,22 @@ impl MapState {
 
     pub(super) fn set_absent(&mut self, server: ServerId, is_absent: bool, update: &mut MapUpdate) {
         let Some(info) = self.map.servers.by_id.get_mut(&server) else { return };
-        if std::mem::replace(&mut info.is_absent, is_absent) != is_absent {
+        let standing = Standing::absent_if(is_absent);
+        let was = std::mem::replace(&mut info.standing, standing);
+        if was != standing {
             self.publish_servers(update);
-            if !is_absent {
+            if was == Standing::Absent {
                 self.list_as_former(server, update);
             }
+        }
+    }
+
+    /// Tells its partners to wait for it no more.
+    pub(super) fn note_lost(&mut self, server: ServerId, update: &mut MapUpdate) {
+        let info = self.map.servers.by_id.get_mut(&server);
+        if let Some(info) = info.filter(|it| it.standing == Standing::Expected) {
+            info.standing = Standing::Lost;
+            self.publish_servers(update);
         }
     }
 

@@ -100,6 +100,7 @@ fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bo
 
 #[cfg(test)]
 mod tests {
+    use onecopy_wire::map::Standing;
     use onecopy_wire::map::{ClusterMap, ServerInfo};
     use onecopy_wire::{ShardId, VolumeId};
 
@@ -126,7 +127,8 @@ mod tests {
     fn a_merge_asks_each_of_nine_holders_and_no_disk_that_was_not_surveyed() {
         let entry = ShardEntry::unformed(ShardId(0), [ServerId(0), ServerId(1)]);
         let mut map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
-        let info = |id| ServerInfo { is_absent: id % 2 == 1, ..ServerInfo::default() };
+        let info =
+            |id| ServerInfo { standing: Standing::absent_if(id % 2 == 1), ..ServerInfo::default() };
         map.servers.by_id.extend((0..11).map(|id| (ServerId(id), info(id))));
         let surveys = Vec::from_iter((0..9).map(|id| {
             let copy = ShardCopy { position: Version(9 - u64::from(id)), ..ShardCopy::default() };

@@ -46,8 +46,7 @@ impl Primary {
 
     /// No write past this has been acknowledged without a witness. Its reports will reach it.
     pub fn last_unwitnessed(&self) -> Version {
-        let opening = if self.phase == Phase::Open { self.start } else { Version::ZERO };
-        self.witnessing.stored.min(self.witnessing.barriers[0].max(opening))
+        self.witnessing.stored.min(self.witnessing.barriers[0].max(self.start))
     }
 
     fn needs_barrier(&self, version: Version) -> bool {
@@ -79,7 +78,7 @@ impl Primary {
         self.followers.iter().any(|follower| follower.is_in_sync())
     }
 
-    pub(super) fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
+    pub fn note_stored(&mut self, cx: &mut Cx<'_>, position: Version) {
         if position > self.witnessing.stored && self.needs_witness() {
             (self.witnessing.stored, cx.host.floor_reports.is_due) = (position, true);
         }

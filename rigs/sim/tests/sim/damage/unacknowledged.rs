@@ -239,3 +239,36 @@ fn a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it() {
     };
     scenario().unwrap();
 }
+
+// A known issue: nothing shows that the earlier release had not acknowledged it.
+#[test]
+#[should_panic(expected = "promise: Saved")]
+fn a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release() {
+    rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers), DeclareLost(1)]).unwrap();
+}
+
+// A known issue: an undo is several records, and those that have landed leave a gap in the versions.
+#[test]
+#[should_panic(expected = "promise: Saved")]
+fn an_undo_outlasts_a_power_cut() {
+    let scenario = |config| {
+        let mut sim = Sim::healthy(config)?;
+        sim.excuse(&[Failure::Corrupt]);
+        let addrs = [BLOCK, block(1), block(2)];
+        addrs.iter().try_for_each(|&addr| sim.write(0, addr, Placement::Uncached).map(drop))?;
+        sim.inject(&[Cut(S0, S1)])?;
+        addrs.iter().try_for_each(|&addr| sim.call(0, addr, WRITE).map(drop))?;
+        sim.run_for(ms(50))?;
+        sim.inject(&[Crash(WRITER), PowerCut(S0), PowerCut(S1)])?;
+        sim.inject(&addrs.map(|addr| Damage(0, addr)))?;
+        sim.repair()?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[StallSyncs(0)])?;
+        sim.run_for(ms(3000))?;
+        sim.inject(&[PowerCut(S0)])?;
+        sim.repair()?;
+        sim.run_for(ms(20_000))?;
+        is_readable(&mut sim)
+    };
+    for_each_timing(40, scenario).unwrap();
+}

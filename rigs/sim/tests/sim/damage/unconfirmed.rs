@@ -101,6 +101,16 @@ fn every_uncompared_page_waits_and_only_until_the_mirror_is_replaced() -> Verdic
     sim.finish()
 }
 
+#[test]
+fn no_page_waits_for_a_mirror_that_is_declared_lost() -> Verdict {
+    let mut sim = filled(config())?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_to(|sim| sim.in_sync() == [S0])?;
+    sim.inject(&[Wear(0, Migrate), Start(S0), DeclareLost(1)])?;
+    blocks().try_for_each(|addr| sim.read(1, addr).map(drop))?;
+    sim.finish()
+}
+
 /// Both disks are bad. Neither can tell this from a rotten copy beside a right one, which is repaired.
 #[test]
 #[should_panic(expected = "Saved")]

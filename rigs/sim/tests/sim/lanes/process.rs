@@ -104,7 +104,7 @@ fn a_server_with_a_lane_that_hangs_is_given_no_shard_until_that_runs_again() -> 
     let mut config = config();
     config.server.remirror_after = ms(2000);
     let mut sim = in_lanes(config, &[[0, 1]; 2], &[1, 2, 1])?;
-    let is_absent = |sim: &mut Sim| sim.map().servers.by_id[&ServerId(1)].is_absent;
+    let is_absent = |sim: &mut Sim| sim.map().servers.by_id[&ServerId(1)].is_absent();
     sim.inject(&[PauseLane(1, 1)])?;
     sim.run_to(is_absent)?;
     assert!(!sim.run_until(ms(5000), |sim| !is_absent(sim))?);

@@ -1,0 +1,19 @@
+# A copy of a server led beside its cut-off pair
+
+**Shown by** pausing a mirror, and cutting the pair and a node from the coordinators just as the primary's proposal to go on alone committed.
+A copy of the primary then led outside the cut, and the node inside read 30 of 30 old blocks.
+
+**Cause.** The map had one member, so its copy waited only for the coordinators' lease. The original never heard of the commit, and kept its mirror's.
+
+**Fix.** A server whose proposal to part may have left neither takes nor gives a lease, until the entry has a new revision. Once its partner is well again, it
+withdraws the proposal: it proposes the same pair, which raises the revision. The partner passes that on, in case only it reaches the coordinators.
+
+**Not taken.** A restarted server could wait for its partner unless its disk knew that it was alone. A crash during a failover would then need an operator.
+
+**Test.** `a_pair_answers_nothing_while_a_copy_of_one_of_them_may_lead_alone`, with either server left.
+
+**Cost.** Such a pair's reads now wait with its writes until the coordinators are back. A leader with no majority cannot be told from one that has committed
+and been cut off, so that holds for any pause while such a leader runs. This is issue 419, and `a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority` shows it.
+A leader that told its links that it takes no proposals would narrow it. That was not tried.
+
+Found by: a tester of the core.
