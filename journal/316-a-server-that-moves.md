@@ -4,10 +4,13 @@
 
 **Cause.** A running process kept the addresses of the file that it had read at its start, whatever the map said later.
 
-**Fix.** The file's address still wins at the start, since a host may reach a server by a way of its own. When a running server or node sees the map change an address, it takes the new one.
+**Fix.** The file's address still wins at the start, since a host may reach a server by a way of its own. When a running server or node sees the map change
+the address that it uses, it takes the new one.
+
+**What failed.** At first it followed every change. A process with a way of its own then left that for the map's, which the tests of `tests/promises/cut_off.rs` caught.
 
 **Test.** `running_partners_and_nodes_follow_a_server_to_its_new_address`.
 
-**Cost.** A process that had a way of its own to that server dials the map's address until it is restarted.
+**Cost.** None. A process whose own file had another address than the map still needs a restart.
 
 Found by: a tester of the operator's tools.

@@ -209,15 +209,16 @@ impl ClusterFile {
         Ok(map)
     }
 
-    /// Adds the servers that have joined since it was written. Its own addresses stand, until it
-    /// sees the map move a server: a running process does not read its file again.
+    /// Adds the servers that have joined since it was written. Its own addresses stand, unless the
+    /// map moves a server away from one: a running process does not read its file again.
     pub fn learn_servers(&mut self, servers: &Servers) {
         for (&id, info) in &servers.by_id {
             let before = self.mapped_addresses.insert(id, info.address.clone());
-            let has_moved = before.is_some_and(|it| !it.is_empty() && it != info.address);
             let Ok(address) = info.address.parse() else { continue };
             match self.servers.iter_mut().find(|entry| entry.id == id) {
-                Some(entry) if has_moved => entry.address = address,
+                Some(entry) if before.as_deref() == Some(entry.address.as_str()) => {
+                    entry.address = address;
+                }
                 Some(_) => {}
                 None => {
                     let domain = info.domain.clone();
