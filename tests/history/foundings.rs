@@ -175,6 +175,8 @@ fn the_directories_of_an_earlier_release_are_a_history_of_their_own() {
     assert!(tar.status().unwrap().success());
     let cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &Spec::default());
     let mut cluster = cluster.unwrap();
+    // Every copy of the archive has the same id, so another's notes may be in the user's home.
+    cluster.set_env("XDG_STATE_HOME", dir.path());
     start_on_other_disks(&mut cluster);
     supervise(&mut cluster);
     Control::new(cluster.file()).create_volume("new", 1).unwrap();

@@ -66,8 +66,10 @@ fn scan_of_a_block(cluster: &TestCluster) -> (ShardEntry, Vec<u8>) {
 
 /// Returns once a node's requests are answered with blocks.
 fn await_block(wire: &mut Wire, scan: &[u8]) {
+    let give_up = Instant::now() + PATIENCE;
     wire.send_bytes(scan);
     while !next_is_block(wire) {
+        assert!(Instant::now() < give_up, "it is refused for good; has the shard failed over?");
         wire.send_bytes(scan);
     }
 }
