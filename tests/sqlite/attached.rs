@@ -160,3 +160,16 @@ fn a_transaction_that_has_lost_its_lock_reads_no_local_file() {
     let (said, _) = wake_without_the_read_lock("", "SELECT count(*) FROM local.t;");
     assert!(said.contains("another took its lock"), "it read on");
 }
+
+/// A known issue: Perl's binding takes that argument for a value of its own, and dies.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it displaced an argument")]
+fn a_programs_first_commit_hook_displaces_no_argument() {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("commit_hook.py"), &format!("{}.so", library())]);
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(output.stdout, b"None\n", "it displaced an argument");
+}

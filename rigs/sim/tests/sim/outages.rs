@@ -294,3 +294,38 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     };
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
 }
+
+/// A known issue: a new primary takes every receipt for recent, even of a node that is long gone.
+#[test]
+#[should_panic(expected = "old receipts held it")]
+fn nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover() {
+    const GONE: usize = 20;
+    let wait_after = |gone: usize| -> Verdict<u32> {
+        let mut sim = Sim::healthy(Config { nodes: GONE + 1, inspections: 0.0, ..config() })?;
+        sim.excuse(&OUTAGE);
+        let write = Op::Write(Placement::Uncached);
+        let queue = |sim: &mut Sim, node, count: u64| -> Verdict<Vec<_>> {
+            (0..count).map(|number| sim.call(node, block(number % 16), write)).collect()
+        };
+        for node in 1..=gone {
+            // Its first write waits for a lease, so it confirms none of the later ones.
+            sim.write(0, block(16), Placement::Keep)?;
+            sim.inject(&[Freeze(N0)])?;
+            let slow = sim.call(node, block(16), write)?;
+            queue(&mut sim, node, 1000)?;
+            sim.wait(slow)?;
+            sim.inject(&[Close(node), Thaw(N0)])?;
+        }
+        sim.run_for(ms(12_000))?;
+        sim.inject(&[Crash(S0)])?;
+        let (calls, mut tenths) = (queue(&mut sim, 0, 4096)?, 0);
+        while calls.iter().any(|&call| sim.result(call).is_none()) {
+            sim.run_for(ms(100))?;
+            tenths += 1;
+        }
+        Ok(tenths)
+    };
+    assert!(wait_after(0).unwrap() < 50);
+    let tenths = wait_after(GONE).unwrap();
+    assert!(tenths < 50, "old receipts held it for {tenths} tenths of a second");
+}
