@@ -53,3 +53,5 @@ On real processes, a lone server took reads and writes with one coordinator dead
 started on empty disks, and the dead one was replaced. No read was wrong or waited over 0.01 s. With two coordinators killed, reads stopped.
 
 A promise states the size of its set, and the server believes it. Coordinators are trusted, and one that is misconfigured as a set of one is of another history or does not start.
+
+Found by: the review of 317d1f6.

@@ -17,3 +17,5 @@ A lone writer causes twice as many. The time was not measured.
 **Tried against it.** The changed tests were read again. Five now take the seal off their image, which gives the state that they had before, and keep their assertions.
 The golden bytes and the count of calls differ by the seals. The test of paused rounds passed with the pause taken out, as a disk that reads nothing now holds up the first round.
 It has its bound on calls again, and `rounds_pause_while_the_disk_loses_every_block` fails without the pause.
+
+Found by: the review of 317d1f6.

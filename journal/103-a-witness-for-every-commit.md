@@ -61,3 +61,5 @@ reported one writes its mark to `map.seen`, with no sync, and does not wait for 
 A pair that has gone on without the coordinators has no witness for those writes, until they answer again. If both disks go back before that, and no node that
 saw the writes is left, older blocks are served. Only a pair that stops with the coordinators could rule that out in every cluster, and healthy shards are promised not to.
 `a_pair_that_wrote_without_the_coordinators_is_exposed_when_both_disks_go_back` shows it, and is expected to fail.
+
+Found by: the review of 317d1f6.

@@ -28,3 +28,5 @@ Nor did one whose write of `map.seen` hung, as floors waited behind that. An ent
 ## Cost
 
 A shard with a mirror down takes no write while no majority of the coordinators is in reach, or they have no leader.
+
+Found by: the review of 317d1f6.

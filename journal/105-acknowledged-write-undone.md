@@ -12,3 +12,5 @@ now tears only what it has not reported durable. A sealed write [can still be un
 for the guard.
 
 **Tried against it.** A pair with no witness has no floor to go by. It now stores a barrier first, as that other file says.
+
+Found by: the review of 317d1f6.

@@ -14,3 +14,5 @@ gone, which covers rot and the rings that earlier builds left.
 **Tried against it.** The case holds.
 
 **Cost.** One more sync in a start. Writing all eight one by one would have cost six more.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ partner then leads, behind the usual fence. A partner that is behind is resynced
 
 **Tried against it.** A fileless mirror that was ahead of its returning primary still resynced it. A write is now acknowledged only under the floor or before a
 [barrier](112-one-disk-spoils-an-unacknowledged-write.md), so the mirror defers to a disk that has both. The two tests cover that, and a primary that was set back behind the floor.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ A salvaged flash still drops a copy of format 1 that is unconfirmed. Its CRC cou
 The disk tier lists the same version then, and the mirror has it too.
 
 **Cost.** A block that is read from the disk tier is read once more when it leaves flash, so a load that always misses flash can double the disk's reads.
+
+Found by: the review of 317d1f6.

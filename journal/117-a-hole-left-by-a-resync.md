@@ -20,3 +20,5 @@ The block keeps its old version until the read back ends. It becomes a hole only
 ## Cost
 
 None.
+
+Found by: a developer, in the simulator.

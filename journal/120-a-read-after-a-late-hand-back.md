@@ -27,3 +27,5 @@ In 540 variants the news came 0.5 to 2.6 s late, the new primary was cut off, fr
 ## Cost
 
 After such a hand-back, reads wait for the fence as writes do, for a lease at most. An ordinary one is as before.
+
+Found by: the review of 317d1f6.

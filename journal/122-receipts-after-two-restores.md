@@ -19,3 +19,5 @@ A match now needs a restore of the memory, the same nanosecond, and a kernel tha
 
 **Tried against it.** Two older tests now switch the new check off to show their own guard. Each still runs its scenario with every check on, and
 still fails without its guard, so both are as strict.
+
+Found by: the review of 317d1f6.

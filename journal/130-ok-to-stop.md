@@ -11,3 +11,5 @@ Test: `the_outdated_partner_of_an_emptied_server_may_not_be_stopped`.
 Cost: while a shard is unavailable, the command refuses all its servers.
 
 Tried against it: the first case was run again on real processes, and held. Reading the fix showed no way round it.
+
+Found by: the review of 317d1f6.

@@ -10,3 +10,5 @@ Test: `a_disk_that_is_being_refilled_is_no_outdated_mirror`.
 Cost: an old disk whose resync had begun needs `--force` too. It is a mix of two ages, and nothing tells it from a new one.
 
 Tried against it: the first case was run again on real processes, and held. Reading the fix showed no way round it.
+
+Found by: the review of 317d1f6.

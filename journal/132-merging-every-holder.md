@@ -44,3 +44,5 @@ Cost: the change `Released`, and such a server's resync starts from nothing.
 
 If the list has overflowed, any server may be such a holder. A forced loss banishes all that are silent, and a release all that the shard does not involve, which calls off moves to them.
 Tests: `a_released_holder_of_given_up_writes_is_banished_though_the_list_left_it_out` and `a_holder_that_the_list_left_out_takes_the_place_of_a_partner_that_is_given_up`.
+
+Found by: the review of 317d1f6.

@@ -20,3 +20,5 @@ Test: `a_write_that_is_meant_for_a_lost_block_spares_one_that_was_repaired`. It 
 Tried against it, by reading: an ordinary conditional write meets that condition only if its block is lost, and it expects the exact complement of the block's version. No block has the
 complement of zero, and one that was never written cannot be lost, so neither `Version::ZERO` nor `Version::UNKNOWN` can. An outdated version can once the shard has passed 2⁶³, but only the one
 that adds up with the present one to 2⁶⁴ − 1.
+
+Found by: the review of 317d1f6.

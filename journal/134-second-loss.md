@@ -10,3 +10,5 @@ disk, and took a version that it had gone on without.
 **Test.** `a_second_loss_brings_back_nothing_that_an_incomplete_heir_went_on_without`.
 
 **Cost.** Until the pair has been in sync again, a second merge takes nothing from before the first loss, not even a block that the heir lost only the second time.
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ Cost: scripts that import from a pipe must add `--size`.
 
 Tried against it: a file that is cut at a block's end is, byte for byte, the export of a smaller volume, and images of any length are valid. A mark inside would end the raw format,
 and a note beside the file is lost by the same copy that cuts it. So only `--size` can tell. `a_file_that_was_cut_at_a_blocks_end_makes_no_volume` shows it, as an expected failure.
+
+Found by: the review of 317d1f6.

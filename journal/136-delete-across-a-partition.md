@@ -12,3 +12,5 @@ Test: `a_deletion_fails_if_the_primaries_are_out_of_reach_and_not_if_one_is_repl
 Cost: with both servers of a shard stopped, a deletion takes effect but exits 1.
 
 Tried against it: the first case was run again on real processes, and held. Reading the fix showed no way round it.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ Tests: `without_a_terminal_only_a_yes_destroys_data` and `a_growth_that_another_
 block device has `without_a_terminal_only_a_yes_overwrites_a_device`, which needs root.
 
 Cost: scripts that delete or shrink must add `--yes`.
+
+Found by: the review of 317d1f6.

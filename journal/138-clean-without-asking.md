@@ -12,3 +12,5 @@ Test: `a_block_that_no_server_in_reach_can_read_is_never_passed_over`.
 Cost: `lost-blocks` can fail for the moment in which a search is under way.
 
 Tried against it: the first case was run again on real processes, and held. Reading the fix showed no way round it.
+
+Found by: the review of 317d1f6.

@@ -14,3 +14,5 @@ Cost: a file with unquoted domains such as `us east` must be edited.
 Tried against it: a title such as `Storage servers` became a host, swapped columns made hosts of the racks, and a list pasted as one argument still split a rack. The same test now
 has these, and `a_new_server_may_not_split_a_rack_by_its_spelling` covers `add-server`. Swapped columns show by a host in two domains, which any rack of two servers gives, by a host
 named like a rack, or by an address as the domain. Other titles, and swapped names with one server in each domain, cannot be told from hosts. They put no two copies together, and `init` prints what it read.
+
+Found by: the review of 317d1f6.

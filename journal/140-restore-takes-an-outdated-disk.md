@@ -31,3 +31,5 @@ copy is as far on as its newest block. Such a server still counts as missing, an
 `a_restore_keeps_the_blocks_of_a_disk_tier_whose_flash_is_gone`.
 
 Two more held, and are now tests: `a_plan_names_disks_that_lack_only_the_last_write_before_the_backup`, and `every_block_of_every_archive_reads_back_after_a_restore` for what earlier releases stored.
+
+Found by: the review of 317d1f6.

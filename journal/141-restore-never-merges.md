@@ -14,3 +14,5 @@
 Now a shard whose list has overflowed asks every server that is not absent, for a merge and for a repair. A restore marks absent the servers that show no shard, so nobody waits for those.
 Tests: `a_merge_asks_each_of_nine_holders_and_no_disk_that_was_not_surveyed`, and with real servers `an_accepted_loss_keeps_the_blocks_of_a_holder_that_a_full_list_left_out`.
 Cost: until its former holders are released, such a shard's pair keeps a link with every server, and a block counts as lost only once each has answered or stayed away.
+
+Found by: the review of 317d1f6.

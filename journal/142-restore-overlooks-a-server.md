@@ -13,3 +13,5 @@ entry involves it, and it is drained, absent, or surveyed on a disk that has run
 **Cost.** A server that is in the cluster file and has never joined needs `--accept-data-loss`, or a file without it.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

@@ -17,3 +17,5 @@ risk and not refused. `--no-disk-is-a-copy` is the operator's word for all that 
 **Cost.** One more flag.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ both fit. A backup that a plan was applied to is read from its `map.log.before-H
 
 **Tried against it.** The first case made its second plan from the first surveys, after the coordinators' disks were lost, and the test above does neither.
 `a_second_plan_from_the_first_surveys_takes_the_disks_that_the_first_was_applied_to` does both, and held.
+
+Found by: the review of 317d1f6.

@@ -9,3 +9,5 @@
 **Cost.** A crash during a resync can make the plan ask for `--accept-data-loss`.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

@@ -24,3 +24,5 @@ and `tests/history/random_restores.rs`.
 its name, where it used to become `recovered-ID`. An import waits for a primary that has not heard the latest list of volumes.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

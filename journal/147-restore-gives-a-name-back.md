@@ -8,3 +8,5 @@
 
 **Tried against it.** With both servers' file systems full, up to 600 volumes were made and one was shrunk, and every process was killed. The restore kept the volumes and the new size.
 A power cut in a write of `map.known` was only read through, and showed no gap.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ standby going, but is a feature that the commands themselves lack.
 **Cost.** Such a standby stops for good at that record. It can be promoted from just before it.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

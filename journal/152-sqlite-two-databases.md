@@ -26,3 +26,5 @@ the volume is written. So is a large transaction on a volume that was attached a
 | An authorizer that denied pragmas hid the other database, and both committed. | A commit that cannot list the databases is refused, even if there is only one. |
 
 A volume that has spilt pages has its lock already, so a file with no journal can still keep its half. SQLite promises no rollback in that mode.
+
+Found by: the review of 317d1f6.

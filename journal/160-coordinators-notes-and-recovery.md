@@ -29,3 +29,5 @@ peers dial back uses the same connections, and fails if one has restarted. Its g
 A host's note of the set may be older than any author that the ledger remembers. From reading `has_passed`, such a note passes, so it keeps no later start waiting.
 The storms' new `Stop` fault changes what each seed does, so the three pinned seeds of `entries_after_the_end_of_a_set_keep_nobody_from_the_next` were tried
 without their fix, and the test still fails. [One more gap](410-two-of-three-coordinators.md#tried-against-it) was in how peers find a restarted coordinator.
+
+Found by: the review of 317d1f6.

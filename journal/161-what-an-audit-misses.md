@@ -11,3 +11,5 @@ Cost: a new question on the wire, and an audit's time now grows with the stored 
 
 Tried against it: by reading, load cannot make the shorter grace a false alarm. A server shows a copy as readable only under its lease, by its own clock, and the grace counts from the end
 of the first scan to the start of a later one. The remedy for `diverged` stays: nothing on either disk says which is right.
+
+Found by: the review of 317d1f6.

@@ -20,3 +20,5 @@ What can be seen is already used: [a jump of the wall clock](clock-rates.md) end
 
 **Tried against it.** The two runs are alike in all that the node can read, so the argument holds for any rule that answers a hit with no message and lets a write pass a silent holder.
 A writer that first has the hypervisor power the holder off is the first choice with outside help. A clone defeats even that choice, as the original answers for it.
+
+Found by: the review of 317d1f6.

@@ -53,3 +53,5 @@ Sets of three and five ran as real processes for about a minute, twice each, whi
 A copy at another address disturbed nothing. When the address led to it for half a second, the original exited, and rejoined once it was started again.
 
 `Progress` would need over 13 million restarts, with no change of the set and no stop of all, to pass a frame's 128 MiB.
+
+Found by: a tester of the fix for 160.

@@ -12,3 +12,5 @@ attach a volume can make such a burst.
 **What lost.** A channel between the two threads, which would need a bound and would then block the link again.
 
 **Cost.** One more thread in each server.
+
+Found by: the review of 317d1f6.

@@ -8,3 +8,5 @@ If the disks have no such file, the plan names the risk.
 **Test.** `a_restore_keeps_names_revocations_and_unfinished_work_from_after_the_backup`.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

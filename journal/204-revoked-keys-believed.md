@@ -22,3 +22,5 @@ believe that (`the_tools_believe_the_coordinators_over_a_server_that_calls_anoth
 No fix exists for a command that must work without the coordinators: its files and all that it hears are the same as if nothing had been revoked.
 
 **Cost.** A new frame from coordinators, a field in a server's status, and a file. `status` asks the servers twice once anything has been revoked.
+
+Found by: the review of 317d1f6.

@@ -16,3 +16,5 @@ is still granted any that is written or in RAM. A shard's list of the nodes that
 
 **Tried against it.** 1,000 seeds of the simulator passed with an allowance of one grant for all nodes. An engine past the real allowance goes on, and
 storage RAM gets no copy of what it is lent (`an_engine_past_its_allowance_goes_on_and_has_no_block_twice`).
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ A link also kept any process's introduction, with an address of up to 64 KiB.
 **What lost.** A limit of 512 bytes on a node's frames. It ended the link where a refusal is enough.
 
 **Cost.** None.
+
+Found by: the review of 317d1f6.

@@ -15,3 +15,5 @@ An audit does not miss a silent node that has never asked any server for a block
 
 **Tried against it.** By reading, every grant follows a request, and a node stays listed as having asked while it has a session. But that mark was
 taken from a second census alone, which the one server that knew could miss. The first census now counts too. No test shows that.
+
+Found by: the review of 317d1f6.

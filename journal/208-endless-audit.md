@@ -15,3 +15,5 @@
 **Tried against it.** A node that filled its pages with invented copies earned time for each, and the audit had not ended after 90 s. Copies of one block
 were also paired each with each. A node is now named once it has shown 16,384 more unlisted copies than listed ones, and a copy is paired with eight others
 at most (`an_audit_ends_and_names_the_nodes_that_invent_copies`). Fewer invented copies are findings that name the node, as a broken node's would be.
+
+Found by: the review of 317d1f6.

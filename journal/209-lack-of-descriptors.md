@@ -12,3 +12,5 @@ displaces a silent one, where it used to be turned away.
 **What lost.** Trying the whole replacement again: after the rename, the directory takes the new file for a stranger's.
 
 **Cost.** 64 fewer callers under a low limit. A coordinator that waits for a descriptor commits nothing, as with a slow disk.
+
+Found by: the review of 317d1f6.

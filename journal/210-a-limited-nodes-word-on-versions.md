@@ -13,3 +13,5 @@ There it is all that stands between callers and old blocks, and a restarted serv
 | refuse only the node's own volumes | the map has no place for that, so it would end at the next hand-back or restart. The other volumes would serve old blocks |
 | a secret that a primary shows once it goes on unwitnessed, with its hash as the incarnation | after one outage the nodes know it for the rest of the process's life |
 | a signature on each unwitnessed version, which the node shows with its claim | this would be exact. It needs new messages, and servers that can check each other's old credentials |
+
+Found by: the review of 317d1f6.

@@ -14,3 +14,5 @@ and volumes that the old one made stay compressed. The changelog says so.
 **Cost.** By default RAM holds no more blocks than its size. The map's log has a new order.
 
 **Tried against it.** The test fails when a new volume has compression on.
+
+Found by: the review of 317d1f6.

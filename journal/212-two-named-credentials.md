@@ -11,3 +11,5 @@
 **What lost.** Letting the variable win. A program that sets a narrow credential in its `ClusterFile` would get a wider one from its environment.
 
 **Cost.** A host that has both settings must drop one. That is an upgrade step.
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ space which the file has.
 **Tried against it.** Eight restarts on a full XFS, with and without a disk tier. Reads and discards went on.
 
 **Cost.** After a restart the reserve is not filled with zeros ahead of small commits.
+
+Found by: the review of 317d1f6.

@@ -18,3 +18,5 @@ Test: `a_coordinator_that_is_upgraded_on_a_full_disk_waits_for_room_while_the_ot
 Still open, with a test that is expected to fail: a program that takes every byte in the moment that it is free drains the reserve. Avoiding that needs files that are overwritten in place, which was not tried.
 
 **Cost.** 1 MiB for each directory. On tmpfs, refilled holes are now written with zeros too.
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@
 **What failed.** Refusing to start before the store is converted. The coordinators have converted their logs by then, so the old release is no way out.
 
 **Cost.** That much less of the store's 16 MiB, until the disk has room again.
+
+Found by: the review of 317d1f6.

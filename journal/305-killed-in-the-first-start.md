@@ -12,3 +12,5 @@ unlabelled store passed for that of a copy.
 **Tried against it.** None of 42 kills left a directory that is refused.
 
 **Cost.** None. A directory that is already in that state holds no data, and can be deleted.
+
+Found by: the review of 317d1f6.

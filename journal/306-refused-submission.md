@@ -12,3 +12,5 @@ A refusal that lasts shows as a hung disk. An error that a request itself ends w
 **Tried against it.** The case holds, with no failed call.
 
 **Cost.** None.
+
+Found by: the review of 317d1f6.

@@ -11,3 +11,5 @@
 **Tried against it.** Both cases hold, with no false error.
 
 **Cost.** A block past the end of a file that was cut short is read twice.
+
+Found by: the review of 317d1f6.

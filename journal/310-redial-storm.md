@@ -21,3 +21,5 @@ rejected on reading: callers that send a byte at a time could keep the door shut
 3,000 stalled hellos a second, from 3 or 600 addresses, kept out neither a restarted partner, a node nor `status`. With the cluster on one
 core and hellos from 3 or 30 addresses as fast as two cores sent them, the flooded server still rejoined and no write failed. But the cost
 showed: a new node's slowest write took 0.7 to 1.0 s, against 0.3 to 0.4 s at 317d1f6, and the last `status` said "unavailable" in 2 runs of 4, against none.
+
+Found by: the review of 317d1f6.

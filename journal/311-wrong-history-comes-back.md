@@ -13,3 +13,5 @@ as soon as it meets the other history. So the history goes where the directory g
 **Cost.** If the true history's directory is deleted during that wait, its copy must be put back by hand. The error says where it is.
 
 **Tried against it.** The first case was run again on real processes, and held.
+
+Found by: the review of 317d1f6.

@@ -18,3 +18,5 @@ The cost is one more kind of entry in `map.log`, which an earlier release cannot
 ## Tried against it
 
 The first case now ends with two copies of all 24 shards. The old variant was read against the earlier rule, and lists the same incarnations. Nothing broke.
+
+Found by: the review of 317d1f6.

@@ -4,3 +4,5 @@ Comparing the end of the credential with the certificate's last date converted i
 The comparison is now made between two `SystemTime`s, and such a credential lasts as long as a certificate can.
 
 Test: `a_credential_may_last_past_the_last_date_of_a_certificate`.
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ with either driver. `prefetch` skipped blocks past the end, one by one.
 **Cost.** `prefetch` leaves out any blocks that follow one past the end.
 
 **Tried against it.** A second reading of the change found no way round it, and its tests still pass.
+
+Found by: the review of 317d1f6.

@@ -9,3 +9,5 @@
 **Test.** `a_thread_can_call_from_its_destructors`, in `tests/c`. It also connects, opens an engine and frees all.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

@@ -11,3 +11,5 @@
 **Cost.** Two calls into the C library for each call, hits too, and no system call. A cancelled thread waits until its call's deadline at most.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

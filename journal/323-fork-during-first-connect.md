@@ -11,3 +11,5 @@
 **Cost.** A fork may wait for one small file to be read.
 
 **Tried against it.** Another program forked at the allocations of every thread, from the first connect through the first read. All 802 children connected and read.
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ that links `libonecopy.a` or the crate. Joining every thread would make a close 
 **Cost.** Once used, the library is never unloaded.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

@@ -9,3 +9,5 @@
 **Test.** `a_host_runs_under_valgrind`, in `tests/c`.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

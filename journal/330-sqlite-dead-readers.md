@@ -13,3 +13,5 @@ once it has seen every one alive. That many always fit, so a holder can always r
 **Cost.** With no writer, one reader waits 3 s for each 350 that die.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

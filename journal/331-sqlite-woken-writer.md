@@ -11,3 +11,5 @@
 **Cost.** A lone statement that loses its lock before its first write fails, where the busy handler used to start it again.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

@@ -14,3 +14,5 @@ still fails at once, since whoever started it is there to see.
 **Cost.** Clients that connect meanwhile wait, as the postmaster is not in its main loop.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

@@ -17,3 +17,5 @@ knew only of its own last write.
 
 Two more ways were weighed, and not built. Having a 1,025th writer wait, as deep writers do for 401, would hold every new writer after each failover of a shard
 with a full table, since the new primary cannot tell which receipts are recent. Keeping more writers only moves the limit, and each is stored with the shard's state.
+
+Found by: the review of 317d1f6.

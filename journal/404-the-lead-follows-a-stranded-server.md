@@ -32,3 +32,5 @@ The lead may also move once as a cut heals.
 ## Left open
 
 With syncs of over 500 ms the lead stays where it is.
+
+Found by: the review of 317d1f6.

@@ -12,3 +12,5 @@ acknowledged nothing until the latest mark of its primary was durable, and a run
 **Cost.** A failover can still wait for the syncs of two merged updates.
 
 **Tried against it.** A limited node attached its own volume 4,932 times in 40 s, with every sync 5 ms slower. The failover after that took 0.1 s.
+
+Found by: the review of 317d1f6.

@@ -35,3 +35,5 @@ Stops, crashes and old disks that race among five coordinators lost nothing (`st
 
 If the address later led back to the old process, its peers took it back, and it voted on what it had in memory. That needs no deposit: see
 [163](163-replaced-coordinator-votes-again.md).
+
+Found by: the review of 317d1f6.

@@ -13,3 +13,5 @@ damaged, also those that the start before had not come to write.
 **Cost.** A head that rots between two starts with no commit between them is mended without being counted.
 
 **Tried against it.** The first case, run again, counted no damaged block in five failovers.
+
+Found by: the review of 317d1f6.

@@ -8,3 +8,5 @@ caller's umask, which locked the service's user out.
 Test: `a_cluster_file_that_is_changed_keeps_its_link_and_its_mode`.
 
 Cost: the caller needs to write to the directory that the link leads to.
+
+Found by: the review of 317d1f6.

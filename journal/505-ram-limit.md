@@ -4,3 +4,5 @@ A size became a share of the RAM of all servers in the cluster file, which may l
 It now counts the servers that the map has in service.
 
 Test: `a_ram_limit_is_a_share_of_the_servers_in_service`.
+
+Found by: the review of 317d1f6.

@@ -3,3 +3,5 @@
 The message for a caller of another release held a `use` line that an edit had put inside its string. It is gone.
 
 Test: `another_release_is_told_what_to_do_in_one_line`.
+
+Found by: the review of 317d1f6.

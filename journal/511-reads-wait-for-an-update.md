@@ -11,3 +11,5 @@
 **Cost.** A call of several steps may pass the sockets back and forth at each.
 
 **Tried against it.** A second reading of the change found no way round it, and the case that first showed it now holds.
+
+Found by: the review of 317d1f6.

@@ -10,3 +10,5 @@ So the update ran in a short turn each time.
 **Test.** `a_slow_update_gets_a_longer_turn_though_quick_ones_keep_asking_first`.
 
 **What failed.** Keeping such a caller out of the short turn wasted that turn, and took seed 2,572 past 5 s.
+
+Found by: a search of the simulator's seeds.

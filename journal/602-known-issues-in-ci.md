@@ -14,3 +14,5 @@ one that passes or breaks, and fails only if the README and the list disagree, s
 | 604 | Most scripted scenarios run on one seed. Of 309 on six other seeds, seven missed their set-up or a bound of their own, and none broke a promise that it should keep. Three of them now run on eight seeds. The rest are `an_unreadable_write_is_not_undone_for_a_mirror_that_was_set_back`, `after_both_restart_the_disk_that_is_further_ahead_leads`, `a_nodes_writes_and_updates_of_a_block_share_commits` and `with_no_witness_in_reach_only_a_pairs_first_write_waits_and_the_floor_catches_up`. |
 | 605 | The main simulator never restores, shrinks or starts on an outdated map. |
 | 606 | `check/good_copies.rs` counts a copy whose freeing was rightly staged, and `check/durability.rs` ignores a kept copy under a hole. |
+
+Found by: the review of 317d1f6.

@@ -9,3 +9,5 @@ Each failed once in a full run. Each had a set-up that depended on chance, and k
 | `transfers_conserve_the_total_while_eviction_notices_are_lost_and_late` | No notice came late. Blocks that all workers read are lent and never evicted, and one of 12 runs had none after 700 transfers. | After the same load, one more reader scans beside the workers until a notice is late. That took 3 to 8 scans in 12 runs. |
 
 Two tests of `tests/security/budgets.rs` also failed once, with "Too many open files" in the test's own process. The four that hold a crowd of connections now take turns.
+
+Found by: full runs of the tests.
