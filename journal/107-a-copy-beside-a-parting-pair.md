@@ -6,7 +6,9 @@ A copy of the primary then led outside the cut, and the node inside read 30 of 3
 **Cause.** The map had one member, so its copy waited only for the coordinators' lease. The original never heard of the commit, and kept its mirror's.
 
 **Fix.** A server whose proposal to part may have left neither takes nor gives a lease, until the entry has a new revision. Once its partner is well again, it
-withdraws the proposal: it proposes the same pair, which raises the revision. The partner passes that on, in case only it reaches the coordinators.
+withdraws the proposal: that only raises the revision. The partner passes that on, in case only it reaches the coordinators.
+
+**What failed.** The first withdrawal proposed the same members again. Real coordinators refuse that from a mirror, and the simulator has no such check.
 
 **Not taken.** A restarted server could wait for its partner unless its disk knew that it was alone. A crash during a failover would then need an operator.
 

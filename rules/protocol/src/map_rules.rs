@@ -96,6 +96,10 @@ impl MapState {
                     self.banish(released.into_iter(), update);
                 }
             }
+            (Change::Withdrawn, Some(entry)) => {
+                entry.revision += 1;
+                update.shards.push(*entry);
+            }
             (Change::Absent(server), Some(entry)) => {
                 if entry.involves(server) && !entry.has_in_sync(server) {
                     self.set_absent(server, true, update);

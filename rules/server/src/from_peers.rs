@@ -2,13 +2,13 @@
 
 use onecopy_protocol::timing::SUSPECT;
 use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::map::Change;
 use onecopy_wire::peer::{Beat, MergeStep, PeerMessage, ShardBeat, ToMirror};
 use onecopy_wire::{Member, ShardId};
 
 use crate::cursor::Cursor;
 use crate::host::Cx;
 use crate::merge;
-use crate::parting;
 use crate::partner::Partner;
 use crate::shard::Role;
 use crate::{Server, ServerIo, Shards};
@@ -103,7 +103,10 @@ impl Shards {
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) => {}
             PeerMessage::Relay(proposal) => match self.by_id.get(&proposal.shard) {
-                Some(it) if parting::withdrawal(&it.entry) == Some(proposal.change) => {
+                Some(it)
+                    if proposal.change == Change::Withdrawn
+                        && it.entry.has_in_sync(sender.server) =>
+                {
                     cx.net.propose(&[proposal]);
                 }
                 _ => self.relay_floor(cx, sender, proposal),

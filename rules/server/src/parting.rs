@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use onecopy_wire::Time;
-use onecopy_wire::map::{Change, ShardEntry};
 
 /// A proposal that has not left by then never will.
 const HELD: Duration = Duration::from_secs(1);
@@ -32,12 +31,6 @@ impl Parting {
     pub fn has_lapsed(self, now: Time, leader_due: Time) -> bool {
         now - self.last > HELD && !self.may_have_left(leader_due)
     }
-}
-
-/// The same pair again, whose new revision voids every open proposal.
-pub(crate) fn withdrawal(entry: &ShardEntry) -> Option<Change> {
-    let (primary, mirror) = entry.primary.zip(entry.mirror)?;
-    Some(Change::Members { primary, mirror: Some(mirror), position: entry.start })
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::nodes::Caller;
-use crate::parting::{self, Parting};
+use crate::parting::Parting;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
@@ -226,7 +226,8 @@ impl Shard {
         if self.primary().is_some() && matches!(change, Change::Floor(_)) {
             return None;
         }
-        if self.primary().is_none() || matches!(change, Change::Members { .. }) {
+        if self.primary().is_none() || matches!(change, Change::Members { .. } | Change::Withdrawn)
+        {
             if self.proposed.is_some_and(|at| cx.now - at < PROPOSAL_GAP) {
                 return None;
             }
@@ -260,7 +261,7 @@ impl Shard {
             return None;
         }
         let ShardEntry { shard, revision, .. } = self.entry;
-        let change = parting::withdrawal(&self.entry)?;
+        let change = Change::Withdrawn;
         if cx.may_propose(&self.entry, change) {
             let relay = PeerMessage::Relay(Proposal { shard, revision, change });
             cx.tell_partner(shard, self.partner(), &relay);

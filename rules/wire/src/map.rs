@@ -401,4 +401,6 @@ pub enum Change {
     /// The holders have read all their blocks and owe none, so the former holders may free theirs.
     /// Earlier releases wrote `Checked`, which forgets who may hold writes that were given up.
     Released,
+    /// A server takes back its proposal to go on alone. The new revision voids it.
+    Withdrawn,
 }
