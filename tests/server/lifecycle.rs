@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 
 use onecopy_cluster::ClusterFile;
@@ -88,6 +89,26 @@ fn a_port_in_use_or_too_much_ram_is_named() {
     file.servers[0].address = free.into();
     file.ram = 1 << 50;
     assert!(failure(&file).contains("lower `ram`"));
+}
+
+/// The limit stands in mock files of both versions, which only the server's mount namespace has.
+#[test]
+fn it_refuses_more_ram_than_its_cgroup_allows() {
+    let (dir, spec) = (scratch(), Spec { ram: Some(8 << 20), ..SMALL });
+    let cluster = LocalCluster::prepare(Path::new(BINARY), dir.path(), &spec).unwrap();
+    let script = r#"mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
+        echo 4194304 | tee /sys/fs/cgroup/memory.max > /sys/fs/cgroup/memory/memory.limit_in_bytes
+        exec timeout 60 "$@""#;
+    let ended = Command::new("unshare")
+        .args(["--map-root-user", "--mount", "sh", "-ec", script, "sh"])
+        .args([BINARY, "server", "--id", "0", "--data"])
+        .arg(cluster.data_dir(server(0)))
+        .env("ONECOPY_CLUSTER", dir.path().join("cluster.toml"))
+        .output()
+        .unwrap();
+    let last_words = String::from_utf8_lossy(&ended.stderr);
+    assert!(last_words.contains("its cgroup allows only 4 MiB"), "{last_words}");
+    assert_eq!(ended.status.code(), Some(1));
 }
 
 #[test]

@@ -9,7 +9,8 @@ use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_inspect::{ServerState, status};
 use onecopy_protocol::timing::DISK_PATIENCE;
-use onecopy_wire::ServerId;
+use onecopy_wire::lanes::LaneTable;
+use onecopy_wire::{BlockAddr, LaneId, ServerId};
 
 use crate::common::{TestCluster, assert_holds, eventually, fill, server};
 use crate::load::under_load;
@@ -222,6 +223,24 @@ fn a_last_copy_stays_in_service_while_its_record_of_the_map_hangs() {
     fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
     let _stopped = Stopped::recording(&cluster);
     keep_writing(&cluster, 0, 2 * DISK_PATIENCE);
+}
+
+#[test]
+fn a_last_copy_is_served_beside_a_lane_that_has_hung_for_long() {
+    let mut cluster = cluster_of(2);
+    let volume = cluster.client(0).volume("db").unwrap();
+    cluster.kill(server(1));
+    fill(&volume, 0..1024, 0, Placement::Uncached);
+    let map = Control::new(cluster.file()).map().unwrap();
+    let table = LaneTable::deal(ServerId(0), &map.shards, 2);
+    let shard_of = |block| map.locate(BlockAddr::new(volume.id(), block)).shard;
+    let block = (0..1024).find(|&it| table.lane_of(shard_of(it)) == LaneId(0)).unwrap();
+
+    let stopped = Stopped::idle_lane(&cluster, 1);
+    keep_writing(&cluster, block, Duration::from_secs(32));
+    assert!(!stopped.has_ended());
+    drop(stopped);
+    assert_holds(&volume, 0..1024, 0);
 }
 
 #[test]
