@@ -7,4 +7,7 @@ Judging by Raft's own acknowledgements was not chosen, as slow disks would count
 
 Test: `a_leader_on_a_slow_link_makes_way_for_a_sound_majority`. Cost: three small requests a second to each follower. If every link is that slow, each leader passes the lead on once in 30 s.
 
-Found by: a tester of the core.
+**Still open.** That pause of 30 s also holds when the lead comes back because the next leader crashed. The slow coordinator then commits nothing, so no server fails over.
+`slow_leader_regains_the_lead.py` is expected to fail. With 400 ms each way, over 500 writes ran into their 10 s timeout in each of three runs. With no crash none failed. No fix was tried.
+
+Found by: a tester of the core, and what is still open by a tester of the fix.

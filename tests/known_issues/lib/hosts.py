@@ -17,7 +17,8 @@ from collections import defaultdict
 
 BIN = os.path.abspath(sys.argv[1])
 LIBDIR = os.path.dirname(BIN)
-LOAD_C = open(os.path.join(os.path.dirname(os.path.abspath(__file__)), "load.c")).read()
+HERE = os.path.dirname(os.path.abspath(__file__))
+LOAD_C = open(f"{HERE}/load.c").read()
 
 
 def sh(*w, **k):
@@ -44,9 +45,10 @@ for _s in (signal.SIGTERM, signal.SIGINT):
 
 class Rig:
     """Every process lives in a namespace made here. With hosts=True each server and node has its own, on a bridge.
-    Coordinators share the hosts of servers 0 to 2, as `init` places them."""
+    Coordinators share the hosts of servers 0 to 2, as `init` places them, unless `seats` names three other hosts."""
 
-    def __init__(s, servers=4, nodes=3, hosts=False, ram="32MiB", under="/dev/shm", start=True, **settings):
+    def __init__(s, servers=4, nodes=3, hosts=False, ram="32MiB", under="/dev/shm", start=True, seats=(), **settings):
+        s.seats = seats or [f"s{i % servers}" for i in range(3)]
         os.makedirs(under, exist_ok=True)
         s.dir = tempfile.mkdtemp(dir=under)
         s.kids, s.spaces, s.mounts, s.hosts, s.n = [], [], [], hosts, servers
@@ -73,7 +75,7 @@ class Rig:
                 "--ram",
                 ram,
                 "--coordinators",
-                ",".join(s.ip(f"s{i % servers}") for i in range(3)),
+                ",".join(map(s.ip, s.seats)),
             )
         else:
             s.run(
@@ -145,7 +147,7 @@ class Rig:
 
     def coordinator(s, i):
         s.co[i] = s.spawn(
-            f"s{i % s.n}", BIN, "coordinator", "--id", i, "--data", f"{s.dir}/coordinator-{i}", log=f"coordinator-{i}"
+            s.seats[i], BIN, "coordinator", "--id", i, "--data", f"{s.dir}/coordinator-{i}", log=f"coordinator-{i}"
         )
 
     def run(s, *w, **k):
@@ -194,6 +196,15 @@ class Rig:
                 "latency",
                 "50ms",
             )
+
+    def delay(s, h, millis):
+        """Holds back all that the host sends or is sent."""
+        ip = ["ip", "-n", s.tag + "hub", "link"]
+        sh(*ip, "add", "near" + h, "type", "veth", "peer", "name", "far" + h)
+        sh(*ip, "set", "near" + h, "up")
+        s.spawn("hub", s.compile(open(f"{HERE}/delay.c").read(), "delay"), "st" + h, "near" + h, millis, millis)
+        sh(*ip, "set", "st" + h, "nomaster")
+        sh(*ip, "set", "far" + h, "master", "stbr", "up")
 
     def heal(s, h):
         sh(*s.at("hub"), "nft", "flush", "ruleset")
