@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use crate::damage::slots_of;
 use crate::device::{Buffer, Device, Slot, Write};
 use crate::format::{Head, SMALLEST_FILE};
-use crate::recovery::{Found, read_heads};
+use crate::recovery::{Found, Recovered, read_heads};
 use crate::store::empty_file;
 use crate::{Store, StoreError, StoreOptions, Target, Tiers};
 
@@ -56,7 +56,10 @@ impl Image {
 
     /// The slots of each of the journal's pages.
     pub fn pages(&self) -> Vec<Vec<Slot>> {
-        (0..).map(|at| self.slots_of(Target::Page(at))).take_while(|it| !it.is_empty()).collect()
+        let medium = Medium::of(self.clone());
+        let Ok(Found::Current(heads)) = read_heads(&*medium) else { panic!("it has no head") };
+        let pages = Recovered::read(&*medium, &heads).unwrap().pages;
+        pages.iter().map(|page| Vec::from_iter(page.slots)).collect()
     }
 
     pub fn newest_head(&self) -> Head {
