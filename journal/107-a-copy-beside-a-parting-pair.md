@@ -9,6 +9,8 @@ A copy of the primary then led outside the cut, and the node inside read 30 of 3
 withdraws the proposal: that only raises the revision. The partner passes that on, in case only it reaches the coordinators.
 
 **What failed.** The first withdrawal proposed the same members again. Real coordinators refuse that from a mirror, and the simulator has no such check.
+A server that was leaving could not withdraw, so a pair that lost both its directories during a hand-over stopped for good. `two_partners_that_both_lose_their_files_are_replaced_in_turn`
+showed it in 2 of 16 runs, and `a_pair_reads_on_though_both_lose_their_files_during_a_hand_over` always does.
 
 **Not taken.** A restarted server could wait for its partner unless its disk knew that it was alone. A crash during a failover would then need an operator.
 

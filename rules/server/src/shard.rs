@@ -217,8 +217,9 @@ impl Shard {
                 primary.review(cx, entry, &self.reported_roles, &mut self.witnesses)
             }
         };
+        let change = change.filter(|&it| cx.may_propose(&self.entry, it));
         let change = self.withdraw_parting(cx, change).or(change)?;
-        if !cx.may_propose(&self.entry, change) || self.defers(cx) != Some(false) {
+        if self.defers(cx) != Some(false) {
             return None;
         }
         let change = self.floor_before(cx, change).map_or(change, Change::Floor);
@@ -262,10 +263,8 @@ impl Shard {
         }
         let ShardEntry { shard, revision, .. } = self.entry;
         let change = Change::Withdrawn;
-        if cx.may_propose(&self.entry, change) {
-            let relay = PeerMessage::Relay(Proposal { shard, revision, change });
-            cx.tell_partner(shard, self.partner(), &relay);
-        }
+        let relay = PeerMessage::Relay(Proposal { shard, revision, change });
+        cx.tell_partner(shard, self.partner(), &relay);
         (!is_wanted).then_some(change)
     }
 

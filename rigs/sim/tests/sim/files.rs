@@ -117,3 +117,18 @@ fn a_fileless_server_does_not_defer_to_a_partner_that_was_set_back() -> Verdict 
     }
     Ok(())
 }
+
+#[test]
+fn a_pair_reads_on_though_both_lose_their_files_during_a_hand_over() -> Verdict {
+    for_each_timing(20, |config| {
+        let (first, gap) = (config.seed as usize % 2, 150 + 20 * config.seed);
+        let mut sim = Sim::healthy(config)?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Crash(Host::Coordinators), Unlink(first)])?;
+        sim.run_for(ms(gap))?;
+        sim.inject(&[Unlink(1 - first)])?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Start(Host::Coordinators)])?;
+        sim.read(1, BLOCK).map(drop)
+    })
+}
