@@ -20,4 +20,8 @@ showed it in 2 of 16 runs, and `a_pair_reads_on_though_both_lose_their_files_dur
 and been cut off, so that holds for any pause while such a leader runs. This is issue 419, and `a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority` shows it.
 A leader that told its links that it takes no proposals would narrow it. That was not tried.
 
-Found by: a tester of the core.
+**419 needs no fault of a server.** Under such a leader, one of two nodes was cut from server 0 for 4 s. 10 s after the link was mended, the other node failed 133 of 256 reads
+and as many writes, on all 8 shards of that server. The node's complaint makes the mirror propose a takeover, and the withdrawal cannot commit. It ends when the coordinators return.
+No call failed with the leader dead too, or before this fix. The test above covers only the pause.
+
+Found by: a tester of the core. The node's cut was found by a tester of the fix.

@@ -13,4 +13,8 @@ the address that it uses, it takes the new one.
 
 **Cost.** None. A process whose own file had another address than the map still needs a restart.
 
-Found by: a tester of the operator's tools.
+**Still open.** A running gateway's long trims do not follow the move. Trimming 16 GiB of a nearly empty volume took 1.3 s before it, and 20 s or more after. No answer was wrong.
+By the code, `nbd::run` gives each connection a clone of the file as it was at the start. That clone has seen no earlier map, so `Lister` keeps the old address, and the trim
+visits every block. The file could learn the first map before it is cloned. That was not tried. `stuck/trims_after_a_server_has_moved.py` in `tests/known_issues` shows it.
+
+Found by: a tester of the operator's tools. What is still open was found by a tester of the fix.

@@ -33,4 +33,12 @@ with an election and four with no node had no failed write, and none over 5 s.
 A server with one partner and no node leaves a frozen or unpowered partner in the map for 2 to 4 s. One that the coordinators still hear stays until a node arrives.
 If either restarts meanwhile, the shard waits for both. The message `Silent` is new.
 
-Found by: the review of 317d1f6, and the dead partner by a test of the first fix.
+## Still open
+
+With no node running, server 0 reached only the coordinators, and server 1 all but their leader. Server 0 took all 16 shards, and 64 of 64 writes of a node that then
+started failed. None failed with three servers, and with a node running throughout, server 1 took over.
+
+`Silent` is the leader's word alone, but a server also works through the followers. By the code, the rule for a dead partner reopened this case. Taking a majority's word
+was not tried. `failover/deaf_server_wins_by_the_leaders_word.py` in `tests/known_issues` shows it.
+
+Found by: the review of 317d1f6, and the dead partner by a test of the first fix. What is still open was found by a tester of the fix.

@@ -7,4 +7,7 @@
 **Still open**, and no fix was tried. `a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn` is expected to fail.
 A write could say that more follow, and so keep the turn as an update does. That changes the wire and the node's pipeline, which must then give the turn back.
 
-Found by: a search of the simulator's seeds.
+**The README's row may be too narrow.** On an overloaded host, a write [once waited 8.4 s](promise-check-2.md) behind about 100 queued calls on one block, with no `update`.
+Whether that has the same cause is not known.
+
+Found by: a search of the simulator's seeds. The wait with no `update`, by a check of the promises.
