@@ -24,4 +24,7 @@ and is in sync meanwhile, but the cluster is not `healthy`. `a_disk_that_has_onl
 A full store did not record that it needed rereading, so an orderly stop ended the reading. It now does as it closes:
 `a_full_store_that_is_closed_remembers_that_it_needs_rereading`.
 
+The watch for overwritten stores could write its canary just after the note, so 6 of 1,440 orderly stops cost a pass, and a test with a low `resync_rate` failed.
+The note now waits for the watch: `the_note_of_an_orderly_stop_waits_for_the_watchs_last_write`.
+
 Found by: a test with real servers and a piecewise copy. The remainder, by an attempt to break the first fix.

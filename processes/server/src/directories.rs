@@ -89,6 +89,11 @@ impl Directories {
         checked.map_err(|gone| self.gone.get_or_init(|| gone).clone())
     }
 
+    /// Waits for a look that is under way, since that may write to a store that has been closed.
+    pub fn stop_watching_stores(&self) {
+        self.stores.lock().clear();
+    }
+
     /// A copy over a store keeps its inode.
     fn check_stores(&self) -> Result<(), Gone> {
         self.stores.lock().iter_mut().try_for_each(|watch| match watch.has_gone_back() {
@@ -99,5 +104,30 @@ impl Directories {
 
     pub fn each(&self) -> impl Iterator<Item = &DataDir> {
         [&self.data].into_iter().chain(&self.disk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::orderly_stop;
+
+    #[test]
+    fn the_note_of_an_orderly_stop_waits_for_the_watchs_last_write() {
+        let (dir, file) = (tempfile::tempdir().unwrap(), ClusterFile::new([], []));
+        let all = Directories::open(&file, ServerId(0), dir.path()).unwrap();
+        let blocks = dir.path().join(BLOCKS);
+        fs::write(&blocks, "closed").unwrap();
+        let look = all.stores.lock();
+        thread::scope(|scope| {
+            scope.spawn(|| orderly_stop::note(&all));
+            thread::sleep(Duration::from_millis(200));
+            fs::write(&blocks, "a canary").unwrap();
+            drop(look);
+        });
+        assert!(orderly_stop::take(&all));
     }
 }

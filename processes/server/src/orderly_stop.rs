@@ -13,6 +13,7 @@ const NAME: &str = "blocks.closed";
 
 /// Call it once every lane has closed the store. Losing the note costs only the reading.
 pub fn note(directories: &Directories) {
+    directories.stop_watching_stores();
     let path = directories.data.path().join(NAME);
     if let Err(cause) = describe(directories).and_then(|files| fs::write(&path, files)) {
         tracing::info!("cannot write {}, so the next start rereads: {cause}", path.display());
