@@ -56,4 +56,6 @@ pub enum WriteKind {
     /// An update's. It is always conditional: without a version, on being directly after its
     /// predecessor. It waits for no turn, and ends none.
     Update,
+    /// A plain write that ends no turn, as others of its node have waited for the same one.
+    Batched,
 }

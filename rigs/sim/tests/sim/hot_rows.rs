@@ -232,10 +232,8 @@ fn a_slow_update_gets_a_longer_turn_though_quick_ones_keep_asking_first() -> Ver
     Ok(())
 }
 
-/// A known issue: a turn covers a batch of updates, but only one of a node's queued writes.
-#[test]
-#[should_panic(expected = "a write waited")]
-fn a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn() {
+/// Node 0 queues these calls while two other nodes keep the block busy with slow updates.
+fn queue_behind_updates(ops: &[Op]) -> Verdict {
     for_each_timing(8, |config| {
         let mut sim = calm(config)?;
         let slow = update(ms(80), Ending::Write);
@@ -243,15 +241,24 @@ fn a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn() {
             Vec::from_iter([1, 2].map(|node| (node, sim.call(node, BLOCK, slow).unwrap())));
         sim.run_for(ms(10)).unwrap();
         let began = sim.now();
-        let writes = Vec::from_iter((0..100).map(|_| sim.call(0, BLOCK, Op::Write(Keep)).unwrap()));
+        let calls = Vec::from_iter(ops.iter().map(|&op| sim.call(0, BLOCK, op).unwrap()));
         while sim.now() - began < ms(4500) {
             for (node, call) in &mut updates {
                 sim.wait(*call).unwrap();
                 *call = sim.call(*node, BLOCK, slow).unwrap();
             }
         }
-        assert!(writes.iter().all(|&call| sim.result(call).is_some()), "a write waited");
+        assert!(calls.iter().all(|&call| sim.result(call).is_some()), "a write waited");
         Ok(())
     })
-    .unwrap();
+}
+
+#[test]
+fn a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn() -> Verdict {
+    queue_behind_updates(&[Op::Write(Keep); 100])
+}
+
+#[test]
+fn nor_do_they_with_reads_between_them() -> Verdict {
+    queue_behind_updates(&[Op::Write(Keep), Op::Read].repeat(50))
 }

@@ -130,6 +130,7 @@ impl<F: Frames + ?Sized> Node<F> {
             None if if_version.is_some() && self.races.is_on(addr) => {
                 (WriteKind::Contender, if_version)
             }
+            None if waiter.keeps_turn => (WriteKind::Batched, if_version),
             None => (WriteKind::Plain, if_version),
         };
         let write = Write {

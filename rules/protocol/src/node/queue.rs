@@ -25,6 +25,8 @@ pub(super) struct Waiter<P> {
     pub update: Option<Update>,
     /// A write that was called while updates had, or had asked for, the block's turn.
     pub awaits_updates: bool,
+    /// A later write waited for the block's turn together with this one.
+    pub keeps_turn: bool,
 }
 
 /// What every attempt at a write has in common.
@@ -41,8 +43,8 @@ pub(super) struct SentWrite {
 
 impl<P> Waiter<P> {
     pub fn new(op: OpId, operation: Operation<P>, deadline: Time) -> Self {
-        let (write, check, attempt, update, awaits_updates) = Default::default();
-        Self { op, operation, deadline, write, check, attempt, update, awaits_updates }
+        let (write, check, attempt, update, awaits_updates, keeps_turn) = Default::default();
+        Self { op, operation, deadline, write, check, attempt, update, awaits_updates, keeps_turn }
     }
 
     pub fn is_writer(&self) -> bool {
@@ -140,6 +142,18 @@ impl<P> Queue<P> {
     pub fn has_sent_writes(&self) -> bool {
         let mut writers = self.waiters.iter().filter(|it| it.is_writer() && !it.awaits_updates);
         writers.all(|writer| writer.attempt.is_some())
+    }
+
+    /// Lets the plain writes that wait now share one turn. Later ones wait for the next.
+    pub fn batch_writes(&mut self) {
+        let is_plain = |it: &&mut Waiter<P>| {
+            it.update.is_none() && it.condition().is_none() && !it.awaits_updates
+        };
+        let writers = self.waiters.iter_mut().filter(|it| it.is_writer());
+        let mut batch = writers.take_while(is_plain).peekable();
+        while let Some(writer) = batch.next() {
+            writer.keeps_turn = batch.peek().is_some();
+        }
     }
 
     pub fn has_conditional(&self) -> bool {

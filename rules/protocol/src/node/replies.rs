@@ -133,6 +133,10 @@ impl<F: Frames + ?Sized> Node<F> {
             Reply::Again => {
                 it.not_ordered();
                 (it.queue.is_stalled, it.queue.keeps_room) = (true, true);
+                // The block's first write is told so when its turn has come.
+                if it.waiters == (0..1) {
+                    it.queue.batch_writes();
+                }
             }
             Reply::Claimed(version) => {
                 let blank = self.frames.page(&ZERO_BLOCK);

@@ -119,12 +119,15 @@ impl Primary {
 
     /// A write has been ordered, or has failed for another reason than its condition.
     pub(super) fn note_turn_used(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
-        if kind != WriteKind::Update {
-            self.end_turn(cx, caller.sender.conn, caller.addr);
-        } else if let Some(turn) = self.turns.0.get_mut(&caller.addr)
-            && turn.is_held_by(caller.sender.conn)
-        {
-            turn.extend(cx.now);
+        let Caller { sender, addr, .. } = caller;
+        match kind {
+            WriteKind::Plain | WriteKind::Contender => self.end_turn(cx, sender.conn, addr),
+            // It gains no time, so a deep queue costs the others one turn's length at most.
+            WriteKind::Batched => {}
+            WriteKind::Update => {
+                let turn = self.turns.0.get_mut(&addr).filter(|it| it.is_held_by(sender.conn));
+                turn.into_iter().for_each(|it| it.extend(cx.now));
+            }
         }
     }
 
