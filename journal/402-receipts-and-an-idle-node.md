@@ -11,11 +11,14 @@ knew only of its own last write.
 
 **Cost.** Under writes, each node gets up to two small updates of the map a second.
 
-**Left.** It still happens if some 800 other nodes write to the shard within half a second, as the shard keeps 1,024 writers.
+**A burst of writers.** It still happened if some 800 other nodes wrote to the shard within half a second, as the shard kept 1,024 writers. It now keeps 5,120,
+which is more than the 4,096 that a lane admits at once, and 30,720 receipts, which still fit a frame. The total is now counted exactly. From 25,600 recent ones on,
+only a writer's oldest open write is taken, so 4,096 deep writers displace nobody.
+`an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers` and `all_the_nodes_that_a_lane_admits_keep_their_receipts_however_deep_they_write` show it.
 
-**Tried against it.** `an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers` shows what is left, with 1,100 nodes in the simulator.
+**What lost.** Having a new writer wait while the table is full of recent ones. That would be exact, but one credential can make up node ids, and so keep every other new writer out.
 
-Two more ways were weighed, and not built. Having a 1,025th writer wait, as deep writers do for 401, would hold every new writer after each failover of a shard
-with a full table, since the new primary cannot tell which receipts are recent. Keeping more writers only moves the limit, and each is stored with the shard's state.
+**Cost of that.** A shard that 5,120 programs have written to keeps five times as many writers in memory and in its stored state. The format is the same.
+A node that is frozen or cut off while that many others write still gets "outcome unknown".
 
 Found by: the review of 317d1f6.

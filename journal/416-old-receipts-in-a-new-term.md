@@ -1,11 +1,17 @@
-# 416: receipts of programs that are long gone hold a deep writer after a failover (open)
+# 416: receipts of programs that are long gone held a deep writer after a failover
 
 **How it showed.** 200 programs each queued 128 writes to one shard and closed. A primary was killed 12 s later, and another program's longest write took 5.4 to 5.8 s.
 
-**Cause.** A node that closes never confirms its last writes. Since the fix of [401](401-receipts-behind-a-slow-write.md), a new primary takes every receipt for recent for 5 s, and deep writers wait for room.
+**Cause.** A node that closes never confirms its last writes. Since the fix of [401](401-receipts-behind-a-slow-write.md), a new primary took every receipt for recent for 5 s, and deep writers waited for room.
 
-**Considered, and not built.** Undoing that fix would again end writes as unknown. `Goodbye` could confirm the last writes, which leaves killed programs, or the mirror could age receipts too.
+**Fix.** A primary's heartbeat says up to which version its receipts are old, and a mirror that comes to lead goes on from that. Only committed writes grow old.
+For its first 1.25 s a term still takes all for recent, since the old primary may have been cut from its nodes for long before it failed.
 
-**Test.** `nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover` is expected to fail.
+**What lost.** Undoing the fix of 401 would again end writes as unknown. A confirmation in `Goodbye` leaves killed programs. A mirror that aged receipts by itself
+would know nothing at a hand-back, which follows its resync at once.
+
+**Test.** `nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover`.
+
+**Cost.** A version in each heartbeat, for each shard. With such receipts, a writer is held to 8 writes at a time for 1.25 s of a new term, and for 5 s after both servers have restarted.
 
 Found by: a tester of the clients' fixes.

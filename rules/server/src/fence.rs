@@ -21,13 +21,15 @@ pub(crate) struct PreviousTerm {
     roster: Arc<[NodeId]>,
     /// Writes up to here have surely committed, so their blocks can be lent meanwhile.
     pub committed: Option<Version>,
+    /// The writes up to here ended so long ago that their receipts may give way.
+    pub old_receipts: Version,
 }
 
 impl PreviousTerm {
     /// For when a lease may have been given to anyone until now.
     pub fn unknown(now: Time, committed: Option<Version>) -> Self {
         let until = now + LEASE;
-        Self { leased_until: until, unlisted_until: until, roster: Arc::default(), committed }
+        Self { leased_until: until, unlisted_until: until, committed, ..Self::default() }
     }
 
     pub fn note_lease(&mut self, now: Time, roster: &Arc<[NodeId]>) {
@@ -41,7 +43,8 @@ impl PreviousTerm {
 
     /// The primary has ended every session and given up its lease.
     pub fn note_yield(&mut self, position: Version) {
-        *self = Self { committed: Some(position), ..Self::default() };
+        let old_receipts = self.old_receipts;
+        *self = Self { committed: Some(position), old_receipts, ..Self::default() };
     }
 
     /// Whether no copy of the old term is left.

@@ -92,7 +92,9 @@ impl Mirror {
 
     /// It is in the in-sync set. Until a moment ago the primary may have needed no lease.
     pub fn join(&mut self, now: Time) {
-        self.previous_term = PreviousTerm::unknown(now, self.previous_term.committed);
+        let PreviousTerm { committed, old_receipts, .. } = self.previous_term;
+        self.previous_term = PreviousTerm::unknown(now, committed);
+        self.previous_term.old_receipts = old_receipts;
     }
 
     pub fn into_previous_term(self) -> (PreviousTerm, Vec<(BlockAddr, u8)>) {
@@ -132,7 +134,8 @@ impl Mirror {
     /// Takes in the primary's heartbeat. Says whether it gets a lease.
     pub fn on_reported_role(&mut self, cx: &mut Cx<'_>, reported_role: ReportedRole) -> bool {
         match reported_role {
-            ReportedRole::Leading { committed } => {
+            ReportedRole::Leading { committed, old_receipts } => {
+                self.previous_term.old_receipts = old_receipts;
                 self.note_committed(cx, committed);
                 self.previous_term
                     .note_lease(cx.now, &cx.host.partners.of(self.shard, self.primary).roster);

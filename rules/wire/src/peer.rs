@@ -148,6 +148,8 @@ pub enum ReportedRole {
     Leading {
         /// Every write up to here has committed.
         committed: Version,
+        /// The writes up to here ended so long ago that their receipts may give way.
+        old_receipts: Version,
     },
     /// The primary, which has given up its lease so that the mirror can take over at once.
     Yielded,

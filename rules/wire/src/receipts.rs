@@ -73,20 +73,32 @@ pub struct Writer {
 
 /// One shard's receipts. Bounded: the writer that has been silent longest is forgotten first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(BTreeMap<NodeId, Writer>, Version)")]
 pub struct Receipts {
     writers: BTreeMap<NodeId, Writer>,
     /// The highest version among forgotten receipts.
     forgotten: Version,
+    /// How many all the writers have.
+    #[serde(skip_serializing)]
+    total: usize,
+}
+
+impl From<(BTreeMap<NodeId, Writer>, Version)> for Receipts {
+    fn from((writers, forgotten): (BTreeMap<NodeId, Writer>, Version)) -> Self {
+        Self::from_parts(writers, forgotten)
+    }
 }
 
 impl Receipts {
-    const MAX_WRITERS: usize = 1024;
+    /// More than can be connected to a lane, so no burst of writers displaces one that will retry.
+    pub const MAX_WRITERS: usize = 5120;
     /// Of one writer, from its oldest unconfirmed write on. A node sends no more than that.
     pub const MAX_UNCONFIRMED: usize = 1024;
     /// Of all writers together, so that they fit a frame.
-    const MAX_TOTAL: usize = 24_576;
-    /// The total is counted only when a writer has this many more, so each may add as many to it.
-    const COUNTED_EVERY: usize = 8;
+    const MAX_TOTAL: usize = 30_720;
+    /// While the recent writers have this many, one that has [`Self::FEW`] gets no more.
+    const CROWDED: usize = 16_384;
+    const FEW: usize = 8;
 
     /// The writers, and the highest version among forgotten receipts, for a store to keep.
     pub fn parts(&self) -> (&BTreeMap<NodeId, Writer>, Version) {
@@ -95,12 +107,14 @@ impl Receipts {
 
     /// The reverse of [`Self::parts`].
     pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
-        Self { writers, forgotten }
+        let total = writers.values().map(|writer| writer.unconfirmed.len()).sum();
+        Self { writers, forgotten, total }
     }
 
     /// Records that `id` was ordered at `version`.
     pub fn record(&mut self, id: WriteId, version: Version) {
         let writer = self.writers.entry(id.node).or_default();
+        self.total -= writer.unconfirmed.len();
         writer.confirmed_below = writer.confirmed_below.max(id.confirmed_below);
         writer.unconfirmed.retain(|receipt| receipt.number >= id.confirmed_below);
         writer.unconfirmed.push(Receipt {
@@ -109,38 +123,37 @@ impl Receipts {
             version,
         });
         writer.latest = version;
-        let may_be_large = writer.unconfirmed.len().is_multiple_of(Self::COUNTED_EVERY);
         if writer.unconfirmed.len() > Self::MAX_UNCONFIRMED {
             self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).version);
         }
-        while self.writers.len() > Self::MAX_WRITERS
-            || may_be_large && self.total() > Self::MAX_TOTAL
-        {
+        self.total += writer.unconfirmed.len();
+        while self.writers.len() > Self::MAX_WRITERS || self.total > Self::MAX_TOTAL {
             let by_age = self.writers.iter().map(|(&node, writer)| (writer.latest, node));
             let (latest, node) = by_age.min().expect("there are writers");
             self.forgotten = self.forgotten.max(latest);
-            self.writers.remove(&node);
+            self.total -= self.writers.remove(&node).map_or(0, |it| it.unconfirmed.len());
         }
     }
 
     /// Whether recording `id` leaves room for every writer whose last write came after `old`.
-    /// Each always has room for a few, and for its oldest open write.
+    /// There is always room for a writer's oldest open write.
     pub fn has_room_for(&self, id: WriteId, old: Version) -> bool {
-        const SHARED: usize = Receipts::MAX_TOTAL - Receipts::MAX_WRITERS * Receipts::COUNTED_EVERY;
+        if self.total < Self::CROWDED || id.number == id.confirmed_below {
+            return true;
+        }
         let own = self.writers.get(&id.node).map_or(0, |writer| {
             writer.unconfirmed.iter().filter(|it| it.number >= id.confirmed_below).count()
         });
-        if own == 0 || !own.is_multiple_of(Self::COUNTED_EVERY) || id.number == id.confirmed_below {
-            return true;
-        }
+        let limit =
+            if own < Self::FEW { Self::MAX_TOTAL - Self::MAX_WRITERS } else { Self::CROWDED };
         let others = self.writers.iter().filter(|(node, it)| **node != id.node && it.latest > old);
-        own + others.map(|(_, writer)| writer.unconfirmed.len()).sum::<usize>() < SHARED
+        own + others.map(|(_, writer)| writer.unconfirmed.len()).sum::<usize>() < limit
     }
 
     /// Drops the receipt of a write that has been undone, so that a retry applies it anew.
     pub fn withdraw(&mut self, version: Version) {
         for writer in self.writers.values_mut() {
-            writer.unconfirmed.retain(|receipt| receipt.version != version);
+            self.total -= writer.unconfirmed.extract_if(.., |it| it.version == version).count();
         }
     }
 
@@ -148,10 +161,6 @@ impl Receipts {
     pub fn forget(&mut self, version: Version) {
         self.withdraw(version);
         self.forgotten = self.forgotten.max(version);
-    }
-
-    fn total(&self) -> usize {
-        self.writers.values().map(|writer| writer.unconfirmed.len()).sum()
     }
 
     /// The version of a write whose receipt is still kept.
@@ -184,7 +193,7 @@ mod tests {
     #[test]
     fn they_fit_a_frame_whatever_bursts_their_writers_left_unconfirmed() {
         const LARGE: u64 = 1 << 63;
-        for burst in [7, 15, 31, 47, 500, 2000] {
+        for (burst, writers) in [(1, 5200), (6, 5200), (7, 5200), (47, 1100), (2000, 50)] {
             let (mut receipts, mut version) = (Receipts::default(), Version(LARGE));
             let id = |node, number| WriteId {
                 node: NodeId(node),
@@ -192,14 +201,18 @@ mod tests {
                 confirmed_below: LARGE,
                 fingerprint: Fingerprint::default(),
             };
-            for node in LARGE..LARGE + 1100 {
+            for node in LARGE..LARGE + writers {
                 for number in LARGE..LARGE + burst {
                     version = version.next();
                     receipts.record(id(node, number), version);
                 }
-                if node % 25 == 0 {
+                if node % (writers / 40) == 0 || node == LARGE + writers - 1 {
                     let encoded = frame::framed(&receipts);
                     assert!(encoded.len() < MAX_FRAME - 4096, "{} bytes", encoded.len());
+                    assert_eq!(
+                        frame::decode(&encoded[frame::PREFIX..]).ok().as_ref(),
+                        Some(&receipts)
+                    );
                 }
                 assert_eq!(
                     receipts.find(id(node, LARGE + burst - 1), version),
@@ -208,5 +221,22 @@ mod tests {
             }
             assert_eq!(receipts.find(id(LARGE, LARGE), Version(LARGE)), Attempt::Unknown);
         }
+    }
+
+    #[test]
+    fn all_the_nodes_that_a_lane_admits_keep_their_receipts_however_deep_they_write() {
+        let (mut receipts, mut version) = (Receipts::default(), Version::ZERO);
+        for node in (0..4096).map(NodeId) {
+            let fingerprint = Fingerprint::default();
+            for number in 0..16 {
+                let id = WriteId { node, number, confirmed_below: 0, fingerprint };
+                if !receipts.has_room_for(id, Version::ZERO) {
+                    break;
+                }
+                version = version.next();
+                receipts.record(id, version);
+            }
+        }
+        assert_eq!((receipts.writers.len(), receipts.forgotten), (4096, Version::ZERO));
     }
 }

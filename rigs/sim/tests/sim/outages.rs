@@ -6,6 +6,7 @@ use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
+use onecopy_wire::receipts::Receipts;
 use onecopy_wire::session::{Failure, Placement, Source};
 
 use crate::script::*;
@@ -195,8 +196,8 @@ fn a_retry_whose_receipt_was_forgotten_is_not_applied_again() -> Verdict {
     let write = sim.call(0, BLOCK, Op::Write(Placement::Uncached))?;
     sim.run_for(ms(20))?;
     sim.inject(&[Freeze(N0), Crash(S0)])?;
-    // Each start is a new writer, and a shard remembers about a thousand.
-    for _ in 0..1100 {
+    // Each start is a new writer, and a shard remembers only so many.
+    for _ in 0..Receipts::MAX_WRITERS + 76 {
         sim.inject(&[Close(1), Start(Host::Node(1))])?;
         sim.write(1, block(1), Placement::Uncached)?;
     }
@@ -252,7 +253,7 @@ fn a_slow_write_keeps_its_receipt_however_many_follow_it() {
 
 #[test]
 fn slow_writes_keep_their_receipts_however_many_nodes_have_one() {
-    const WRITERS: usize = 26;
+    const WRITERS: usize = 32;
     let scenario = || -> Verdict<Vec<Done>> {
         let mut sim = Sim::healthy(Config { nodes: WRITERS + 1, inspections: 0.0, ..config() })?;
         sim.excuse(&[Failure::OutcomeUnknown]);
@@ -274,9 +275,8 @@ fn slow_writes_keep_their_receipts_however_many_nodes_have_one() {
     assert!(!scenario().unwrap().contains(&unknown), "a failover showed");
 }
 
-/// A known issue: a shard keeps 1,024 writers, and this node has not yet heard of the new floor.
+/// This node has not yet heard of the new floor.
 #[test]
-#[should_panic(expected = "a failover showed")]
 fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     const WRITERS: usize = 1100;
     let scenario = || -> Verdict<Done> {
@@ -295,9 +295,7 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
 }
 
-/// A known issue: a new primary takes every receipt for recent, even of a node that is long gone.
 #[test]
-#[should_panic(expected = "old receipts held it")]
 fn nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover() {
     const GONE: usize = 20;
     let wait_after = |gone: usize| -> Verdict<u32> {

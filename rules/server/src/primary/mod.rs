@@ -136,6 +136,7 @@ impl Primary {
         let mirror = |member| Follower::new(member, Version::ZERO, SyncState::InSync);
         let inherited = cx.disk.state(entry.shard).position;
         let start = versions::first_of(entry, inherited);
+        let ages = Ages::new(previous_term.old_receipts, inherited, cx.now);
         let mut primary = Self {
             shard: entry.shard,
             term: entry.term,
@@ -156,7 +157,7 @@ impl Primary {
             holdings: Holdings::default(),
             transits: Transits::default(),
             log: Log::after(start),
-            ages: Ages::new(inherited, cx.now),
+            ages,
             arrivals: Arrivals::default(),
             held: HeldWrites::default(),
             turns: Turns::default(),
@@ -180,7 +181,10 @@ impl Primary {
     pub fn reported_role(&self) -> ReportedRole {
         match self.hand_over.has_yielded() {
             true => ReportedRole::Yielded,
-            false => ReportedRole::Leading { committed: self.committed().unwrap_or(Version::ZERO) },
+            false => ReportedRole::Leading {
+                committed: self.committed().unwrap_or(Version::ZERO),
+                old_receipts: self.ages.old,
+            },
         }
     }
 
@@ -260,6 +264,7 @@ impl Primary {
     /// Ends the term. Returns what this server would have to wait out if it led again.
     pub fn step_down(mut self, cx: &mut Cx<'_>, entry: &ShardEntry) -> PreviousTerm {
         let mut previous_term = PreviousTerm::unknown(cx.now, self.committed());
+        previous_term.old_receipts = self.ages.old;
         if self.hand_over.has_yielded() {
             previous_term.note_yield(self.log.committed());
         }

@@ -3,39 +3,43 @@
 use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LEASE;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{Time, Version};
 
-use super::Primary;
+use super::{Phase, Primary};
 use crate::host::Cx;
 
-/// A writer's receipts are kept for at least this long after its last write, or a term's start.
+/// A writer's receipts are kept for at least this long after its last write has committed.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
 /// Tells old writes from recent ones.
 pub(super) struct Ages {
-    /// No write up to this one is recent.
-    old: Version,
+    /// No write up to this one is recent. The mirror is told, and goes on from it if it comes to lead.
+    pub old: Version,
     /// What becomes old next, and when it was the last.
     next: (Version, Time),
+    /// Until then none counts as old, since the last primary's answers may not have arrived.
+    retries_due: Time,
 }
 
 impl Ages {
-    pub fn new(position: Version, now: Time) -> Self {
-        Self { old: Version::ZERO, next: (position, now) }
+    pub fn new(old: Version, position: Version, now: Time) -> Self {
+        Self { old, next: (position, now), retries_due: now + LEASE }
     }
 }
 
 impl Primary {
     pub(super) fn age_receipts(&mut self, cx: &Cx<'_>) {
         let (version, since) = self.ages.next;
-        if cx.now - since >= KEPT_FOR {
-            self.ages = Ages { old: version, next: (cx.disk.state(self.shard).position, cx.now) };
+        if cx.now - since >= KEPT_FOR && self.phase == Phase::Open {
+            (self.ages.old, self.ages.next) = (version, (self.log.committed(), cx.now));
         }
     }
 
     pub(super) fn has_room_for_receipt(&self, cx: &Cx<'_>, id: WriteId) -> bool {
-        cx.disk.state(self.shard).receipts.has_room_for(id, self.ages.old)
+        let old = if cx.now < self.ages.retries_due { Version::ZERO } else { self.ages.old };
+        cx.disk.state(self.shard).receipts.has_room_for(id, old)
             || !Guard::WritesFitReceipts.holds()
     }
 }
