@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit};
 use onecopy_protocol::timing::TICK;
+use onecopy_wire::map::Share;
 use onecopy_wire::{BlockAddr, Member, ServerId, ShardId};
 
 use crate::Sim;
@@ -90,6 +91,8 @@ pub enum Fault {
     DiskFull(usize, bool),
     /// Leaves a disk room for only one record that is not durable.
     SmallReserve(usize),
+    /// Ends that.
+    AmpleReserve(usize),
     /// Spoils a stored block.
     Damage(usize, BlockAddr),
     /// Spoils a server's disk in one of many other ways.
@@ -118,6 +121,18 @@ pub enum Fault {
     DeleteVolume(u32),
     /// An operator turns the victim cache of the volume with this id on or off.
     VictimCache(u32, bool),
+    /// An operator shrinks the first volume to this many blocks.
+    Shrink(u64),
+    /// That shrink takes its next step.
+    Sweep,
+    /// An operator gives the first volume its size back, once the shrink has ended.
+    Grow,
+    /// An operator sets or lifts the first volume's limit on storage RAM.
+    RamLimit(Option<Share>),
+    /// An operator turns the first volume's compression on or off.
+    Compression(bool),
+    /// A stopped server starts on the map as it is now, and hears of later changes only then.
+    HoldMap(usize),
     /// The next proposals and map updates are lost, late or repeated this many times in a hundred.
     MapMishaps(u8),
     /// A host's proposals take this many milliseconds longer from now on.
@@ -141,12 +156,13 @@ impl Sim {
         self.world.timeline.cancel_faults();
         self.world.network.mend(|_, _| true);
         self.apply(Fault::MapMishaps(0))?;
+        self.undo_shrink()?;
         for host in [Host::Coordinators].into_iter().chain(self.hosts()) {
             if let Host::Server(server) = host {
                 self.apply(Fault::ResumeDisk(server))?;
                 self.apply(Fault::ResumeLanes(server))?;
                 self.apply(Fault::DiskFull(server, false))?;
-                self.servers[server].disk.reserve = None;
+                self.apply(Fault::AmpleReserve(server))?;
                 self.servers[server].disk.unreliability = Unreliability::default();
             }
             let ends = [
@@ -237,6 +253,7 @@ impl Sim {
             Fault::ResumeDisk(at) => self.servers[at].resume_disk(world),
             Fault::DiskFull(at, full) => self.servers[at].disk.full = full,
             Fault::SmallReserve(at) => self.servers[at].disk.reserve = Some(1),
+            Fault::AmpleReserve(at) => self.servers[at].disk.reserve = None,
             Fault::Damage(at, addr) => self.harm(at, addr, Harm::Rotted),
             Fault::Wear(at, wear) => self.wear(at, wear),
             Fault::BackUp(at) => self.servers[at].backup = self.servers[at].disk.durable.clone(),
@@ -252,6 +269,12 @@ impl Sim {
             Fault::VictimCache(id, on) => {
                 self.order(volume_action(id, VolumeEdit::VictimCache(on)))?
             }
+            Fault::Shrink(blocks) => self.shrink(blocks)?,
+            Fault::Sweep => self.sweep_past_end()?,
+            Fault::Grow => self.grow()?,
+            Fault::RamLimit(share) => self.edit_first_volume(VolumeEdit::RamLimit(share))?,
+            Fault::Compression(on) => self.edit_first_volume(VolumeEdit::Compression(on))?,
+            Fault::HoldMap(at) => world.hold_map(Host::Server(at)),
             Fault::Detour(host, millis) => _ = world.coordinators.detours.insert(host, ms(millis)),
             Fault::MapMishaps(percent) => world.config.map_mishaps = f64::from(percent) / 100.0,
         }

@@ -14,6 +14,7 @@ mod faults;
 mod losses;
 mod model;
 mod plans;
+mod shrinks;
 mod sim;
 mod stamp;
 mod timeline;

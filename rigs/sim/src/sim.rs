@@ -15,6 +15,7 @@ use crate::config::Config;
 use crate::faults::Fault;
 use crate::model::node::NodeHost;
 use crate::model::server::ServerHost;
+use crate::shrinks::Sweep;
 use crate::timeline::{Event, Host, Input};
 use crate::world::World;
 
@@ -33,6 +34,7 @@ pub struct Sim {
     /// The newest generations that have started, and that have detached.
     pub(crate) last_started: Option<u64>,
     pub(crate) last_detached: Option<u64>,
+    pub(crate) sweep: Sweep,
     pub(crate) steps: u64,
     pub(crate) faults: u64,
 }
@@ -51,6 +53,7 @@ impl Sim {
             stopped_without_files: Vec::new(),
             last_started: None,
             last_detached: None,
+            sweep: Sweep::default(),
             steps: 0,
             faults: 0,
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onecopy_wire::inspect::{Answer, DirectoryRow, Duty, FramePage, FrameRow, Query, Scope};
-use onecopy_wire::map::ShardEntry;
+use onecopy_wire::map::{ShardEntry, Standing};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, Token};
 
 use super::{Promise, Verdict, ensure};
@@ -56,7 +56,7 @@ impl Sim {
                 && [entry.primary, entry.mirror] == entry.home.map(member)
         };
         self.map().shards.iter().all(at_home)
-            && self.map().servers.by_id.values().all(|info| !info.is_absent())
+            && self.map().servers.by_id.values().all(|info| info.standing == Standing::Expected)
             && self.servers.iter().all(|server| !server.is_leaving && !server.is_fileless)
             && (0..self.servers.len()).all(|server| {
                 self.status(server).is_some_and(|status| {

@@ -7,6 +7,7 @@ use onecopy_wire::{BlockAddr, Member};
 
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
+use crate::model::image::Cell;
 use crate::stamp::Stamp;
 
 impl Sim {
@@ -14,6 +15,7 @@ impl Sim {
         let entry = self.map().locate(addr);
         let latest = self.world.history.latest(addr);
         let seen = self.world.history.stamp_at(addr, latest);
+        let is_seen = |it: Cell| seen.is_none_or(|seen| seen == it.stamp.unwrap_or(Stamp::ZEROS));
         if self.map().volumes.is_deleted(addr.volume()) || self.ruined.contains(&entry.shard) {
             return Ok(());
         }
@@ -21,8 +23,12 @@ impl Sim {
             let disk = &self.servers[member.server.0 as usize].disk;
             let cell = disk.durable.shard(entry.shard).cell(addr);
             let same = match cell.is_good() {
-                false => self.is_harmed(addr, cell.version),
-                true => seen.is_none_or(|seen| seen == cell.stamp.unwrap_or(Stamp::ZEROS)),
+                false => {
+                    // An interrupted resync can leave a hole over the copy that it keeps.
+                    let mut kept = disk.durable.shard(entry.shard).replaced(addr, cell.version);
+                    self.is_harmed(addr, cell.version) || kept.any(|it| it.is_good() && is_seen(it))
+                }
+                true => is_seen(cell),
             };
             let held = cell.version > latest || cell.version == latest && same;
             ensure(held, Promise::Saved, || {

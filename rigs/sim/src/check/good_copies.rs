@@ -47,6 +47,11 @@ impl Sim {
         self.harmed.touched.contains(&(addr, version))
     }
 
+    /// Whether a fault has spoiled any version of the block, or a read of it.
+    pub(crate) fn was_ever_harmed(&self, addr: BlockAddr) -> bool {
+        self.harmed.touched.iter().any(|it| it.0 == addr)
+    }
+
     /// Whether a fault took the last good copy of the block's present version, or left two copies
     /// of format 1 that nobody can choose between.
     pub(crate) fn is_doomed(&self, addr: BlockAddr) -> bool {
@@ -143,7 +148,7 @@ impl Sim {
         })
     }
 
-    fn cell_on(&self, server: ServerId, addr: BlockAddr) -> Cell {
+    pub(crate) fn cell_on(&self, server: ServerId, addr: BlockAddr) -> Cell {
         let shard = self.map().locate(addr).shard;
         self.servers[server.0 as usize].disk.durable.shard(shard).cell(addr)
     }

@@ -45,6 +45,8 @@ pub struct Coordinators {
     in_flight: BTreeMap<Host, usize>,
     /// How much longer than the rest a host's proposals take.
     pub detours: BTreeMap<Host, Duration>,
+    /// The outdated maps that stopped servers will start on.
+    held: BTreeMap<Host, ClusterMap>,
     orders: u64,
     /// Calls that have reached them.
     pub calls: u64,
@@ -75,6 +77,7 @@ impl Coordinators {
             silent_since: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             detours: BTreeMap::new(),
+            held: BTreeMap::new(),
             orders: 0,
             calls: 0,
             proposed: 0,
@@ -90,6 +93,11 @@ impl Coordinators {
 
     pub fn map(&self) -> &ClusterMap {
         self.state.map()
+    }
+
+    /// The map that a server starts on.
+    pub fn first_map(&self, host: Host) -> &ClusterMap {
+        self.held.get(&host).unwrap_or(self.map())
     }
 
     pub fn bar(&mut self, host: Host) {
@@ -209,6 +217,20 @@ impl World {
                 let stale = self.coordinators.past[self.dice.below(newest + 1)].clone();
                 self.tell(host, &stale);
             }
+        }
+    }
+
+    pub fn hold_map(&mut self, host: Host) {
+        if !self.machine(host).running {
+            self.coordinators.held.insert(host, self.coordinators.map().clone());
+        }
+    }
+
+    /// A server that has started on an outdated map gets the present one, some time later.
+    pub fn release_map(&mut self, host: Host) {
+        if self.coordinators.held.remove(&host).is_some() {
+            let delay = self.dice.any_scale(ms(1)..=LATEST);
+            self.wake(host, delay, Input::Map(Rc::new(self.coordinators.map().clone().into())));
         }
     }
 

@@ -46,7 +46,8 @@ pub struct Lane {
 
 impl Lane {
     pub fn start(at: &mut Surroundings<'_>, id: LaneId, arena: Arena) -> Self {
-        let (map, settings) = (at.world.coordinators.map().clone(), at.world.config.server);
+        let map = at.world.coordinators.first_map(at.shared.host).clone();
+        let settings = at.world.config.server;
         let (me, table, mut links) = (at.shared.me, at.shared.table.clone(), Links::default());
         let server =
             at.io(id, &mut links, |io| Server::new(io, me, (id, table), &map, settings, arena));

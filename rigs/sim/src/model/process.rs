@@ -34,7 +34,7 @@ impl ServerProcess {
         count: usize,
     ) -> Self {
         let (me, reach) = (run.member, run.reach);
-        let table = LaneTable::deal(me.server, &world.coordinators.map().shards, count);
+        let table = LaneTable::deal(me.server, &world.coordinators.first_map(host).shards, count);
         world.trace(host, format_args!("runs as {:?} with {table:?}", Short(Some(me))));
         disk.open_for(table.clone());
         let allocate = |bytes| Ok::<Arena, Infallible>(Box::new(vec![0; bytes]));

@@ -108,6 +108,7 @@ impl ServerHost {
         let since = Some(world.timeline.now().0);
         let run = Run { since, ..Run::starting(me, self.address.clone()) };
         self.process = Some(ServerProcess::start(world, &mut self.disk, (self.host, run), count));
+        world.release_map(self.host);
         self.disk_users.push(me.incarnation);
     }
 

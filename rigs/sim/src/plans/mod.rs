@@ -47,6 +47,8 @@ pub enum Plan {
     MovingStorm,
     /// A storm in which running servers also lose their files. In half of them, shards move.
     DeletedFiles,
+    /// A storm in which a volume also shrinks and grows, and servers start on outdated maps.
+    WideStorm,
 }
 
 impl Plan {
@@ -58,10 +60,13 @@ impl Plan {
     pub const FIRST_WITH_BOTH: u64 = 3_000_000_000;
     /// Seeds from here on delete running servers' files instead.
     pub const FIRST_WITH_DELETIONS: u64 = 4_000_000_000;
+    /// Seeds from here on are wide storms.
+    pub const FIRST_WIDE: u64 = 5_000_000_000;
 
     /// The plan that a seed follows.
     pub fn of(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= Self::FIRST_WIDE => Self::WideStorm,
             _ if seed >= Self::FIRST_WITH_DELETIONS => Self::DeletedFiles,
             _ if seed >= Self::FIRST_WITH_BOTH => Self::Attachments,
             0 | 1 if seed >= Self::FIRST_WITH_MOVES => Self::Upkeep,
@@ -182,6 +187,10 @@ fn run(
                 storm::run(&mut sim, dice, &load, &[&[storm::UNLINK], moves].concat())?;
                 deleted_files::write_off(&mut sim)?;
                 sim.set_load(Some(load.clone()));
+            }
+            Plan::WideStorm => {
+                let moves: &[_] = if seed % 2 == 1 { &storm::MOVES } else { &[] };
+                storm::run(&mut sim, dice, &load, &[&storm::WIDE, moves].concat())?;
             }
             Plan::Upkeep => {
                 upkeep::run(&mut sim, dice, &load)?;

@@ -1,5 +1,6 @@
 //! Faults that overlap. Each storm draws its own mix, so that rare kinds get to meet.
 
+use onecopy_wire::map::Share;
 use onecopy_wire::session::Failure;
 
 use super::wear;
@@ -33,6 +34,14 @@ pub enum Kind {
     Cloning,
     Unlink,
     LaneTrouble,
+    OutdatedStart,
+    Shrink,
+    NoRoom,
+    CrawlingDisk,
+    HangUp,
+    Replacement,
+    RamLimit,
+    CompressionSwitch,
 }
 
 /// Each kind, its weight in a storm that has it, and the failure that it lets callers see.
@@ -64,6 +73,18 @@ pub const MOVES: [(Kind, u32, Option<Failure>); 2] =
     [(Kind::Drain, 20, None), (Kind::Leave, 6, None)];
 
 pub const UNLINK: (Kind, u32, Option<Failure>) = (Kind::Unlink, 15, Some(Failure::DiskBehind));
+
+/// What a wide storm always has.
+pub const WIDE: [(Kind, u32, Option<Failure>); 8] = [
+    (Kind::OutdatedStart, 15, None),
+    (Kind::Shrink, 10, None),
+    (Kind::NoRoom, 4, None),
+    (Kind::CrawlingDisk, 4, None),
+    (Kind::HangUp, 4, None),
+    (Kind::Replacement, 4, None),
+    (Kind::RamLimit, 2, None),
+    (Kind::CompressionSwitch, 2, None),
+];
 
 /// What a storm may have if servers have several lanes.
 const LANE_TROUBLE: (Kind, u32, Option<Failure>) = (Kind::LaneTrouble, 12, None);
@@ -175,6 +196,21 @@ fn draw(sim: &Sim, dice: &mut Dice, load: &Load, kind: Kind) -> (Vec<Fault>, Vec
         Kind::MapTrouble => one(MapMishaps(dice.pick(&[10, 50])), MapMishaps(5)),
         Kind::Garbling => one(Garble(host, dice.pick(&[5, 50])), Garble(host, 0)),
         Kind::CacheSwitch => one(VictimCache(1, false), VictimCache(1, true)),
+        Kind::OutdatedStart => {
+            (vec![dice.pick(&[Crash(server), PowerCut(server)]), HoldMap(at)], vec![Start(server)])
+        }
+        Kind::Shrink => one(Shrink(1 + dice.below(load.blocks) as u64 * load.stride / 2), Grow),
+        Kind::NoRoom => one(SmallReserve(at), AmpleReserve(at)),
+        Kind::CrawlingDisk => one(Crawl(at), ResumeDisk(at)),
+        Kind::HangUp => {
+            let other = dice.pick(&Vec::from_iter(sim.hosts().filter(|&it| it != server)));
+            (vec![dice.pick(&[HangUp(server, other), HangUp(other, server)])], vec![])
+        }
+        Kind::Replacement => one(Replace(at, dice.below(sim.servers.len())), Add(at)),
+        Kind::RamLimit => {
+            one(RamLimit(Some(Share(dice.pick(&[0, 100_000, 500_000])))), RamLimit(None))
+        }
+        Kind::CompressionSwitch => one(Compression(false), Compression(true)),
         Kind::Drain => one(Drain(at), Add(at)),
         Kind::Leave => one(Leave(at), Start(server)),
         Kind::VolumeDeletion => (vec![DeleteVolume(2)], vec![]),

@@ -132,6 +132,22 @@ fn a_backup_whose_heads_follow_the_last_write_is_read_in_full_too() {
 }
 
 #[test]
+fn the_rereading_after_a_power_cut_ends_under_load_and_finds_no_damage() -> Verdict {
+    for_each_timing(20, |config| {
+        let cuts = [&[PowerCut(S0)][..], &[PowerCut(S1)], &[PowerCut(S0), PowerCut(S1)]];
+        let cuts = cuts[config.seed as usize % 3];
+        let mut sim = busy(config, Load::default())?;
+        sim.excuse(&OUTAGE);
+        sim.inject(cuts)?;
+        sim.run_for(ms(2000))?;
+        sim.repair()?;
+        sim.run_to(|sim| (0..2).all(|at| !sim.status(at).unwrap().is_rereading))?;
+        assert_eq!([0, 1].map(|at| damage(&mut sim, at).owed), [0, 0]);
+        sim.finish()
+    })
+}
+
+#[test]
 fn blocks_that_a_resync_skips_as_equal_are_read_before_the_move_ends() -> Verdict {
     let mut sim = filled(config_with_spare())?;
     sim.inject(&[BackUp(1), Drain(1)])?;

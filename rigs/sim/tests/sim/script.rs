@@ -25,9 +25,10 @@ pub const fn block(number: u64) -> BlockAddr {
     BlockAddr::new(VolumeId(1), number)
 }
 
-/// The default cluster. `TRACE=1` prints every step.
+/// The default cluster. `TRACE=1` prints every step, and `SEED=7` gives it other timings.
 pub fn config() -> Config {
-    Config { trace: std::env::var_os("TRACE").is_some(), ..Config::default() }
+    let seed = std::env::var("SEED").map_or(0, |it| it.parse().expect("SEED takes a number"));
+    Config { seed, trace: std::env::var_os("TRACE").is_some(), ..Config::default() }
 }
 
 pub fn config_with_spare() -> Config {

@@ -71,6 +71,11 @@ fn random_runs_with_deleted_files_keep_every_promise() {
 }
 
 #[test]
+fn random_runs_with_shrinks_and_outdated_maps_keep_every_promise() {
+    run_all((Plan::FIRST_WIDE..Plan::FIRST_WIDE + 1000).into_par_iter());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     run_all(REGRESSIONS.par_iter().copied());
     REGRESSIONS.par_iter().for_each(|&seed| {
