@@ -34,6 +34,7 @@
 //! | No cache answers for a deleted volume | `deleted` |
 //! | A lone server that is set back refuses, though no node is left | `lone` |
 //! | A cut from the leading coordinator alone costs only a wait | `stranded` |
+//! | A leader counts only with a majority | `majority` |
 //! | Damage that nobody reads is repaired | `scrub` |
 //!
 //! A kill keeps unsynced writes, so power cuts need separate machines: see `a_cluster_elsewhere`.
@@ -53,6 +54,7 @@ mod lanes;
 mod late;
 mod load;
 mod lone;
+mod majority;
 mod nbd;
 mod one_way;
 mod order;

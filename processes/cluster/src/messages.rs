@@ -157,6 +157,8 @@ pub enum FromLink {
     AskLease(Mark, LeaseRequest),
     /// A server has proposals and hears no leader, so it asks this coordinator to lead.
     Stranded,
+    /// Asks the leader to show that a majority still follows it.
+    Confirm,
 }
 
 /// To a [`crate::MapLink`].
@@ -186,6 +188,8 @@ pub enum ToLink {
     Answer(u64, Answer),
     /// Answers a [`FromLink::AskLease`]. One that is refused gets no answer.
     Promise(Promise),
-    /// A leader's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased, if any.
+    /// A voter's answer to a [`FromLink::Heartbeat`]: the servers whose own have ceased.
     Silent(Vec<ServerId>),
+    /// Answers a [`FromLink::Confirm`]. With no majority there is no answer.
+    Confirmed,
 }

@@ -117,6 +117,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let mut in_flight = FuturesUnordered::new();
     let mut calls = FuturesUnordered::new();
     let mut pleas = FuturesUnordered::new();
+    let mut confirmations = FuturesUnordered::new();
     link.announce().await?;
     loop {
         tokio::select! {
@@ -126,6 +127,11 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
             Some(shards) = in_flight.next() => link.push(shards).await?,
             Some(answer) = calls.next() => link.send(answer).await?,
             Some(_) = pleas.next() => {}
+            Some(is_confirmed) = confirmations.next() => {
+                if is_confirmed {
+                    link.send(ToLink::Confirmed).await?;
+                }
+            }
             challenged = link.server_lock.challenged() => {
                 challenged?;
                 link.send(ToLink::Challenge).await?;
@@ -161,6 +167,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                             pleas.push(leading::ask_for_lead(node));
                         }
                     }
+                    FromLink::Confirm if !confirmations.is_empty() => {}
+                    FromLink::Confirm => confirmations.push(node.confirm().map(|it| it.is_ok())),
                     FromLink::Ping => link.keep_alive().await?,
                     FromLink::Propose(proposals) if proposals.len() > MAX_PROPOSALS => {
                         let reason = format!("a frame may hold {MAX_PROPOSALS} proposals at most");
@@ -239,18 +247,20 @@ impl Link<'_> {
     }
 
     /// A server that hears nobody cannot tell by itself whether it is deaf or its partner is dead.
+    /// One that gives no lease yet does not answer, as a server counts on those that do.
     async fn answer_heartbeat(&mut self) -> Result<(), Ended> {
-        let node = self.node;
+        let (node, holder) = (self.node, &self.framed.peer().holder);
         self.beats.push_back(Instant::now());
-        node.heartbeats.note(&self.framed.peer().holder);
+        node.heartbeats.note(holder);
         let oldest = (self.beats.len() == SILENT_BEATS).then(|| self.beats.pop_front()).flatten();
-        let (Some(since), Some((Interest::Server(_), _))) = (oldest, self.watch) else {
+        if !matches!(holder, Holder::Server(_)) || node.raft().is_err() {
             return Ok(());
-        };
+        }
         let mut servers =
             Vec::from_iter(node.machine.ledger.borrow().state.map().servers.by_id.keys().copied());
-        servers.retain(|&server| node.heartbeats.is_silent_since(server, since));
-        if servers.is_empty() { Ok(()) } else { self.framed.reply(ToLink::Silent(servers)).await }
+        servers
+            .retain(|&id| oldest.is_some_and(|since| node.heartbeats.is_silent_since(id, since)));
+        self.framed.reply(ToLink::Silent(servers)).await
     }
 
     async fn give_lease(&mut self, seen: Mark, request: LeaseRequest) -> Result<(), Ended> {

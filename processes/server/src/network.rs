@@ -7,12 +7,13 @@ use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::lone_lease::LeaseRequest;
+use onecopy_protocol::parting::Parting;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{LaneId, ServerId, Time};
+use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 
 use crate::partners::Partners;
 use crate::process::Process;
@@ -96,12 +97,20 @@ impl ServerNet for Network {
         self.process.map_link.propose(proposals);
     }
 
+    fn parting(&self, shard: ShardId, revision: u64) -> Parting {
+        self.process.map_link.parting(shard, revision)
+    }
+
+    fn majority_due(&self) -> Time {
+        self.process.map_link.majority_due()
+    }
+
     fn leader_due(&self) -> Time {
         self.process.map_link.leader_due()
     }
 
     fn is_silent_to_leader(&self, server: ServerId) -> bool {
-        self.process.own_run.is_silent(server)
+        self.process.map_link.is_silent(server)
     }
 
     fn ask_lease(&mut self, request: LeaseRequest) {

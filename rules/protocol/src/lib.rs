@@ -13,6 +13,7 @@ pub mod last_known;
 pub mod lone_lease;
 pub mod map_rules;
 pub mod node;
+pub mod parting;
 pub mod places;
 pub mod restore;
 pub mod runs;

@@ -14,7 +14,7 @@ use crate::primary::{Holdings, Primary, Staged};
 use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
 
-/// After this long without a leader, a server says that it is cut off. It outlasts an election.
+/// After this long without a leader or a majority, a server says that it is cut off. It outlasts an election.
 const LEADER_SILENCE: Duration = Duration::from_secs(2);
 
 /// A cursor into the directory below this is a slot of RAM. From here on it counts parts of the
@@ -126,7 +126,8 @@ impl Server {
             cpu_micros: 0,
             work_micros: 0,
             device: String::new(),
-            misses_coordinators: host.stalls.waited(io.net.leader_due()) >= LEADER_SILENCE,
+            misses_coordinators: host.stalls.waited(io.net.leader_due().min(io.net.majority_due()))
+                >= LEADER_SILENCE,
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
             fails_reads: host.device.failed_reads.is_failing,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::lone_lease::LeaseRequest;
+use onecopy_protocol::parting::Parting;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, Time};
+use onecopy_wire::{ServerId, ShardId, Time};
 
 use crate::disk::Disk;
 use crate::siblings::LaneReport;
@@ -48,13 +49,21 @@ pub trait ServerNet {
     /// Tries once to get these to the coordinators; the machine repeats what still matters. The
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);
+    /// What has become of this lane's proposals to part at this revision of a shard's entry.
+    fn parting(&self, _shard: ShardId, _revision: u64) -> Parting {
+        Parting::Sent
+    }
     /// Tries once to get this to every coordinator. Each may answer this lane with a promise.
     fn ask_lease(&mut self, request: LeaseRequest);
     /// By when the coordinators' leader should next be heard. It is long past if they have none.
     fn leader_due(&self) -> Time {
         Time::NEVER
     }
-    /// Whether that leader has just said that it has not heard this server for a few seconds.
+    /// By when a majority of them should next have answered.
+    fn majority_due(&self) -> Time {
+        Time::NEVER
+    }
+    /// Whether a majority has just said that it has not heard this server for a few seconds.
     fn is_silent_to_leader(&self, _server: ServerId) -> bool {
         false
     }

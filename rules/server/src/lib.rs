@@ -34,7 +34,6 @@ mod merge;
 mod mirror;
 mod nodes;
 mod pace;
-mod parting;
 mod partner;
 mod partners;
 mod presence;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
+use onecopy_protocol::parting::{Parting, leaves_one};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
@@ -16,7 +17,6 @@ use crate::fence::{PreviousTerm, Witnesses};
 use crate::host::Cx;
 use crate::mirror::{Inherited, Mirror};
 use crate::nodes::Caller;
-use crate::parting::Parting;
 use crate::partner::ReportedRoles;
 use crate::primary::Primary;
 use crate::repair::Repairs;
@@ -46,7 +46,8 @@ pub(crate) struct Shard {
     pub was_paired: bool,
     /// When the members were last proposed, at the present revision.
     proposed: Option<Time>,
-    parting: Option<Parting>,
+    /// It has proposed to go on alone, at the present revision, and that may yet commit.
+    is_parting: bool,
 }
 
 impl Shard {
@@ -62,7 +63,7 @@ impl Shard {
             witnesses: Witnesses::default(),
             was_paired: false,
             proposed: None,
-            parting: None,
+            is_parting: false,
         }
     }
 
@@ -94,7 +95,7 @@ impl Shard {
         match &self.role {
             _ if self.defers(cx) == Some(true) => ReportedRole::Deferring,
             Role::Primary(primary) => primary.reported_role(),
-            Role::Mirror(_) if self.parting.is_some() => ReportedRole::Parting,
+            Role::Mirror(_) if self.is_parting => ReportedRole::Parting,
             Role::Mirror(_) => ReportedRole::Following,
             Role::Outside(_) => ReportedRole::Outside {
                 position: cx.disk.state(self.entry.shard).complete_position(),
@@ -138,7 +139,7 @@ impl Shard {
             return;
         };
         let (entry, me) = (self.entry, Some(cx.host.me));
-        (self.proposed, self.parting, self.reported_roles) = (None, None, ReportedRoles::new());
+        (self.proposed, self.is_parting, self.reported_roles) = (None, false, ReportedRoles::new());
         self.note_pairing();
         self.repairs.hurry();
         if entry.involves(self.me) {
@@ -202,7 +203,8 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
-        if self.parting.take_if(|it| it.has_lapsed(cx.now, cx.net.leader_due())).is_some() {
+        if self.parting(cx) == Some(Parting::Dropped) {
+            self.is_parting = false;
             self.note_pairing();
         }
         let (entry, reported_role) =
@@ -236,7 +238,7 @@ impl Shard {
         }
         if self.parts(change) {
             // The primary must hear of it before any later acknowledgement.
-            if self.parting.replace(Parting::after(self.parting, cx.now)).is_none() {
+            if !std::mem::replace(&mut self.is_parting, true) {
                 cx.host.beat_now(self.entry.shard, self.partner());
             }
             self.note_pairing();
@@ -246,8 +248,11 @@ impl Shard {
 
     /// Whether the map may have it alone already, so that the pair's lease would prove nothing.
     pub fn may_have_parted(&self, cx: &Cx<'_>) -> bool {
-        self.parting.is_some_and(|it| it.may_have_left(cx.net.leader_due()))
-            && Guard::PartingIsWitnessed.holds()
+        self.parting(cx) == Some(Parting::Sent) && Guard::PartingIsWitnessed.holds()
+    }
+
+    fn parting(&self, cx: &Cx<'_>) -> Option<Parting> {
+        self.is_parting.then(|| cx.net.parting(self.entry.shard, self.entry.revision))
     }
 
     /// Takes back a proposal to part that is no longer `wanted`, or that it cannot see through.
@@ -269,7 +274,7 @@ impl Shard {
     }
 
     fn parts(&self, change: Change) -> bool {
-        self.entry.mirror.is_some() && matches!(change, Change::Members { mirror: None, .. })
+        self.entry.mirror.is_some() && leaves_one(change)
     }
 
     /// The floor that the map needs first, if one disk would be left with unwitnessed writes.
@@ -287,7 +292,7 @@ impl Shard {
     }
 
     fn note_pairing(&mut self) {
-        let stays_paired = self.parting.is_none()
+        let stays_paired = !self.is_parting
             && self.reported_roles.get(&self.partner()) == Some(&ReportedRole::Following);
         self.primary_mut().into_iter().for_each(|it| it.set_stays_paired(stays_paired));
     }

@@ -93,10 +93,14 @@ impl Shared {
             let message = connection::receive(&line, after(SILENCE), |revoked| {
                 self.roster.amend(&self.credential, to.id, |it| it.revoked = revoked);
             })?;
-            if !is_trusted && !matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_)) {
+            // These change nothing on one coordinator's word.
+            let is_harmless =
+                matches!(message, ToLink::Epoch(_) | ToLink::NotLeading(_) | ToLink::Silent(_));
+            if !is_trusted && !is_harmless {
                 self.roster.trust(to.id, after(KEEPALIVE))?;
                 is_trusted = true;
             }
+            let is_confirmed = matches!(message, ToLink::Confirmed);
             match message {
                 ToLink::Epoch(epoch) => {
                     self.roster.amend(&self.credential, to.id, |it| it.epoch = epoch);
@@ -110,10 +114,8 @@ impl Shared {
                 ToLink::Update(mark, update) => self.deliver(mark, update),
                 ToLink::Answer(number, answer) => self.note_answer(number, answer),
                 ToLink::Promise(promise) => self.note_promise(to.id, promise),
-                ToLink::StillHere => {}
-                ToLink::Silent(servers) => {
-                    own_run.inspect(|own| own.note_silent(servers));
-                }
+                ToLink::StillHere | ToLink::Confirmed => {}
+                ToLink::Silent(servers) => self.state.lock().hearing.note(to.id, servers),
                 ToLink::Challenge => {
                     own_run.inspect(|own| line.send_or_hang_up(&FromLink::Alive(own.run())));
                 }
@@ -130,7 +132,7 @@ impl Shared {
             let mut state = self.state.lock();
             if state.leader().is_some_and(|leader| Arc::ptr_eq(leader, &line)) {
                 self.credential.note_leader_heard();
-                state.release_proposals(&line);
+                state.release_proposals(&line, is_confirmed);
             }
         }
         Ok(())

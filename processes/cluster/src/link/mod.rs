@@ -4,9 +4,11 @@
 //! leader is known the moment that it is elected, whatever became of the old one.
 
 mod calls;
+mod hearing;
 mod leases;
 mod lines;
 mod own_run;
+mod proposals;
 mod stranded;
 
 use std::collections::BTreeMap;
@@ -17,21 +19,21 @@ use onecopy_auth::Credential;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
-use onecopy_wire::map::{Change, ClusterMap, MapUpdate, Proposal, ShardEntry};
+use onecopy_protocol::parting::Parting;
+use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::calls::LinkCalls;
+use self::hearing::Hearing;
 pub use self::own_run::OwnRun;
+use self::proposals::Proposals;
 use self::stranded::Stranded;
 use crate::connection::{Failure, after};
 use crate::messages::{Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, Mark, Reign};
 use crate::race::FirstTry;
 use crate::roster::Roster;
 use crate::{ClusterFile, Control, ControlError, CoordinatorEntry};
-
-/// A proposal that has waited this long for the leader's voice may no longer be wanted.
-const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 
 /// Which shards' changes a watcher hears of. It always hears of volumes, servers and moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,9 +85,8 @@ struct State {
     lines: BTreeMap<u32, (Arc<Connection>, Option<Reign>)>,
     /// For each coordinator that has a thread, why the first map has not come from it.
     failures: BTreeMap<u32, (CoordinatorEntry, Failure)>,
-    /// Each shard's latest floor and latest other proposal, and when they were made, until the
-    /// leader is next heard. The floors come last, as one may rule a new primary out.
-    held: BTreeMap<(bool, ShardId), (Proposal, Instant)>,
+    proposals: Proposals,
+    hearing: Hearing,
     leader_heard: Time,
     stranded: Option<Stranded>,
     /// By number, the calls that are waited for.
@@ -140,7 +141,8 @@ impl MapLink {
                 refusal: None,
                 lines: BTreeMap::new(),
                 failures: BTreeMap::new(),
-                held: BTreeMap::new(),
+                proposals: Proposals::default(),
+                hearing: Hearing::new(),
                 leader_heard: clock::now(),
                 stranded: None,
                 answers: BTreeMap::new(),
@@ -206,14 +208,24 @@ impl MapLink {
     ///
     /// They leave only once the leader has been heard since. A server that can send but not hear
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
+    /// One to part also waits until a majority has confirmed that leader.
     pub fn propose(&self, proposals: &[Proposal]) {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        let key = |it: &Proposal| (matches!(it.change, Change::Floor(_)), it.shard);
-        state.held.extend(proposals.iter().map(|it| (key(it), (*it, now))));
+        state.proposals.hold(proposals, now);
         if let Some(leader) = state.leader() {
             leader.send_or_hang_up(&FromLink::Ping);
+            if state.proposals.need_majority(now) {
+                leader.send_or_hang_up(&FromLink::Confirm);
+            }
         }
         state.review_stranding(now);
+    }
+
+    /// What has become of its proposals to part at this revision of a shard's entry.
+    pub fn parting(&self, shard: ShardId, revision: u64) -> Parting {
+        let state = self.0.state.lock();
+        // Read under the lock, so that one that is called dropped can no longer leave.
+        state.proposals.parting(shard, revision, Instant::now())
     }
 
     /// By when a leader should next be heard. It is long past if there is none in reach.
@@ -229,11 +241,9 @@ impl State {
     }
 
     /// Sends the held proposals to the leader, which has just been heard.
-    fn release_proposals(&mut self, leader: &Connection) {
+    fn release_proposals(&mut self, leader: &Connection, is_confirmed: bool) {
         (self.leader_heard, self.stranded) = (clock::now(), None);
-        let held = std::mem::take(&mut self.held).into_values();
-        let fresh = held.filter(|(_, made)| made.elapsed() < PROPOSAL_LIFE);
-        for batch in Vec::from_iter(fresh.map(|(it, _)| it)).chunks(MAX_PROPOSALS) {
+        for batch in self.proposals.release(is_confirmed, Instant::now()).chunks(MAX_PROPOSALS) {
             leader.send_or_hang_up(&FromLink::Propose(batch.to_vec()));
         }
     }

@@ -5,9 +5,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_os::sync::Mutex;
 use onecopy_protocol::runs::{Reach, Run};
-use onecopy_wire::{Member, ServerId};
-
-use crate::messages::KEEPALIVE;
+use onecopy_wire::Member;
 
 /// Shared by a server and its [`super::MapLink`].
 #[derive(Clone)]
@@ -17,14 +15,12 @@ struct Known {
     run: Run,
     displaced_by: Option<String>,
     last_copy: Option<(String, Instant)>,
-    /// The servers that the leader last said it does not hear, and when.
-    silent: Option<(Vec<ServerId>, Instant)>,
 }
 
 impl OwnRun {
     /// For a process that has yet to be admitted.
     pub fn new(run: Run) -> Self {
-        Self(Arc::new(Mutex::new(Known { run, displaced_by: None, last_copy: None, silent: None })))
+        Self(Arc::new(Mutex::new(Known { run, displaced_by: None, last_copy: None })))
     }
 
     /// Which process this is.
@@ -53,16 +49,6 @@ impl OwnRun {
     /// This one must then exit.
     pub fn displaced_by(&self) -> Option<String> {
         self.0.lock().displaced_by.clone()
-    }
-
-    /// Whether the coordinators' leader has just said that it does not hear this server.
-    pub fn is_silent(&self, server: ServerId) -> bool {
-        let silent = &self.0.lock().silent;
-        silent.as_ref().is_some_and(|(all, at)| at.elapsed() < KEEPALIVE && all.contains(&server))
-    }
-
-    pub(super) fn note_silent(&self, servers: Vec<ServerId>) {
-        self.0.lock().silent = Some((servers, Instant::now()));
     }
 
     pub(super) fn run(&self) -> Run {

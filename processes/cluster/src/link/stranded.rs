@@ -4,7 +4,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::{PROPOSAL_LIFE, State};
+use super::State;
+use super::proposals::PROPOSAL_LIFE;
 use crate::messages::FromLink;
 
 /// How long proposals wait for the leader's voice, and how soon the next coordinator is asked.

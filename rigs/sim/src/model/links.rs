@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::lone_lease::LeaseRequest;
+use onecopy_protocol::parting::{Parting, leaves_one};
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::{Reply, ToNode};
-use onecopy_wire::{LaneId, ServerId, Time};
+use onecopy_wire::{LaneId, ServerId, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use super::lane::Shared;
@@ -37,6 +38,8 @@ pub struct Links {
     peers: BTreeMap<ServerLane, End>,
     /// The partners, and when and how this lane dials each. The lower id dials.
     dialled: BTreeMap<ServerLane, (Time, Route)>,
+    /// By shard, the last revision at which a proposal to part has left.
+    parted: BTreeMap<ShardId, u64>,
 }
 
 impl Links {
@@ -160,7 +163,18 @@ impl ServerNet for ServerWires<'_> {
     }
 
     fn propose(&mut self, proposals: &[Proposal]) {
-        self.world.propose(self.shared.host, proposals);
+        // A cut may have begun just after the leader was confirmed, so only an outage holds one back.
+        let is_confirmed = self.world.is_awake(Host::Coordinators);
+        let mut leaving = proposals.to_vec();
+        leaving.retain(|it| is_confirmed || !leaves_one(it.change));
+        let partings = leaving.iter().filter(|it| leaves_one(it.change));
+        self.links.parted.extend(partings.map(|it| (it.shard, it.revision)));
+        self.world.propose(self.shared.host, &leaving);
+    }
+
+    fn parting(&self, shard: ShardId, revision: u64) -> Parting {
+        let has_left = self.links.parted.get(&shard) == Some(&revision);
+        if has_left { Parting::Sent } else { Parting::Dropped }
     }
 
     fn is_silent_to_leader(&self, server: ServerId) -> bool {

@@ -314,14 +314,29 @@ fn a_lost_proposal_to_part_is_withdrawn_before_the_next_outage() -> Verdict {
     })
 }
 
-// A known issue: the simulator's leader always counts as heard, as a real one with no majority does.
+#[test]
+fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() -> Verdict {
+    for_each_timing(4, |config| {
+        let paused = Host::Server(config.seed as usize % 2);
+        let (mut sim, addr) = written(config, &[])?;
+        sim.inject(&[Crash(Host::Coordinators), Freeze(paused)])?;
+        sim.run_for(ms(1500))?;
+        sim.inject(&[Thaw(paused)])?;
+        sim.perform(0, addr, Op::Scan)?;
+        sim.write(0, addr, Uncached)?;
+        sim.finish()
+    })
+}
+
+// A known issue: the pair cannot tell this from a proposal that has committed behind a cut.
 #[test]
 #[should_panic(expected = "promise: Progress")]
-fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() {
+fn a_pair_serves_on_though_the_coordinators_fail_with_its_proposal_to_part_on_its_way() {
     let (mut sim, addr) = written(config(), &[]).unwrap();
-    sim.inject(&[Crash(Host::Coordinators), Freeze(S1)]).unwrap();
+    sim.inject(&[Detour(S0, 1000), Freeze(S1)]).unwrap();
     sim.run_for(ms(1500)).unwrap();
-    sim.inject(&[Thaw(S1)]).unwrap();
+    sim.inject(&[Crash(Host::Coordinators), Thaw(S1)]).unwrap();
+    sim.run_for(ms(2000)).unwrap();
     sim.perform(0, addr, Op::Scan).unwrap();
 }
 

@@ -1,0 +1,97 @@
+//! Servers hear the leading coordinator, or fail to, while a majority would say otherwise.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use onecopy_client::{Options, Volume};
+use rustix::process::Signal;
+
+use crate::callers::{block, bytes_of, decode, open_with};
+use crate::judge::Outcome;
+use crate::refusals::{BLOCKS, write_all};
+use crate::rig::Process::{self, Coordinator, Far, Library, Server};
+use crate::rig::{Rig, within_a_minute};
+use crate::switch::Harm;
+
+/// Its writes have all had a witness. Gives the leader too.
+fn written_pair() -> (Rig, Process) {
+    let rig = Rig::start(2);
+    rig.cli.ok("volume create v --size 1MiB");
+    write_all(&rig, 1);
+    rig.cli.settle().unwrap();
+    let leader = rig.leader();
+    (rig, leader)
+}
+
+fn followers(leader: Process) -> Vec<Process> {
+    (0..3).map(Coordinator).filter(|&it| it != leader).collect()
+}
+
+fn open_uncached(rig: &Rig, node: Process, timeout: Duration) -> Volume {
+    open_with(&rig.file_of(node), "v", Options { cache: 0, timeout, ..Options::default() })
+}
+
+fn cut(rig: &Rig, is_cut: impl Fn(Process, Process) -> bool + Send + 'static) {
+    rig.switch.harm(Harm::Cut, move |from, to| is_cut(from, to) || is_cut(to, from));
+}
+
+#[track_caller]
+fn assert_serves(volume: &Volume) {
+    for number in BLOCKS {
+        assert_eq!(decode(block(number), &volume.read(number).unwrap()[..]), Outcome::Read(1));
+        volume.write(number, bytes_of(block(number), 2)[..].try_into().unwrap()).unwrap();
+    }
+}
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[test]
+fn a_pair_serves_on_after_a_pause_just_as_the_followers_die() {
+    let (mut rig, leader) = written_pair();
+    let volume = open_uncached(&rig, Library, PATIENCE);
+    volume.read_many(BLOCKS).unwrap();
+    rig.kill(&followers(leader));
+    rig.pause(Server(1));
+    sleep(Duration::from_secs(2));
+    rig.signal(Server(1), Signal::CONT);
+    assert_serves(&volume);
+}
+
+#[test]
+fn a_pair_serves_on_after_one_nodes_cut_under_a_leader_with_no_majority() {
+    let (mut rig, leader) = written_pair();
+    let volume = open_uncached(&rig, Library, PATIENCE);
+    let cut_off = open_uncached(&rig, Far, Duration::from_secs(4));
+    assert!(within_a_minute(|| cut_off.read_many(BLOCKS).is_ok()));
+    rig.kill(&followers(leader));
+    cut(&rig, |one, other| (one, other) == (Far, Server(0)));
+    assert!(cut_off.read_many(BLOCKS).is_err(), "server 0 leads none of the blocks");
+    rig.switch.heal();
+    assert_serves(&volume);
+}
+
+#[test]
+fn the_partner_of_a_server_that_reaches_only_the_leader_may_not_be_stopped() {
+    let (rig, leader) = written_pair();
+    cut(&rig, move |one, other| one == Server(1) && followers(leader).contains(&other));
+    let is_refused = within_a_minute(|| {
+        let status = rig.cli.json("status");
+        status["healthy"] == true
+            && status["servers"][1]["misses_coordinators"] == true
+            && rig.cli.run("ok-to-stop 0").is_err()
+            && rig.cli.run("ok-to-stop 1").is_ok()
+    });
+    assert!(is_refused, "{}", rig.cli.json("status"));
+    rig.switch.heal();
+    rig.cli.settle().unwrap();
+}
+
+#[test]
+fn a_deaf_server_does_not_win_by_the_leaders_word_alone() {
+    let (rig, leader) = written_pair();
+    let cuts = [(Server(0), Server(1)), (Server(0), Library), (Server(1), leader)];
+    cut(&rig, move |one, other| cuts.contains(&(one, other)));
+    // The leader calls server 1 silent within 5 s.
+    sleep(Duration::from_secs(7));
+    assert_serves(&open_uncached(&rig, Library, PATIENCE));
+}
