@@ -18,12 +18,6 @@ of the two is safe to restart. That was seen in 11 runs, and is not mended.
 
 **Test.** `a_pair_answers_nothing_while_a_copy_of_one_of_them_may_lead_alone`, with either server left.
 
-**Cost.** Such a pair's reads now wait with its writes until the coordinators are back. A leader with no majority cannot be told from one that has committed
-and been cut off, so that holds for any pause while such a leader runs. This is issue 419, and `a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority` shows it.
-A leader that told its links that it takes no proposals would narrow it. That was not tried.
+**Cost.** Such a pair's reads now wait with its writes until the coordinators are back. That was far too wide at first: see [419](419-a-leader-with-no-majority.md).
 
-**419 needs no fault of a server.** Under such a leader, one of two nodes was cut from server 0 for 4 s. 10 s after the link was mended, the other node failed 133 of 256 reads
-and as many writes, on all 8 shards of that server. The node's complaint makes the mirror propose a takeover, and the withdrawal cannot commit. It ends when the coordinators return.
-No call failed with the leader dead too, or before this fix. The test above covers only the pause.
-
-Found by: a tester of the core. The node's cut was found by a tester of the fix.
+Found by: a tester of the core.

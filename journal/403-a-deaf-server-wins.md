@@ -30,15 +30,15 @@ with an election and four with no node had no failed write, and none over 5 s.
 
 ## Cost
 
-A server with one partner and no node leaves a frozen or unpowered partner in the map for 2 to 4 s. One that the coordinators still hear stays until a node arrives.
+A server with one partner and no node leaves a frozen or unpowered partner in the map for up to 5 s. One that the coordinators still hear stays until a node arrives.
 If either restarts meanwhile, the shard waits for both. The message `Silent` is new.
 
-## Still open
+## The leader's word was not enough
 
 With no node running, server 0 reached only the coordinators, and server 1 all but their leader. Server 0 took all 16 shards, and 64 of 64 writes of a node that then
-started failed. None failed with three servers, and with a node running throughout, server 1 took over.
+started failed. The rule for a dead partner had reopened the case, as a server also works through the followers.
 
-`Silent` is the leader's word alone, but a server also works through the followers. By the code, the rule for a dead partner reopened this case. Taking a majority's word
-was not tried. `failover/deaf_server_wins_by_the_leaders_word.py` in `tests/known_issues` shows it.
+Now every coordinator that votes says whom it misses, and only a majority's word counts. A server that a majority misses gets no lease, so it could not have served alone.
+`a_deaf_server_does_not_win_by_the_leaders_word_alone` shows it with real processes.
 
-Found by: the review of 317d1f6, and the dead partner by a test of the first fix. What is still open was found by a tester of the fix.
+Found by: the review of 317d1f6, and the dead partner by a test of the first fix. The leader's word was found by a tester of the fix.

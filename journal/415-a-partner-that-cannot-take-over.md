@@ -10,8 +10,8 @@
 
 **Cost.** A new field on the wire. As with any fault, a cut that has only just begun is not seen.
 
-**Still open.** Server 1 was cut from the two followers, and reached the leader. `status` was `healthy` and `ok-to-stop 0` said yes. After that stop,
-13 of 64 writes and 27 of 64 reads failed. By the code, `misses_coordinators` looks only at the leader, while a lone primary asks a majority for its lease.
-The flag could also be set when fewer than a majority of the lines are up. That was not tried. `failover/partner_reaches_only_the_leader.py` in `tests/known_issues` shows it.
+**The leader alone is not enough.** Server 1 was cut from the two followers, and reached the leader. `ok-to-stop 0` said yes, and then 13 of 64 writes failed,
+as a lone primary needs a majority's lease. Every coordinator that votes now answers heartbeats, and the flag is also set when no majority has done so for 2 s.
+`the_partner_of_a_server_that_reaches_only_the_leader_may_not_be_stopped` shows it. That costs a small message a second from each coordinator to each server.
 
-Found by: a tester of the coordinators' fixes. What is still open was found by a tester of the fix.
+Found by: a tester of the coordinators' fixes. The second case was found by a tester of the fix.

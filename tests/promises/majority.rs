@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::callers::{block, bytes_of, decode, open_with};
 use crate::judge::Outcome;
 use crate::refusals::{BLOCKS, write_all};
-use crate::rig::Process::{self, Coordinator, Far, Library, Server};
+use crate::rig::Process::{self, Coordinator, Heir, Library, Server};
 use crate::rig::{Rig, within_a_minute};
 use crate::switch::Harm;
 
@@ -61,10 +61,10 @@ fn a_pair_serves_on_after_a_pause_just_as_the_followers_die() {
 fn a_pair_serves_on_after_one_nodes_cut_under_a_leader_with_no_majority() {
     let (mut rig, leader) = written_pair();
     let volume = open_uncached(&rig, Library, PATIENCE);
-    let cut_off = open_uncached(&rig, Far, Duration::from_secs(4));
+    let cut_off = open_uncached(&rig, Heir, Duration::from_secs(4));
     assert!(within_a_minute(|| cut_off.read_many(BLOCKS).is_ok()));
     rig.kill(&followers(leader));
-    cut(&rig, |one, other| (one, other) == (Far, Server(0)));
+    cut(&rig, |one, other| (one, other) == (Heir, Server(0)));
     assert!(cut_off.read_many(BLOCKS).is_err(), "server 0 leads none of the blocks");
     rig.switch.heal();
     assert_serves(&volume);
