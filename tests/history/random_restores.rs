@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use onecopy_client::Placement;
 use onecopy_cluster::Control;
@@ -273,5 +273,7 @@ fn supervise_damaged(cluster: &mut TestCluster) {
 fn a_restore_keeps_the_newest_copy_of_each_block_and_names_each_shard_that_goes_back() {
     let seeds = env::var("RESTORE_SEEDS").unwrap_or("0..3".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(check);
+    for seeds in Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).chunks(3) {
+        thread::scope(|scope| seeds.iter().for_each(|&seed| _ = scope.spawn(move || check(seed))));
+    }
 }

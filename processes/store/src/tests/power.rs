@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use onecopy_server_rules::disk::Disk;
@@ -41,7 +42,11 @@ fn live(
 }
 
 fn crash_again_and_again(seed: u64, blocks: u64, lives: usize, steps: usize) {
-    Model::kinds().into_iter().for_each(|it| crash_from(it, seed, blocks, lives, steps));
+    thread::scope(|scope| {
+        for kind in Model::kinds() {
+            scope.spawn(move || crash_from(kind, seed, blocks, lives, steps));
+        }
+    });
 }
 
 fn crash_from(empty: Model, seed: u64, blocks: u64, lives: usize, steps: usize) {
