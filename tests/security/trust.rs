@@ -88,7 +88,11 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
         Vec::from_iter((0..4).flat_map(|id| Wire::open_all(&file, ServerId(0), &node(id, 1))));
     let complaint = ToServer::CannotReach(ServerId(1), before.iter().map(|it| it.shard).collect());
     for _ in 0..20 {
-        readers.iter_mut().for_each(|wire| wire.send(&complaint));
+        for wire in &mut readers {
+            wire.send(&complaint);
+            // A complaint counts only from a node that echoes blocks.
+            wire.send(&ToServer::Echo(Duration::ZERO, Bytes(&ZERO_BLOCK)));
+        }
         thread::sleep(Duration::from_millis(100));
     }
     let terms = |shards: &[ShardEntry]| Vec::from_iter(shards.iter().map(|it| it.term));

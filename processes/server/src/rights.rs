@@ -75,7 +75,9 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         | ToServer::Answer { .. }
         | ToServer::Present(_)
         | ToServer::Pass(_)
-        | ToServer::Echo(_)
+        | ToServer::Echo(..)
+        | ToServer::Unanswered
+        | ToServer::Queued
         | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
         | ToServer::Witness { .. }

@@ -1,5 +1,6 @@
 //! The work that a server has given its disk, and whether the disk is still doing it.
 
+mod gauge;
 mod pace;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use onecopy_wire::peer::{DiskSpeed, ReadTimes, Record};
 use onecopy_wire::{BlockAddr, Content, ShardId, Time, Version, ZERO_BLOCK};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::gauge::Gauge;
 use self::pace::Pace;
 use crate::Server;
 use crate::disk::{Intact, Queueing, ShardState, Ticket};
@@ -78,6 +80,7 @@ pub(crate) struct Device {
     lag: Duration,
     paces: [Pace; 2],
     is_outpaced: bool,
+    gauge: Gauge,
     /// Since when the server has been writing its record of the map, behind which all changes wait.
     recording_since: Option<Time>,
     queueing: Queueing,
@@ -175,6 +178,16 @@ impl Device {
 
     pub fn read_times(&self) -> ReadTimes {
         self.paces.each_ref().map(Pace::time_per_read)
+    }
+
+    /// Whether work queues for the disk, and some has waited for longer than `limit`.
+    pub fn has_queue_over(&self, limit: Duration) -> bool {
+        self.wait > limit && self.queueing.service.iter().any(|it| it.has_queue)
+    }
+
+    /// Whether its partners should show how quickly their own disks can read.
+    pub fn wants_comparing(&self) -> bool {
+        self.has_queue_over(PROMPT)
     }
 
     /// Notes how far behind the disk is. It may be far behind and still make progress.

@@ -29,6 +29,7 @@ impl Shards {
             nodes_heard_until: host.nodes.heard_until,
             has_stalled_node: host.nodes.has_stalled,
             reach: host.echoes.reach,
+            quickest_echo: host.echoes.quickest(),
             partners: host.own_hearing().collect(),
             disk: host.device.health(),
             rereading: host.device.rereading.progress(),

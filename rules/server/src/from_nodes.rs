@@ -105,6 +105,7 @@ impl Shards {
                 }
             }
             ToServer::Renew { asked, volumes_revision } => {
+                cx.host.echoes.note_renewal(cx.now, sender.conn);
                 cx.tell_of_deletions(sender.conn, volumes_revision);
                 self.on_renew(cx, sender, asked);
             }
@@ -130,10 +131,12 @@ impl Shards {
                 cx.host.contests.note_answer(sender.conn, ConnId(call), is_own);
             }
             ToServer::CannotReach(server, shards) => {
-                cx.host.partners.note_complaint(cx.now, sender.node, server, &shards);
+                cx.hear_complaint(sender, server, &shards);
                 self.tell_of_takeovers(cx, sender.conn, &shards);
             }
-            ToServer::Echo(_) => cx.host.echoes.note_answer(cx.now, sender.conn),
+            ToServer::Echo(distance, _) => cx.hear_echo(sender.conn, distance),
+            ToServer::Unanswered => cx.host.nodes.note_unanswered(cx.now),
+            ToServer::Queued => cx.host.nodes.note_queue(cx.now),
             // The process around this machine passes these on to the tool that asked.
             ToServer::Inspected(..) | ToServer::LastHeard(..) => {}
         }

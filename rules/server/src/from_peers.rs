@@ -68,6 +68,7 @@ impl Shards {
             nodes_heard: cx.host.nodes_heard(),
             misses_you: partner.is_missed(&cx.host.stalls),
             misses_several: cx.host.has_several_bad_links(),
+            quickest_echo: cx.host.quickest_echo(),
             node_misses_you: partner.has_complaints(),
             roster_revision,
             roster: is_news.then(|| cx.host.nodes.ids()),
@@ -75,6 +76,7 @@ impl Shards {
             fails_reads: cx.host.device.failed_reads.is_failing,
             disk_speed,
             read_times: cx.host.device.read_times(),
+            reads_queue: cx.host.device.wants_comparing(),
             fit_to_lead,
             is_leaving,
         }

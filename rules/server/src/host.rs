@@ -117,7 +117,7 @@ impl Host {
         self.siblings.tick(now);
         self.device.measure_lag(now, &self.stalls, self.siblings.disk());
         self.nodes.tick(now);
-        self.echoes.tick(now, &self.stalls);
+        self.echoes.tick(now, &self.stalls, |conn| self.nodes.is_open(conn));
         self.floor_reports.is_due = true;
         self.review_due = true;
     }

@@ -74,10 +74,12 @@ impl Shards {
         if hang_changed && host.device.is_hung {
             tracing::warn!("the disk has stopped answering; leaving the shards to the partners");
         }
-        let (mut useless, is_prompt) = (Vec::new(), host.is_prompt());
+        let late =
+            host.partners.links.iter().filter(|(at, it)| host.blames_for_lateness(at.server, it));
+        let (blamed, mut useless) = (Vec::from_iter(late.map(|(&peer, _)| peer)), Vec::new());
         for (&peer, partner) in &mut host.partners.links {
             partner.expire_complaints(cx.now);
-            partner.measure_lag(cx.now, &host.stalls, is_prompt);
+            partner.measure_lag(cx.now, &host.stalls, blamed.contains(&peer));
             partner.is_silent_to_leader =
                 partner.live(&host.stalls).is_none() && cx.net.is_silent_to_leader(peer.server);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;

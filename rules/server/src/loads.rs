@@ -70,6 +70,7 @@ impl Shards {
         if cx.host.device.has_time() {
             cx.read_on_trial(self.by_id.values().map(|shard| &shard.entry));
         }
+        cx.gauge_disk(self.by_id.values().map(|shard| &shard.entry));
         self.reread(cx);
     }
 }

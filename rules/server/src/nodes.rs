@@ -20,6 +20,8 @@ const LATELY: Duration = Duration::from_millis(600);
 const PROBE_GAP: Duration = Duration::from_millis(250);
 /// A probe that has had no answer for so long shows a stalled connection. Later its node may be dead.
 const STALLED: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(2500);
+/// How long a node's word counts that it has had no answer, or that its calls queue. It repeats both.
+const WORD_LIFE: Duration = Duration::from_millis(500);
 /// How often quiet nodes are told the logical time, while it moves.
 const TELL_GAP: Duration = Duration::from_millis(500);
 /// The most bytes kept of a node's label.
@@ -126,8 +128,11 @@ pub(crate) struct Nodes {
     pub heard_lately: u32,
     /// When the last of them ceases to count, unless it speaks again.
     pub heard_until: Time,
-    /// Some connection has lately failed to answer a probe.
+    /// Some connection has lately failed to answer a probe, or to carry an answer.
     pub has_stalled: bool,
+    unanswered_until: Time,
+    /// Until when some node's calls are known to have waited for seconds for their turn.
+    pub queue_until: Time,
     recent: FxHashSet<NodeId>,
     probed: Time,
     /// Who was asked to come back. They do so at their next tick, unless told sooner.
@@ -143,8 +148,17 @@ impl Nodes {
         let last = self.connections.values().map(|it| it.heard + LATELY).max();
         self.heard_until = last.unwrap_or_default();
         let mut probes = self.connections.values().filter_map(|it| it.probed);
-        self.has_stalled = probes.any(|sent| STALLED.contains(&(now - sent)));
+        self.has_stalled =
+            now < self.unanswered_until || probes.any(|sent| STALLED.contains(&(now - sent)));
         self.turned_away.retain(|(_, conn)| self.connections.contains_key(conn));
+    }
+
+    pub fn note_unanswered(&mut self, now: Time) {
+        self.unanswered_until = now + WORD_LIFE;
+    }
+
+    pub fn note_queue(&mut self, now: Time) {
+        self.queue_until = now + WORD_LIFE;
     }
 
     /// Gives an arrival its time.

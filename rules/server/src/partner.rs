@@ -63,6 +63,8 @@ pub(crate) struct Partner {
     pub fails_reads: bool,
     pub disk_speed: DiskSpeed,
     pub read_times: ReadTimes,
+    pub reads_queue: bool,
+    pub quickest_echo: Option<Duration>,
     pub fit_to_lead: bool,
     /// Since when it has said that it is stopping.
     pub leaving_since: Option<Time>,
@@ -83,7 +85,7 @@ impl Partner {
         (self.link, self.link_changed, self.beat_due) = (link, now, true);
         (self.last_beat, self.passes_on_complaint) = (Time::ZERO, false);
         (self.roster_sent, self.missed_since, self.fit_to_lead) = (None, None, false);
-        self.leaving_since = None;
+        (self.leaving_since, self.quickest_echo) = (None, None);
     }
 
     /// Its process, if it is linked and speaks.
@@ -106,7 +108,8 @@ impl Partner {
         self.missed_since = beat.misses_you.then(|| self.missed_since.unwrap_or(now));
         (self.nodes_heard, self.disk_full) = (beat.nodes_heard, beat.disk_full);
         (self.fit_to_lead, self.disk_speed) = (beat.fit_to_lead, beat.disk_speed);
-        self.read_times = beat.read_times;
+        (self.read_times, self.reads_queue) = (beat.read_times, beat.reads_queue);
+        self.quickest_echo = beat.quickest_echo;
         (self.fails_reads, self.passes_on_complaint) = (beat.fails_reads, beat.node_misses_you);
         (self.last_beat, self.answered) = (beat.sent, self.answered.max(beat.answers));
         self.leaving_since = beat.is_leaving.then(|| self.leaving_since.unwrap_or(now));
@@ -137,7 +140,12 @@ impl Partner {
 
     /// Whether every node reaches it, and has for a while.
     pub fn is_reached(&self, now: Time) -> bool {
-        !self.has_complaints() && now >= self.avoided_until
+        !self.has_complaints() && !self.is_avoided(now)
+    }
+
+    /// Whether a node has lately missed it, although it has been running for a while.
+    pub fn is_avoided(&self, now: Time) -> bool {
+        now < self.avoided_until
     }
 
     pub fn expire_complaints(&mut self, now: Time) {
@@ -163,12 +171,12 @@ impl Partner {
         self.live(stalls).is_some() && self.lag(stalls) > after_drift(LEASE)
     }
 
-    /// Only a server that is prompt itself holds the lag against its partner.
-    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, is_prompt: bool) {
+    /// `is_blamed`: it is too late, and its own link is the cause.
+    pub fn measure_lag(&mut self, now: Time, stalls: &Stalls, is_blamed: bool) {
         if self.lag(stalls) > SLOW && !self.is_missed(stalls) {
             self.slow_until = now + SLOW_MEMORY;
         }
-        if is_prompt && self.is_too_late(stalls) {
+        if is_blamed || now < self.late_until && self.is_too_late(stalls) {
             self.late_until = now + PROBATION;
         }
         self.is_slow = now < self.slow_until;

@@ -31,9 +31,9 @@ pub(crate) enum Purpose {
     },
     /// It is owed, and no other server has supplied it.
     Retry,
-    /// To see whether the disk fails every read.
+    /// To see whether the disk fails every read, or how quick it is.
     Trial,
-    /// The same, by a read of no block.
+    /// To see the first of those, by a read of no block.
     Probe,
     /// To find the damage that nobody has met, on a disk that has shown some.
     Reread,

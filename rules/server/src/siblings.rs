@@ -26,6 +26,7 @@ pub struct LaneReport {
     pub(crate) nodes_heard_until: Time,
     pub(crate) has_stalled_node: bool,
     pub(crate) reach: Reach,
+    pub(crate) quickest_echo: Option<Duration>,
     pub(crate) partners: Vec<Hearing>,
     pub(crate) disk: DiskHealth,
     pub(crate) rereading: RereadingProgress,

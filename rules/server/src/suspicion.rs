@@ -11,13 +11,16 @@ use onecopy_wire::{Member, ServerId, ShardId, Time};
 
 use crate::host::Host;
 use crate::partner::Partner;
-use crate::reach::Reach;
+use crate::reach::{PROMPT, Reach};
 use crate::siblings::{Hearing, LaneReport};
 
 /// How much longer a server waits that is likely the one cut off.
 const DEFERENCE: Duration = Duration::from_millis(500);
 /// How long a partner may be silent if this server's own link is bad. It outlasts an election.
 const SELF_DOUBT: Duration = Duration::from_millis(2750);
+/// A server with no quicker echo is late by its own link. A ratio would not do, as two equally
+/// narrow links have very unequal queues.
+const SICK_ECHO: Duration = Duration::from_millis(500);
 
 impl Host {
     /// The process of a shard's other server, if it is linked and speaks.
@@ -74,18 +77,34 @@ impl Host {
             _ if hearing.has_faded && self.is_to_blame(partner) && silence <= SELF_DOUBT => false,
             Some(_) if crawls_alone => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,
-            Some(_) if partner.is_too_late(&self.stalls) && self.is_prompt() => true,
+            Some(_) if self.blames_for_lateness(member.server, partner) => true,
             Some(_) => silence > SUSPECT + grace,
             None => self.stalls.waited(partner.link_changed) >= grace,
         }
     }
 
-    /// Whether its own link is shown to be sound, so that a slow one is the partner's fault.
-    pub fn is_prompt(&self) -> bool {
-        let is_sound = self.reach() == Reach::Prompt
-            && !self.has_stalled_node()
-            && !self.has_several_bad_links();
-        (is_sound || !Guard::OnlyPromptServerJudges.holds()) && Guard::LatePartnerFails.holds()
+    /// Whether it answers too late for a lease, and the fault is shown not to be this server's.
+    pub fn blames_for_lateness(&self, server: ServerId, partner: &Partner) -> bool {
+        partner.is_too_late(&self.stalls)
+            && (self.has_better_link(server, partner) || !Guard::OnlyPromptServerJudges.holds())
+            && Guard::LatePartnerFails.holds()
+    }
+
+    fn has_better_link(&self, server: ServerId, partner: &Partner) -> bool {
+        let is_well = |it: Hearing| it.server != server && it.speaker.is_some() && !it.is_in_doubt;
+        // A node on a slow partner's host seems stalled too, so a third server's word outweighs it.
+        let is_vouched_for = partner.missed_since.is_none() && self.hearing().any(is_well);
+        let is_prompt =
+            self.reach() == Reach::Prompt && (!self.has_stalled_node() || is_vouched_for);
+        // However many nodes are slow themselves, one quick echo clears this server.
+        let is_far_quicker = (self.quickest_echo().zip(partner.quickest_echo))
+            .is_some_and(|(own, other)| own <= PROMPT && other > SICK_ECHO);
+        (is_prompt || is_far_quicker) && !self.has_several_bad_links()
+    }
+
+    /// Of any lane, lately.
+    pub fn quickest_echo(&self) -> Option<Duration> {
+        self.listeners().filter_map(|it| it.quickest_echo).chain(self.echoes.quickest()).min()
     }
 
     /// A lane that has tried no node goes by the worst that another has found.

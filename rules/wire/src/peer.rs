@@ -93,6 +93,8 @@ pub struct Beat {
     pub misses_you: bool,
     /// Its links with several servers are bad, so the fault is likely its own.
     pub misses_several: bool,
+    /// The least time in which a node has lately echoed a block for it.
+    pub quickest_echo: Option<std::time::Duration>,
     /// A node tells it that it cannot reach the receiver.
     pub node_misses_you: bool,
     /// Rises whenever the roster changes.
@@ -107,6 +109,8 @@ pub struct Beat {
     pub disk_speed: DiskSpeed,
     /// How quickly its disk has read lately.
     pub read_times: ReadTimes,
+    /// Reads queue for its disk, so the receiver should show how quick its own can be.
+    pub reads_queue: bool,
     /// It has caught up on all that it can, and is willing to lead.
     pub fit_to_lead: bool,
     /// It has been asked to stop.

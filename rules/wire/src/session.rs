@@ -83,10 +83,14 @@ pub enum ToServer<'a> {
         /// It is now in the node's cache.
         is_kept: bool,
     },
-    /// Answers [`ToNode::Echo`].
-    Echo(#[serde(borrow)] Bytes<'a>),
+    /// Answers [`ToNode::Echo`], with the node's quickest round trip to any server.
+    Echo(Duration, #[serde(borrow)] Bytes<'a>),
     /// The last message of a node that has hidden every frame, and takes no grant that is on its way.
     Goodbye,
+    /// Comes with a renewal, if the one before has had no answer.
+    Unanswered,
+    /// Comes with a renewal, if calls have waited for seconds for their turn on this connection.
+    Queued,
 }
 
 impl ToServer<'_> {

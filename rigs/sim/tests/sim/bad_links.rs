@@ -5,7 +5,7 @@ use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::Progress;
 use onecopy_sim::{Config, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::ServerId;
-use onecopy_wire::session::Placement;
+use onecopy_wire::session::{Failure, Placement};
 
 use crate::guards::needs;
 use crate::script::*;
@@ -36,6 +36,11 @@ fn cuts_from(sim: &Sim, mute: Host) -> Vec<Fault> {
 fn has_last_copy(sim: &Sim, server: Host) -> bool {
     let mut shards = sim.map().shards.iter();
     shards.any(|entry| entry.in_sync().all(|member| Host::from(member.server) == server))
+}
+
+/// Any excuse lifts the limit of 5 s, and no simulated call is refused for its credential.
+fn allow_waits_but_no_failure(sim: &mut Sim) {
+    sim.excuse(&[Failure::Forbidden]);
 }
 
 /// The faults last for longer than a server is on probation, and the bad one never wins a shard.
@@ -84,6 +89,29 @@ fn of_two_partners_that_lose_each_other_the_one_that_a_node_has_lost_too_leaves(
         outlast(sim, bad, &[Cut(S0, S1), Cut(S1, S0), Cut(Host::Node(5), bad)])
     };
     needs(Guard::BadLinkDefers, Progress, || for_each_timing(2 * TIMINGS, scenario));
+}
+
+#[test]
+fn of_two_partners_that_lose_each_other_the_one_that_a_speaking_node_does_not_hear_leaves()
+-> Verdict {
+    for_each_timing(4 * TIMINGS, |config| {
+        let (config, bad) = pair(Config { nodes: 6, ..config });
+        let sim = busy(config, Load::default())?;
+        outlast(sim, bad, &[Cut(S0, S1), Cut(S1, S0), Cut(bad, Host::Node(5))])
+    })
+}
+
+/// A known issue: nothing told the two apart when one had to go, and the winner has the last copy.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn a_node_is_served_when_its_connections_stall_after_those_between_the_partners() {
+    let mut sim = busy(config(), Load::default()).unwrap();
+    sim.inject(&[Cut(S0, S1), Cut(S1, S0)]).unwrap();
+    sim.run_to(|sim| sim.in_sync().len() == 1).unwrap();
+    let winner = sim.in_sync()[0];
+    sim.inject(&[Cut(N0, winner)]).unwrap();
+    sim.inject_after(ms(5500), Rejoin(winner));
+    expect_no_wait(sim.run_for(ms(10_000)));
 }
 
 #[test]
@@ -151,6 +179,35 @@ fn a_shard_is_led_by_the_server_that_every_node_reaches_and_keeps_its_mirror() {
 }
 
 #[test]
+fn a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_ends_later()
+-> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = busy(Config { servers: 3, ..config }, Load::default())?;
+        // The move lasts for as long as its newcomer is stopped.
+        sim.inject(&[Freeze(S2), Drain(1)])?;
+        sim.run_to(|sim| sim.map().shards[0].newcomer.is_some())?;
+        outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)])?;
+        assert_eq!(sim.in_sync(), [S1, S0]);
+        sim.finish()?;
+        assert_eq!(sim.in_sync(), [S0, S2]);
+        Ok(())
+    })
+}
+
+#[test]
+fn nodes_whose_own_links_drop_large_packets_change_nothing_in_the_map() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let sick = [1, config.nodes][config.seed as usize % 2];
+        let mut sim = busy(config, Load::default())?;
+        // No server can serve them.
+        sim.excuse(&OUTAGE);
+        sim.inject(&Vec::from_iter((0..sick).map(|it| DropLarge(Host::Node(it)))))?;
+        sim.run_without_failover(ms(15_000))?;
+        sim.finish()
+    })
+}
+
+#[test]
 fn a_node_whose_link_comes_and_goes_does_not_move_the_lead_each_time() -> Verdict {
     let mut sim = busy(config(), Load::default())?;
     sim.run_for(ms(3000))?;
@@ -196,7 +253,7 @@ fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
     needs(Guard::OnlyPromptServerJudges, Progress, || {
         for_each_timing(TIMINGS, |config| {
             let mut sim = busy(pair(config).0, Load::default())?;
-            sim.excuse(&OUTAGE);
+            allow_waits_but_no_failure(&mut sim);
             // By degrees, as a sudden delay is a silence.
             for millis in [100, 200, 300] {
                 sim.inject(&[Delay(S0, millis), Delay(S1, millis)])?;
@@ -207,6 +264,15 @@ fn two_servers_whose_links_are_equally_slow_throw_nobody_out() {
     });
 }
 
+/// Panics with a known issue's words only if time is all that was lost.
+fn expect_no_wait(verdict: Verdict) {
+    if let Err(broken) = verdict {
+        assert_eq!(broken.promise, Progress, "{broken}");
+        assert!(broken.detail.contains(" ends with "), "{broken}");
+        panic!("a call waited: {broken}");
+    }
+}
+
 /// A known issue: heartbeats still pass in time, so the link does not count as failed.
 #[test]
 #[should_panic(expected = "a call waited")]
@@ -215,36 +281,64 @@ fn calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease(
     sim.inject(&[Narrow(S0, Some(2_000_000))]).unwrap();
     let writes = (0..2000).map(|_| sim.call(0, BLOCK, Op::Write(Placement::Uncached)).unwrap());
     let last = writes.last().unwrap();
-    sim.wait(last).expect("a call waited");
+    expect_no_wait(sim.wait(last).map(drop));
 }
 
-/// Nodes that are behind a delay themselves cannot be served in time, so only the map is judged.
 fn stays_behind_delay(slow_nodes: &[usize], millis: u64) -> Verdict<bool> {
     let mut sim = busy(pair(Config { nodes: 5, ..config() }).0, Load::default())?;
-    sim.excuse(&OUTAGE);
+    // With no server at fault, nodes this far away wait longer for the blocks that they contend for.
+    if millis >= 300 {
+        allow_waits_but_no_failure(&mut sim);
+    }
     sim.inject(&Vec::from_iter(slow_nodes.iter().map(|&it| Delay(Host::Node(it), millis))))?;
     // By degrees, as a sudden delay is a silence.
     for millis in [150, 300, 450, 600] {
         sim.inject(&[Delay(S1, millis)])?;
         sim.run_for(ms(500))?;
     }
-    Ok(!sim.run_until(ms(5000), |sim| has_last_copy(sim, S0))?)
+    let has_left = sim.run_until(ms(5000), |sim| has_last_copy(sim, S0))?;
+    if has_left {
+        outlast(sim, S1, &[])?;
+    }
+    Ok(!has_left)
 }
 
-/// A known issue: the healthy server blames itself for slow echoes, as from nodes on the other's host.
 #[test]
-#[should_panic(expected = "the slow server stays")]
 fn a_slow_server_leaves_although_most_nodes_are_slow_too() {
     assert!(!stays_behind_delay(&[], 0).unwrap());
     assert!(!stays_behind_delay(&[1, 2, 3, 4], 300).unwrap(), "the slow server stays");
 }
 
-/// A known issue: no echo is prompt, so neither server blames the other.
 #[test]
-#[should_panic(expected = "the slow server stays")]
 fn a_slow_server_leaves_although_the_nodes_are_30_ms_away() {
     assert!(!stays_behind_delay(&[0, 1, 2, 3, 4], 5).unwrap());
     assert!(!stays_behind_delay(&[0, 1, 2, 3, 4], 15).unwrap(), "the slow server stays");
+}
+
+#[test]
+fn a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let (config, bad) = pair(config);
+        let nodes = Vec::from_iter((0..config.nodes).map(|it| Delay(Host::Node(it), 15)));
+        let mut sim = Sim::boot(config)?;
+        sim.inject(&nodes)?;
+        sim.await_health()?;
+        sim.set_load(Some(heavy()));
+        sim.run_for(ms(1000))?;
+        outlast(sim, bad, &[Narrow(bad, Some(60_000))])
+    })
+}
+
+#[test]
+fn two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness() -> Verdict {
+    for_each_timing(3 * TIMINGS, |config| {
+        let callers = [32, 128][config.seed as usize % 2];
+        let mut sim = busy(pair(config).0, Load { callers, ..heavy() })?;
+        allow_waits_but_no_failure(&mut sim);
+        sim.inject(&[S0, S1].map(|server| Narrow(server, Some(250_000))))?;
+        sim.run_without_failover(ms(15_000))?;
+        sim.finish()
+    })
 }
 
 /// A known issue: both copies of each write, and the echoes, go over links that are full already.
@@ -253,9 +347,8 @@ fn a_slow_server_leaves_although_the_nodes_are_30_ms_away() {
 fn calls_do_not_queue_when_every_servers_link_is_narrow() {
     let mut sim = busy(pair(config()).0, heavy()).unwrap();
     let faults = [S0, S1].map(|server| Narrow(server, Some(125_000)));
-    let Err(broken) = sim.inject(&faults).and_then(|()| sim.run_for(ms(35_000))) else { return };
-    assert_eq!(broken.promise, Progress, "{broken}");
-    panic!("a call waited");
+    sim.inject(&faults).unwrap();
+    expect_no_wait(sim.run_for(ms(35_000)));
 }
 
 /// A known issue: neither server is in every node's reach, and none passes calls on.
@@ -264,5 +357,6 @@ fn calls_do_not_queue_when_every_servers_link_is_narrow() {
 fn two_nodes_that_are_each_cut_from_another_server_of_a_pair_are_both_served() {
     let mut sim = busy(config(), Load::default()).unwrap();
     let cuts = [Cut(N0, S0), Cut(Host::Node(1), S1)];
-    sim.inject(&cuts).and_then(|()| sim.run_for(ms(35_000))).expect("a call waited");
+    sim.inject(&cuts).unwrap();
+    expect_no_wait(sim.run_for(ms(35_000)));
 }

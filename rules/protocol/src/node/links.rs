@@ -25,6 +25,8 @@ const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
 /// A server's partners are told after it has been silent for this long.
 const UNREACHABLE: Duration = Duration::from_secs(1);
 const COMPLAINT_GAP: Duration = Duration::from_millis(250);
+/// A server is told when calls have waited this long for room in its window.
+const LONG_QUEUE: Duration = Duration::from_secs(2);
 const MAX_BACK_OFF: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -61,6 +63,8 @@ pub(super) struct Link {
     renewed: Time,
     /// When the last renewal that it answered was asked for.
     pub answered: Time,
+    /// The least time that a renewal or a dial has taken.
+    quickest: Option<Duration>,
     complained: Time,
 }
 
@@ -90,6 +94,16 @@ impl Link {
 
     fn heard(&mut self) {
         (self.silent_since, self.calm_until) = (None, Time::ZERO);
+    }
+
+    pub fn note_renewal(&mut self, asked: Time, now: Time) {
+        self.answered = asked;
+        self.note_round_trip(now - asked);
+        self.window.note_renewal(asked, now);
+    }
+
+    fn note_round_trip(&mut self, took: Duration) {
+        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
     }
 
     /// Its leases have changed without a word from the server.
@@ -126,6 +140,15 @@ impl Link {
         self.state == State::Up && is_idle && now < self.calm_until && !self.window.is_limiting()
     }
 
+    /// The server cannot see either wait, as the node goes on speaking.
+    fn tell_of_waits<P>(&self, io: &mut NodeIo<'_, P>, server: ServerLane) {
+        if self.silent_since.is_some_and(|since| since <= self.renewed) {
+            io.net.send(server, &ToServer::Unanswered);
+        } else if self.window.longest_wait(io.now) > LONG_QUEUE {
+            io.net.send(server, &ToServer::Queued);
+        }
+    }
+
     fn renew<P>(
         &mut self,
         io: &mut NodeIo<'_, P>,
@@ -142,6 +165,9 @@ impl<F: Frames + ?Sized> Node<F> {
     /// A server welcomed the dial.
     pub fn on_connected(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
         let link = self.link(server);
+        if let State::Dialling(at) = link.state {
+            link.note_round_trip(io.now - at);
+        }
         (link.state, link.time) = (State::Up, LogicalTime::default());
         link.heard();
         for shard in self.led_by(server) {
@@ -265,6 +291,11 @@ impl<F: Frames + ?Sized> Node<F> {
         }
     }
 
+    /// Its round trip to the nearest server, with no queue on the way.
+    pub(super) fn distance(&self) -> Duration {
+        self.links.values().filter_map(|link| link.quickest).min().unwrap_or_default()
+    }
+
     /// Those that share its requests.
     pub(super) fn links_in_use(&self) -> usize {
         match self.shares.count() {
@@ -320,6 +351,7 @@ impl<F: Frames + ?Sized> Node<F> {
         link.first_lapse = Some(first_lapse);
         link.calm_until = first_end.min(io.now + left.saturating_sub(RENEW_BELOW));
         if is_suspect || left < RENEW_BELOW {
+            link.tell_of_waits(io, server);
             link.renew(io, (server, volumes_revision), Duration::ZERO);
         }
     }

@@ -175,8 +175,7 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Renewed { asked, busy_micros, leases, .. } => {
                 let (link, busy_for) =
                     (self.link(server), Duration::from_micros(busy_micros.into()));
-                link.answered = asked;
-                link.window.note_renewal(asked, io.now);
+                link.note_renewal(asked, io.now);
                 link.congestion.note_server_busy(busy_for, io.now);
                 for (shard, lease) in leases {
                     if self.has_session(shard, server, lease.session) {
@@ -203,7 +202,7 @@ impl<F: Frames + ?Sized> Node<F> {
                 let (asked, volumes_revision) = (io.now, self.volumes.revision);
                 io.net.send(server, &ToServer::Renew { asked, volumes_revision });
             }
-            ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(bytes)),
+            ToNode::Echo(bytes) => io.net.send(server, &ToServer::Echo(self.distance(), bytes)),
             ToNode::Entries(shards) => {
                 self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })
             }

@@ -97,6 +97,12 @@ impl Window {
         self.flows.iter().any(|flow| !flow.deferred.is_empty())
     }
 
+    /// For how long the first in line has waited for room.
+    pub fn longest_wait(&self, now: Time) -> Duration {
+        let firsts = self.flows.iter().filter_map(|flow| flow.deferred.front());
+        firsts.map(|&(_, since)| now - since).max().unwrap_or_default()
+    }
+
     /// Reads ahead leave a quarter to those that are waited for, and never wait themselves.
     pub fn has_room_ahead(&self) -> bool {
         !self.is_limiting() && 4 * self.flows[Direction::In as usize].in_flight < 3 * self.size

@@ -105,15 +105,13 @@ impl Primary {
     }
 
     /// The server that can read should lead, or else the one that every node reaches, or else the
-    /// first. Only the first can make a move.
+    /// first. Only the first can make a move, which waits for every node to reach it.
     fn should_partner_lead(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
         let partner = cx.host.partners.of(self.shard, self.partner);
         let fails_reads = cx.host.device.failed_reads.is_failing;
         let is_first = entry.home[0] == self.partner;
-        if entry.newcomer.is_some() {
-            is_first
-        } else if fails_reads != partner.fails_reads {
-            fails_reads
+        if fails_reads != partner.fails_reads {
+            if entry.newcomer.is_some() { is_first } else { fails_reads }
         } else if Guard::LeadFollowsNodes.holds() {
             partner.is_reached(cx.now) && (is_first || partner.passes_on_complaint)
         } else {
