@@ -13,8 +13,9 @@ the address that it uses, it takes the new one.
 
 **Cost.** None. A process whose own file had another address than the map still needs a restart.
 
-**Still open.** A running gateway's long trims do not follow the move. Trimming 16 GiB of a nearly empty volume took 1.3 s before it, and 20 s or more after. No answer was wrong.
-By the code, `nbd::run` gives each connection a clone of the file as it was at the start. That clone has seen no earlier map, so `Lister` keeps the old address, and the trim
-visits every block. The file could learn the first map before it is cloned. That was not tried. `stuck/trims_after_a_server_has_moved.py` in `tests/known_issues` shows it.
+**The gateway's trims** did not follow the move at first. Trimming 16 GiB of a nearly empty volume took 1.3 s before it, and 20 s or more after. No answer was wrong.
+Each connection's `Lister` had a clone of the file that had seen no earlier map, so it kept the old address, and the trim visited every block. The file now learns
+the map once, as the gateway starts. Each later map is compared with that one, so any number of moves are followed.
+`long_trims_skip_empty_blocks_after_each_move_of_a_server` counts the servers' reads, and failed before.
 
-Found by: a tester of the operator's tools. What is still open was found by a tester of the fix.
+Found by: a tester of the operator's tools. The slow trims were found by a tester of the fix.

@@ -9,6 +9,7 @@ use std::{fs, thread};
 use common::gateway::{DISCONNECT, FLUSH, Gateway, READ, TRIM, WRITE, WRITE_ZEROES};
 use common::process::peak_memory_kib;
 use common::{TestCluster, server};
+use onecopy_launch::Port;
 use onecopy_store::damage_block;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr};
 use rand::rngs::StdRng;
@@ -160,6 +161,33 @@ fn a_block_that_is_damaged_on_both_disks_can_be_cleared() {
     assert_eq!(client.call(READ, 0, 1, &[]), EIO);
     assert_eq!(client.call(WRITE_ZEROES, 0, BLOCK_SIZE, &[]), 0);
     assert_eq!(client.read(0, BLOCK_SIZE), [0; BLOCK_SIZE]);
+}
+
+#[test]
+fn long_trims_skip_empty_blocks_after_each_move_of_a_server() {
+    let (mut cluster, gateway) = start();
+    let ports = Port::claim_any(2).unwrap();
+    for port in &ports {
+        cluster.terminate(server(1)).unwrap();
+        let mut file = cluster.file().clone();
+        file.servers[1].address = port.address().into();
+        cluster.set_file(file).unwrap();
+        cluster.onecopy("update-servers --yes").ok();
+        cluster.restart(server(1)).unwrap();
+        cluster.settle();
+        let reads = || {
+            let status = cluster.onecopy("status").json();
+            let servers = status["servers"].as_array().unwrap().iter();
+            let counts = servers.flat_map(|it| [&it["ram_hits"], &it["flash_reads"]]);
+            counts.map(|it| it.as_u64().unwrap()).sum::<u64>()
+        };
+        // A listing that is slow is given up too.
+        common::eventually("a trim visits few blocks", || {
+            let before = reads();
+            assert_eq!(gateway.connect().call(TRIM, 0, SIZE as usize, &[]), 0);
+            reads() - before < 100
+        });
+    }
 }
 
 #[test]

@@ -33,7 +33,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_client::{Client, Recording, Volume};
-use onecopy_cluster::{ClusterFile, parse_size};
+use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -76,6 +76,8 @@ pub enum Error {
     #[error("cannot write the trace: {0}; give --record a new file on a disk with room")]
     Record(io::Error),
     #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error(transparent)]
     Client(#[from] onecopy_client::Error),
 }
 
@@ -85,12 +87,15 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let settings = onecopy_client::Options { cache: options.cache, label, ..Default::default() };
     let client = Client::connect(file, settings)?;
     let volume = client.volume(&options.volume)?;
+    let map = Control::new(file).map()?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(Error::Signals)?;
     let (listener, socket_file) = listener::listen(&options.socket)?;
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
     let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
-    let file = file.clone();
+    // The listings follow a server only from an address that they know the map to have had.
+    let mut file = file.clone();
+    file.learn_servers(&map.servers);
     let is_stopping = Arc::new(AtomicBool::new(false));
     let shared = Arc::clone(&is_stopping);
     thread::spawn(move || accept(&listener, volume, &file, &shared));
