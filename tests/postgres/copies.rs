@@ -21,6 +21,11 @@ fn snapshot(site: &Site, postgres: &Instance, name: &str) -> Pid {
     agent
 }
 
+/// Exchanges what two directories hold.
+fn swap(site: &Site, one: &str, other: &str) {
+    site.sh(&format!("mkdir x; mv {one}/* x; mv {other}/* {one}; mv x/* {other}; rmdir x"));
+}
+
 /// Waits until the volume has had a stamp that the directory did not list at the call.
 fn await_new_stamp(site: &Site) {
     let stamp = || fs::read(site.path(&format!("data-{FIRST}/onecopy_stamp"))).unwrap();
@@ -131,16 +136,13 @@ fn a_directory_that_was_set_back_in_place_is_refused() {
     await_new_stamp(&site);
     postgres.end(Signal::QUIT);
 
-    let swap = |one: &str, other: &str| {
-        site.sh(&format!("mkdir x; mv {one}/* x; mv {other}/* {one}; mv x/* {other}; rmdir x"));
-    };
     for (directory, older, cause) in [
         (&*format!("data-{FIRST}"), "older-data", OLDER),
         ("tablespace", "older-tablespace", "not from this data directory's last checkpoint"),
     ] {
-        swap(directory, older);
+        swap(&site, directory, older);
         site.assert_refused(FIRST, &[cause]);
-        swap(directory, older);
+        swap(&site, directory, older);
     }
     let _postgres = Instance::start(&site, FIRST);
     assert_eq!(site.sql("SELECT count(*) FROM t"), "10001");
@@ -183,16 +185,19 @@ fn an_image_is_restored_with_the_directories_of_its_moment_and_with_no_others() 
     assert_eq!(sql("TABLE t"), "1");
 }
 
-/// Crashes just after `change`. The directory's stamp from just before must then be refused.
+/// Crashes just after `change`. The whole directory from just before must then be refused.
 fn assert_outdates_the_directory(site: &Site, postgres: Instance, change: &str) {
-    let stamp = format!("data-{FIRST}/onecopy_stamp");
+    let directory = format!("data-{FIRST}");
+    kill_process(snapshot(site, &postgres, "older"), Signal::CONT).unwrap();
+    // The copy took long enough to be outdated by time alone, so it gets the latest stamp.
     await_new_stamp(site);
-    site.sh(&format!("cp {stamp} older"));
+    site.sh(&format!("cp {directory}/onecopy_stamp older"));
     site.sql(change);
     postgres.end(Signal::QUIT);
-    site.sh(&format!("cp {stamp} newer; cp older {stamp}"));
+    swap(site, &directory, "older");
     site.assert_refused(FIRST, &[OLDER]);
-    site.sh(&format!("cp newer {stamp}"));
+    swap(site, &directory, "older");
+    site.sh("rm -r older");
 }
 
 /// Its WAL would end before the volume's pages, with no checkpoint and hardly any time between.
