@@ -25,6 +25,8 @@ the volume is written. So is a large transaction on a volume that was attached a
 | An earlier file with `journal_mode = OFF` kept its half of a refused commit. | The refusal comes at the exclusive lock, before any file is written. |
 | An authorizer that denied pragmas hid the other database, and both committed. | A commit that cannot list the databases is refused, even if there is only one. |
 
-A volume that has spilt pages has its lock already, so a file with no journal can still keep its half. SQLite promises no rollback in that mode.
+A volume that has spilt pages has its lock already, so an earlier file with no journal still kept its half. That file's own exclusive lock is now
+[seen](154-sqlite-lost-read-lock.md), and refused. `so_it_does_if_the_volume_has_spilt_pages` failed before. What such a file has spilt itself
+stays after any rollback, in any SQLite.
 
 Found by: the review of 317d1f6.

@@ -17,14 +17,23 @@ fork handler now clears the connection's callbacks and runs `ROLLBACK`. That fai
 | option | against |
 |---|---|
 | Reset the handle's statement | the handle keeps a pointer to the freed cursor |
-| Give the local files methods that fail, and always roll back | a WAL's index is changed through shared memory, with no call |
 | Take SQLite's own locks around every fork | a program that forks from a callback would hang |
 
-These three were judged from how SQLite works, and not built.
+These two were judged from how SQLite works, and not built.
 
-**Left.** The child does not roll back if the transaction has also written a local or temporary database, as that would undo the parent's file.
-`a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file` shows it. Nor does it if another thread held one of SQLite's global locks at the
-fork. And a child can replace the progress handler.
+**Beside local files.** That rollback would also undo the parent's local and temporary files. So the child first gives them, and their journals, methods that fail.
+A WAL's index is changed through shared memory, with no call, so private copies are mapped in its place during the rollback.
+`a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file` failed before. It tries five journal modes, and compares the parent's files.
+
+**Beside other threads.** The child releases the global locks that vanished threads held, rolls back, and takes them again. What the rollback needs of them
+cannot be half changed, with SQLite's usual allocator. Every case is tried with a handle that reads, and with one that writes.
+
+**Left.** The child does not roll back in three setups. A child can also replace the progress handler.
+
+- Another thread held the lock of the list of pages, which only a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT` uses.
+  `a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache` shows it.
+- The transaction has written a file in WAL mode through a VFS other than the `unix` ones, so its index cannot be found.
+- It has written one on a machine whose pages exceed the index's regions of 32 KiB, so that they cannot all be mapped singly.
 
 ## PostgreSQL
 
@@ -41,7 +50,7 @@ drawn later is on the volume. One stamp lets all held changes go, and only a rea
 | Compare the page's own WAL position | a hint bit records a commit without moving it |
 | Keep the WAL's end on the volume, and check it after recovery | by then the old directory has attached and written |
 
-**Test.** `a_directory_from_just_before_the_volume_changed_is_refused`, in `tests/postgres`.
+**Test.** `a_directory_from_just_before_the_volume_changed_is_refused`, in `tests/postgres`. It puts the whole directory back.
 
 **Cost.** Under writes the stamp changes without pause, and a page's write, a `DROP` or a `TRUNCATE` waits for up to two changes. If the stamp
 cannot be saved then, as on a full local disk, PostgreSQL restarts. With 8 MB of buffers, scale 10 and four clients on a busy host, two runs of

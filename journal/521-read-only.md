@@ -8,7 +8,24 @@
 
 **Test.** `a_read_only_export_refuses_to_clear_even_empty_blocks`, in `tests/nbd.rs`.
 
-**Left.** SQLite's shared lock is a write to the control block, so a `SELECT` needs a credential that may write, and room on the disk. A reader without an entry
-would have to check after each page that no writer has come, and fail if one has. That is a second kind of lock, and was not built.
+## SQLite
+
+**Cause.** Its shared lock is a write to the control block, so a `SELECT` needed a credential that may write, and room on the disk.
+
+**Fix.** A reader that cannot write its entry posts a lookout. It notes the version of the journal's first block, and then finds no writer and no journal in the control block.
+Every later writer writes that block before the database, so the reader compares the version after each page. If a silent writer is listed, it compares that one's entry
+instead, which changes with the journal's length.
+
+| option | against |
+|---|---|
+| The control block's version | every other reader changes it |
+| SQLite's change counter | a writer that spills pages and rolls back never changes it |
+
+**Tests.** `tests/sqlite/read_only.rs`. Beside a writer that committed or rolled back 25 times, two such readers also took 3,151 right sums and no wrong one, and were told to retry 11 times.
+
+**Cost.** Such a reader reads one more block for each page, and fails if a writer comes. Others do as before.
+
+**Left.** Disks that fill in the middle of a transaction leave a journal that cannot be rolled back, and nothing is read until it is. Reading through the journal
+would need a second implementation of SQLite's recovery. `disks_that_fill_in_a_transaction_fail_no_reads` shows it.
 
 Found by: a script that used a read-only credential.

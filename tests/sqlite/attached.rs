@@ -9,6 +9,9 @@ use crate::common::TestCluster;
 use crate::shell::{Shell, library, signal};
 use crate::{ACCOUNTS, assert_sound, bank};
 
+/// More than a cache of 8 pages holds.
+const MANY_ROWS: &str = "SELECT randomblob(900) FROM generate_series(1, 500)";
+
 #[test]
 #[ignore = "needs sqlite3"]
 fn a_transaction_over_two_databases_is_refused_in_any_mode_and_changes_neither() {
@@ -82,6 +85,18 @@ fn the_refusal_comes_before_a_file_without_a_journal_is_written() {
 
 #[test]
 #[ignore = "needs sqlite3"]
+fn so_it_does_if_the_volume_has_spilt_pages() {
+    let (_cluster, mut shell) = volume_behind_a_file("off");
+    let said = shell.run(&format!(
+        "PRAGMA other.cache_size = 8; BEGIN; INSERT INTO file.t VALUES (1);
+         INSERT INTO other.t {MANY_ROWS}; COMMIT;"
+    ));
+    assert!(said.contains("together with another"), "{said}");
+    assert_eq!(shell.run("SELECT count(*) FROM file.t; SELECT count(*) FROM other.t;"), "0\n0");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
 fn a_dead_writer_is_rolled_back_by_a_reader_beside_a_file_in_wal_mode() {
     let (cluster, mut shell) = volume_behind_a_file("wal");
     let (mut doomed, _) = Shell::try_open(cluster.file_path(), "other");
@@ -116,55 +131,98 @@ fn on_an_older_sqlite_no_authorizer_lets_two_databases_commit() {
 
 /// A transaction reads `main` and runs `before`. It is frozen until a writer has taken its lock.
 /// Gives what `after` says then, and the rows that `other` and `local` have in the end.
-fn wake_without_the_read_lock(before: &str, after: &str) -> (String, String) {
+fn wake_without_the_read_lock(mode: &str, before: &str, after: &str) -> (String, String) {
     let (cluster, mut frozen) = bank("");
     cluster.onecopy("volume create other --size 1GiB").ok();
+    let dir = cluster.dir().display().to_string();
     let said = frozen.run(&format!(
-        "ATTACH 'other' AS other; ATTACH 'file:{}/local.db?vfs=unix' AS local;
+        "ATTACH 'other' AS other; ATTACH 'file:{dir}/local.db?vfs=unix' AS local;
+         PRAGMA local.journal_mode = {mode}; PRAGMA local.cache_size = 8;
          CREATE TABLE other.t (x); CREATE TABLE local.t (x);
-         BEGIN; SELECT count(*) FROM transfers; {before}",
-        cluster.dir().display()
+         BEGIN; SELECT count(*) FROM transfers; {}",
+        before.replace("DIR", &dir)
     ));
-    assert_eq!(said, "0");
+    assert_eq!(said, format!("{mode}\n0"));
     signal(frozen.pid(), Signal::STOP);
     assert_eq!(Shell::open(cluster.file_path()).run("INSERT INTO transfers VALUES (1);"), "");
     signal(frozen.pid(), Signal::CONT);
-    let said = frozen.run(after);
+    let said = frozen.run(&after.replace("DIR", &dir));
     frozen.run("ROLLBACK;");
     (said, frozen.run("SELECT * FROM other.t UNION SELECT * FROM local.t;"))
 }
 
-#[test]
-#[ignore = "needs sqlite3"]
-fn a_transaction_that_has_lost_one_lock_takes_no_other_and_does_not_commit() {
+/// Each case is the local file's journal mode, and what runs before and after the freeze.
+fn assert_stopped(cases: &[[&str; 3]]) {
     thread::scope(|scope| {
-        for (before, after) in [
-            ("INSERT INTO other.t VALUES (1);", "COMMIT;"),
-            ("INSERT INTO local.t VALUES (1);", "COMMIT;"),
-            ("", "SELECT count(*) FROM other.t;"),
-        ] {
+        for &[mode, before, after] in cases {
             scope.spawn(move || {
-                let (said, rows) = wake_without_the_read_lock(before, after);
-                assert!(said.contains("another took its lock"), "{before} {after} {said}");
+                let (said, rows) = wake_without_the_read_lock(mode, before, after);
+                assert!(said.contains("another took its lock"), "{mode} {before} {after} {said}");
                 assert_eq!(rows, "");
             });
         }
     });
 }
 
-/// A known issue: a read of a local file makes no call to the VFS.
 #[test]
 #[ignore = "needs sqlite3"]
-#[should_panic(expected = "it read on")]
-fn a_transaction_that_has_lost_its_lock_reads_no_local_file() {
-    let (said, _) = wake_without_the_read_lock("", "SELECT count(*) FROM local.t;");
-    assert!(said.contains("another took its lock"), "it read on");
+fn a_transaction_that_has_lost_one_lock_takes_no_other_and_does_not_commit() {
+    assert_stopped(&[
+        ["delete", "INSERT INTO other.t VALUES (1);", "COMMIT;"],
+        ["delete", "INSERT INTO local.t VALUES (1);", "COMMIT;"],
+        ["delete", "", "SELECT count(*) FROM other.t;"],
+    ]);
 }
 
-/// A known issue: Perl's binding takes that argument for a value of its own, and dies.
+#[test]
+#[ignore = "needs sqlite3"]
+fn nor_does_it_commit_to_a_wal_or_after_it_has_spilt_pages() {
+    let spill = format!("INSERT INTO local.t {MANY_ROWS};");
+    assert_stopped(&[
+        ["wal", "INSERT INTO local.t VALUES (1);", "COMMIT;"],
+        ["wal", &spill, "COMMIT;"],
+        ["delete", &spill, "COMMIT;"],
+        ["memory", &spill, "COMMIT;"],
+    ]);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_transaction_that_has_lost_its_lock_reads_no_local_file() {
+    assert_stopped(&[
+        ["delete", "", "SELECT count(*) FROM local.t;"],
+        ["wal", "", "SELECT count(*) FROM local.t;"],
+        ["delete", "", "ATTACH 'file:DIR/late.db?vfs=unix-excl' AS late;"],
+    ]);
+}
+
+/// Runs `lost_lock.py`, and gives what it prints.
+fn lose_the_lock_in_python(case: &str) -> String {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("lost_lock.py"), &library(), case]).current_dir(cluster.dir());
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 #[test]
 #[ignore = "needs python3"]
-#[should_panic(expected = "it displaced an argument")]
+fn a_programs_own_commit_hook_lets_no_lost_lock_commit() {
+    assert_eq!(lose_the_lock_in_python("hook"), "refused\n");
+}
+
+/// A known issue: it reads under the other connection's lock, with no call to any VFS.
+#[test]
+#[ignore = "needs python3"]
+#[should_panic(expected = "it read on")]
+fn a_transaction_that_has_lost_its_lock_reads_no_shared_cache() {
+    assert_eq!(lose_the_lock_in_python("shared"), "refused\n", "it read on");
+}
+
+/// Perl's binding would take that argument for a value of its own, and die.
+#[test]
+#[ignore = "needs python3"]
 fn a_programs_first_commit_hook_displaces_no_argument() {
     let (cluster, _shell) = bank("");
     let mut python = Command::new("/usr/bin/python3");

@@ -2,43 +2,81 @@
 
 use std::process::Command;
 
+use tempfile::TempDir;
+
 use crate::common::TestCluster;
 use crate::shell::library;
 
-/// Gives what the script prints. It must succeed, with nothing on standard error.
-fn run(script: &str) -> String {
+fn cluster() -> TestCluster {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1GiB").ok();
-    let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", script, &library()]);
+    cluster
+}
+
+/// Gives what the script prints. It must succeed, with nothing on standard error.
+fn run(cluster: &TestCluster, script: &str, arguments: &[&str]) -> String {
+    let (mut python, dir) = (Command::new("/usr/bin/python3"), TempDir::new().unwrap());
+    python.args(["-c", script, &library()]).args(arguments).current_dir(&dir);
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && said.is_empty(), "{said}");
+    assert!(output.status.success() && said.is_empty(), "{arguments:?} {said}");
     String::from_utf8(output.stdout).unwrap()
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn a_child_is_refused_its_parents_connections_exits_quietly_and_can_open_its_own() {
-    run(include_str!("forks.py"));
+    run(&cluster(), include_str!("forks.py"), &[]);
 }
 
-fn assert_blob_is_refused(statements: &str) {
-    let read = run(&include_str!("inherited_blob.py").replace("STATEMENTS", statements));
-    assert!(read.is_empty(), "the child read {read}");
+/// Another thread holds SQLite's static `mutexes` at the fork.
+fn assert_blob_is_refused(cluster: &TestCluster, statements: &str, mutexes: &[&str]) {
+    for handle in ["read", "write"] {
+        let arguments = [&[handle, statements], mutexes].concat();
+        let read = run(cluster, include_str!("inherited_blob.py"), &arguments);
+        assert!(read.is_empty(), "the child read {read}: {arguments:?}");
+    }
 }
 
 #[test]
 #[ignore = "needs python3"]
 fn a_child_is_refused_its_parents_blob_handle() {
-    assert_blob_is_refused("");
-    assert_blob_is_refused("BEGIN; INSERT INTO notes VALUES (randomblob(5000000))");
+    let cluster = cluster();
+    assert_blob_is_refused(&cluster, "", &[]);
+    assert_blob_is_refused(&cluster, "BEGIN; INSERT INTO notes VALUES (randomblob(5000000))", &[]);
 }
 
-/// A known issue: the child cannot roll back, as that would undo the parent's local file too.
+/// The row is too large for SQLite's cache, so the parent has begun to write each file.
+#[test]
+#[ignore = "needs python3"]
+fn a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file() {
+    let cluster = cluster();
+    let write = |schema: &str| {
+        format!(
+            "CREATE TABLE {schema}.scratch (body); \
+             BEGIN; INSERT INTO scratch VALUES (randomblob(5000000))"
+        )
+    };
+    assert_blob_is_refused(&cluster, "BEGIN; CREATE TEMP TABLE empty (body)", &[]);
+    assert_blob_is_refused(&cluster, &write("temp"), &[]);
+    assert_blob_is_refused(&cluster, &format!("ATTACH ':memory:' AS m; {}", write("m")), &[]);
+    for mode in ["DELETE", "PERSIST", "MEMORY", "OFF", "WAL"] {
+        let attach =
+            format!("ATTACH 'file:local.db?vfs=unix' AS l; PRAGMA l.journal_mode = {mode}");
+        assert_blob_is_refused(&cluster, &format!("{attach}; {}", write("l")), &[]);
+    }
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_child_is_refused_its_parents_blob_handle_though_another_thread_was_inside_sqlite() {
+    assert_blob_is_refused(&cluster(), "", &["2", "3", "4", "5", "7", "11"]);
+}
+
+/// A known issue. Only a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT` takes that mutex itself.
 #[test]
 #[ignore = "needs python3"]
 #[should_panic(expected = "the child read uncommitted")]
-fn a_child_is_refused_the_blob_handle_of_a_parent_that_writes_a_local_file() {
-    assert_blob_is_refused("BEGIN; CREATE TEMP TABLE scratch (body)");
+fn a_child_is_refused_its_parents_blob_handle_though_another_thread_was_in_the_page_cache() {
+    assert_blob_is_refused(&cluster(), "", &["6"]);
 }

@@ -1,8 +1,11 @@
 //! Holders of a lock that die or freeze.
 
+use std::process::Command;
+
 use rustix::process::Signal;
 
-use crate::shell::{Shell, signal};
+use crate::common::BINARY;
+use crate::shell::{Shell, library, signal};
 use crate::{assert_sound, bank};
 
 /// As dead readers of an earlier release have left it, with no room for another entry.
@@ -66,4 +69,15 @@ fn a_lock_that_was_refused_is_refused_again_without_a_wait_for_the_holders_next_
     assert_eq!(reader.run("COMMIT;"), "");
     assert_eq!(writer.run("COMMIT;"), "");
     assert_eq!(reader.run("SELECT id FROM transfers;"), "1");
+}
+
+/// The journal's length is what makes an append all or nothing, so none may lie beyond it.
+#[test]
+#[ignore = "needs python3"]
+fn a_journal_that_stayed_open_under_a_cursor_keeps_nothing_of_a_dead_writers() {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("open_journal.py"), &library(), BINARY]);
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

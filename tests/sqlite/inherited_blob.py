@@ -1,27 +1,64 @@
-"""Prints what a child reads through its parent's blob handle. Usage: inherited_blob.py LIBRARY."""
+"""Prints what a child reads through its parent's blob handle.
 
+Usage: inherited_blob.py LIBRARY HANDLE STATEMENTS [MUTEX...]. HANDLE is `read` or `write`. Another thread holds
+SQLite's static mutexes of those numbers at the fork. STATEMENTS may attach `file:local.db`.
+"""
+
+import ctypes
 import os
 import sqlite3
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+library, handle, statements, *mutexes = sys.argv[1:]
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
-loader.load_extension(sys.argv[1])
+loader.load_extension(library)
+sqlite = ctypes.CDLL("libsqlite3.so.0")
+sqlite.sqlite3_mutex_alloc.restype = ctypes.c_void_p
+mutexes = [ctypes.c_void_p(sqlite.sqlite3_mutex_alloc(int(it))) for it in mutexes]
+
+
+def local_files():
+    """Another process reads them, as closing one here would drop its locks."""
+    return subprocess.run("cksum local.db*", shell=True, capture_output=True, check=False).stdout
+
 
 db = sqlite3.connect("file:db?vfs=onecopy", uri=True, isolation_level=None)
-db.executescript("CREATE TABLE notes (body); INSERT INTO notes VALUES ('old and red'); STATEMENTS")
-blob = db.blobopen("notes", "body", 1)
-blob.write(b"uncommitted")
-blob.seek(0)
-if os.fork() == 0:
-    try:
-        print(blob.read().decode(), flush=True)
-    except sqlite3.Error:
-        pass
-    os._exit(0)
+db.executescript(f"DROP TABLE IF EXISTS notes; CREATE TABLE notes AS SELECT 'old and red' AS body; {statements}")
+if handle == "read":
+    if not db.in_transaction:
+        db.execute("BEGIN")
+    db.execute("UPDATE notes SET body = 'uncommitted' WHERE rowid = 1")
+    blob = db.blobopen("notes", "body", 1, readonly=True)
+else:
+    blob = db.blobopen("notes", "body", 1)
+    blob.write(b"uncommitted")
+    blob.seek(0)
+before = local_files()
+
+with ThreadPoolExecutor(1) as other:
+    list(other.map(sqlite.sqlite3_mutex_enter, mutexes))
+    if os.fork() == 0:
+        # Reporting a refusal needs them, and would wait for ever.
+        list(map(sqlite.sqlite3_mutex_leave, mutexes))
+        try:
+            print(blob.read().decode(), flush=True)
+        except sqlite3.Error:
+            pass
+        os._exit(0)
+    list(other.map(sqlite.sqlite3_mutex_leave, mutexes))
 assert os.wait()[1] == 0
+assert local_files() == before
 assert blob.read() == b"uncommitted"
 blob.close()
-db.commit()
-assert db.execute("SELECT body FROM notes").fetchone() == ("uncommitted",)
+if "scratch" in statements:
+    assert db.execute("SELECT sum(length(body)) FROM scratch").fetchone() == (5000000,)
 assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+# A transaction that has written a local file too cannot commit.
+if not before:
+    db.commit()
+    assert db.execute("SELECT body FROM notes").fetchone() == ("uncommitted",)
+    assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+db.close()

@@ -16,6 +16,7 @@ mod detour;
 mod forks;
 mod holders;
 mod lossy;
+mod read_only;
 mod shell;
 mod transfers;
 

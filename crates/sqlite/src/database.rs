@@ -118,6 +118,11 @@ impl Database {
             File::Journal if offset == 0 && bytes.iter().all(|&byte| byte == 0) => {
                 self.truncate(file, 0)
             }
+            // Under an open cursor it may keep the journal open, and miss that a dead writer left one.
+            File::Journal if offset == 0 && self.stage == Stage::Unchanged => {
+                self.truncate(file, 0)?;
+                self.buffer(file, offset, bytes)
+            }
             // SQLite pads a file that it finds short after its commit, as a later one has shrunk it.
             File::Database if self.stage == Stage::Ended && bytes.iter().all(|&it| it == 0) => {
                 Ok(())

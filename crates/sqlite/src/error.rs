@@ -1,5 +1,6 @@
 //! Why a call of the VFS fails.
 
+use onecopy_client::Failure;
 use onecopy_cluster::FileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +15,20 @@ pub enum Error {
         "this connection belongs to the process that forked this one; open another in the child"
     )]
     Inherited,
+    #[error(
+        "a writer has come, which a read-only credential or a full disk cannot keep out; \
+         retry the transaction"
+    )]
+    Overtaken,
+    #[error(
+        "a transaction that failed must be rolled back first; \
+         open the database with a credential that may write, and with room on the disks"
+    )]
+    HotJournal,
+    #[error("the credential is read-only; use one that may write")]
+    ReadOnly,
+    #[error("a storage server's disk is full; make room, and retry the transaction")]
+    NoRoom,
     #[error("no cluster file is named; set ONECOPY_CLUSTER, or add `&cluster=FILE` to the URI")]
     NoCluster,
     #[error("`pool` in the URI: {0}")]
@@ -51,6 +66,15 @@ pub enum Error {
     Unlisted(#[from] onecopy_inspect::ListError),
     #[error(transparent)]
     Storage(#[from] onecopy_client::Error),
+}
+
+impl Error {
+    pub fn is_disk_full(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(onecopy_client::Error::Failed { cause: Failure::DiskFull, .. })
+        )
+    }
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

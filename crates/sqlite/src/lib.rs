@@ -14,6 +14,7 @@ mod error;
 mod ffi;
 mod lock;
 mod lock_entry;
+mod lookout;
 mod ousted;
 mod shared;
 mod vacancy;

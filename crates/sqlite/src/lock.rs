@@ -103,6 +103,12 @@ impl Lock {
     pub fn release(&self, keep_shared: bool) -> Result<()> {
         let mut state = self.shared.0.lock();
         let Use::Locked { has_written } = state.usage else { return Ok(()) };
+        if state.lock_entry.lookout.is_some() {
+            if !keep_shared {
+                (state.usage, state.lock_entry.lookout) = (Use::Unlocked, None);
+            }
+            return Ok(());
+        }
         if keep_shared {
             return state.lock_entry.lower(true);
         }
@@ -193,7 +199,10 @@ impl State {
             return Ok(true);
         }
         self.usage = Use::Unlocked;
-        self.lock_entry.lower(false).map(|()| false)
+        match self.lock_entry.lower(false) {
+            Err(error) if !error.is_disk_full() => Err(error),
+            _ => Ok(false),
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
 use crate::error::{Error, Result};
+use crate::lookout::{self, Lookout};
 use crate::ousted;
 
 const TRUST: Duration = Duration::from_millis(2400);
@@ -35,6 +36,8 @@ pub struct LockEntry {
     lease_clock: LeaseClock,
     /// For how long each holder's beat has been watched.
     silences: FxHashMap<(u64, u64), Duration>,
+    /// Takes the place of the entry, in a transaction that could not write one.
+    pub lookout: Option<Lookout>,
 }
 
 impl LockEntry {
@@ -50,6 +53,7 @@ impl LockEntry {
             written,
             lease_clock,
             silences,
+            lookout: None,
         };
         lock_entry.refresh()?;
         Ok(lock_entry)
@@ -95,6 +99,9 @@ impl LockEntry {
 
     /// Proves that nobody has broken the lock up to now, at no cost while it is trusted.
     pub fn confirm(&mut self) -> Result<()> {
+        if let Some(lookout) = &self.lookout {
+            return lookout.confirm(&self.volume);
+        }
         // The machine may have been paused, with its clock standing still.
         if let Some(jump) = self.lease_clock.jump(clock::now()) {
             self.written = Time::ZERO;
@@ -108,6 +115,7 @@ impl LockEntry {
 
     /// Writes the entry again, and with it a file's new length.
     pub fn renew(&mut self, new_length: Option<(File, u64)>) -> Result<()> {
+        self.require_entry()?;
         loop {
             let mine = self.mine().ok_or(Error::LockLost)?;
             let mut lengths = self.control.lengths;
@@ -122,6 +130,40 @@ impl LockEntry {
 
     /// Takes `level` unless it is blocked. Returns the holders that are in the way.
     pub fn raise(&mut self, level: Level) -> Result<Vec<Holder>> {
+        self.require_entry()?;
+        if level == Level::Shared && self.volume.client().is_read_only() {
+            return self.post_lookout();
+        }
+        match self.raise_entry(level) {
+            Err(error) if level == Level::Shared && error.is_disk_full() => self.post_lookout(),
+            raised => raised,
+        }
+    }
+
+    fn require_entry(&self) -> Result<()> {
+        match self.lookout {
+            None => Ok(()),
+            Some(_) if self.volume.client().is_read_only() => Err(Error::ReadOnly),
+            Some(_) => Err(Error::NoRoom),
+        }
+    }
+
+    /// Any live writer is in the way, as it would soon end the transaction.
+    fn post_lookout(&mut self) -> Result<Vec<Holder>> {
+        let journal = lookout::journal_version(&self.volume)?;
+        self.refresh()?;
+        let writers = self.control.holders.iter();
+        let writer = writers.copied().find(|it| it.id != self.id && it.level > Level::Shared);
+        if let Some(live) = writer.filter(|it| !self.is_dead(it)) {
+            return Ok(vec![live]);
+        } else if self.length(File::Journal) > 0 {
+            return Err(Error::HotJournal);
+        }
+        self.lookout = Some(writer.map_or(Lookout::Journal(journal), Lookout::Writer));
+        Ok(Vec::new())
+    }
+
+    fn raise_entry(&mut self, level: Level) -> Result<Vec<Holder>> {
         let mut is_fresh = false;
         loop {
             let mine = self.mine();

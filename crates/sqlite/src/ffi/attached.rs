@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use libsqlite3_sys::*;
 
 use super::file::database_in;
+use super::{companions, local};
 use crate::database::{FORMATS, WAL_FORMATS};
 use crate::error::{Error, Result};
 
@@ -42,28 +43,22 @@ impl Attached {
         self.is_locked_for_writing
             && database_in(self.file).is_none_or(|it| it.lock().is_ok_and(|it| it.is_changed()))
     }
-
-    unsafe fn has_wal(&self) -> bool {
-        let (mut formats, start) = ([0; 2], FORMATS.start as i64);
-        let read = (*(*self.file).pMethods).xRead.filter(|_| database_in(self.file).is_none());
-        read.inspect(|read| _ = read(self.file, formats.as_mut_ptr().cast(), 2, start));
-        formats == WAL_FORMATS
-    }
 }
 
 /// Call it before `file` is synced for a commit or a rollback.
 pub unsafe fn vet_sync(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
-    match may_commit(db) {
-        true => refuse_second_writer(&attached(db, file)?, file),
-        false => Ok(()),
+    if !may_commit(db) {
+        return Ok(());
     }
+    refuse_second_writer(&attached(db, file)?, file)?;
+    companions::confirm_others(db, database_in(file).expect("it is this VFS's file"))
 }
 
 /// Call it before `file` gets its exclusive lock. Databases commit in their order, and one in WAL
 /// mode or with no journal cannot go back, so this is the last call that is sure to come in time.
 pub unsafe fn vet_exclusive_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
     let all = attached(db, file)?;
-    for earlier in all.iter().take_while(|it| it.file != file).filter(|it| it.has_wal()) {
+    for earlier in all.iter().take_while(|it| it.file != file).filter(|it| has_wal(it.file)) {
         if earlier.is_locked_for_writing {
             return Err(Error::SeveralDatabases);
         } else if !may_commit(db) {
@@ -73,18 +68,68 @@ pub unsafe fn vet_exclusive_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> R
     if may_commit(db) { refuse_second_writer(&all, file) } else { Ok(()) }
 }
 
-/// Whether a database that is not a volume, even a temporary one, may be locked for writing.
-pub unsafe fn writes_local_file(db: *mut sqlite3) -> bool {
-    let is_written = |name: &CString| {
-        sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE
-            && database_in(file_of(db, name)).is_none()
+/// Call it as a local `file` gets its exclusive lock. A volume that has spilt pages has its own
+/// already, and would refuse only after an earlier file with no journal had been written.
+pub unsafe fn vet_local_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> Result<()> {
+    match companions::has_changed_volume(db) && may_commit(db) {
+        true => refuse_second_writer(&lasting(db)?, file),
+        false => Ok(()),
+    }
+}
+
+/// Whether a local `file` that is being synced may be committing, and has a journal.
+pub unsafe fn can_undo_commit(db: *mut sqlite3, file: *mut sqlite3_file) -> bool {
+    let has_journal = |name: &CString| {
+        file_of(db, name) == file
+            && journal_of(db, name).as_ref().is_some_and(|it| !it.pMethods.is_null())
     };
-    names(db).is_none_or(|names| names.iter().any(is_written))
+    may_commit(db) && names(db).is_some_and(|names| names.iter().any(has_journal))
+}
+
+/// What a rollback would change, other than volumes.
+#[derive(Default)]
+pub struct LocalWrites {
+    /// Databases, even temporary ones, with their journals or WALs.
+    pub files: Vec<*mut sqlite3_file>,
+    pub shared_memory: Vec<*mut [u8]>,
+}
+
+/// `None` if some of it cannot be found.
+pub unsafe fn local_writes(db: *mut sqlite3) -> Option<LocalWrites> {
+    let mut writes = LocalWrites::default();
+    for name in names(db)? {
+        let file = file_of(db, &name);
+        if sqlite3_txn_state(db, name.as_ptr()) == SQLITE_TXN_WRITE && database_in(file).is_none() {
+            let is_open = !(*file).pMethods.is_null();
+            match local::wal_index(file) {
+                Some(regions) => writes.shared_memory.extend(regions),
+                None if is_open && has_wal(file) => return None,
+                None => {}
+            }
+            writes.files.extend([file, journal_of(db, &name)]);
+        }
+    }
+    Some(writes)
+}
+
+unsafe fn has_wal(file: *mut sqlite3_file) -> bool {
+    let (mut formats, start) = ([0; 2], FORMATS.start as i64);
+    let read = (*(*file).pMethods).xRead.filter(|_| database_in(file).is_none());
+    read.inspect(|read| _ = read(file, formats.as_mut_ptr().cast(), 2, start));
+    formats == WAL_FORMATS
 }
 
 unsafe fn file_of(db: *mut sqlite3, name: &CStr) -> *mut sqlite3_file {
+    pointer(db, name, SQLITE_FCNTL_FILE_POINTER)
+}
+
+unsafe fn journal_of(db: *mut sqlite3, name: &CStr) -> *mut sqlite3_file {
+    pointer(db, name, SQLITE_FCNTL_JOURNAL_POINTER)
+}
+
+unsafe fn pointer(db: *mut sqlite3, name: &CStr, request: c_int) -> *mut sqlite3_file {
     let mut file = ptr::null_mut::<sqlite3_file>();
-    sqlite3_file_control(db, name.as_ptr(), SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+    sqlite3_file_control(db, name.as_ptr(), request, (&raw mut file).cast());
     file
 }
 
@@ -104,9 +149,11 @@ unsafe fn refuse_second_writer(all: &[Attached], file: *mut sqlite3_file) -> Res
 /// Gives none unless `own` is in a transaction that writes, since a recovery must not be refused.
 unsafe fn attached(db: *mut sqlite3, own: *mut sqlite3_file) -> Result<Vec<Attached>> {
     let database = database_in(own).expect("it is this VFS's file");
-    if !database.lock()?.lock.lock_entry().owns_journal() {
-        return Ok(Vec::new());
-    }
+    let is_writing = database.lock()?.lock.lock_entry().owns_journal();
+    if is_writing { lasting(db) } else { Ok(Vec::new()) }
+}
+
+unsafe fn lasting(db: *mut sqlite3) -> Result<Vec<Attached>> {
     let lasting = |name: CString| {
         sqlite3_db_filename(db, name.as_ptr()).as_ref().filter(|&&first| first != 0)?;
         let file = file_of(db, &name);

@@ -1,17 +1,13 @@
 //! Keeps a transaction from going on with one database once it has lost its lock on another.
 //!
 //! It is serializable if it had all its locks at one moment. So each new lock confirms the others.
-//! A local file's lock makes no call to the VFS, so a commit hook stands in for the last of those.
-
-use std::ffi::{c_int, c_void};
+//! So does a commit. For a local file, [`super::local`] makes those calls.
 
 use libsqlite3_sys::*;
 use onecopy_os::fork::without_forks;
 use onecopy_os::sync::Mutex;
 use onecopy_os::thread::without_cancellation;
 
-use super::code;
-use crate::database::Database;
 use crate::error::Result;
 use crate::shared::SharedDatabase;
 
@@ -26,31 +22,33 @@ pub fn forget(database: &SharedDatabase) {
     without_forks(|| BY_CONNECTION.lock().retain(|(_, open)| !open.is(database)));
 }
 
-pub unsafe fn watch_commits(db: *mut sqlite3) {
-    sqlite3_commit_hook(db, Some(before_commit), db.cast());
+pub fn has_volume(db: *mut sqlite3) -> bool {
+    !volumes(db).is_empty()
 }
 
-/// Call it once `locked` has a new lock.
+pub fn has_changed_volume(db: *mut sqlite3) -> bool {
+    volumes(db).iter().any(|shared| shared.lock().is_ok_and(|it| it.is_changed()))
+}
+
+/// Call it once `locked` has a new lock, or before it commits.
 pub fn confirm_others(db: *mut sqlite3, locked: &SharedDatabase) -> Result<()> {
-    confirm(db, |shared, _| !shared.is(locked))
+    volumes(db).iter().filter(|it| !it.is(locked)).try_for_each(confirm)
 }
 
-/// One that is changed confirms its own lock as it commits, and gives an I/O error.
-unsafe extern "C" fn before_commit(db: *mut c_void) -> c_int {
-    code(confirm(db.cast(), |_, database| !database.is_changed()), SQLITE_IOERR_LOCK)
+/// The same for a local file.
+pub fn confirm_all(db: *mut sqlite3) -> Result<()> {
+    volumes(db).iter().try_for_each(confirm)
 }
 
-fn confirm(db: *mut sqlite3, chosen: impl Fn(&SharedDatabase, &Database) -> bool) -> Result<()> {
-    let all: Vec<_> = without_forks(|| {
+fn volumes(db: *mut sqlite3) -> Vec<SharedDatabase> {
+    without_forks(|| {
         BY_CONNECTION.lock().iter().filter(|it| it.0 == db.addr()).map(|it| it.1.clone()).collect()
-    });
+    })
+}
+
+fn confirm(shared: &SharedDatabase) -> Result<()> {
     without_cancellation(|| {
-        for shared in &all {
-            let database = shared.lock()?;
-            if chosen(shared, &database) && database.lock.is_held() {
-                database.lock.lock_entry().confirm()?;
-            }
-        }
-        Ok(())
+        let database = shared.lock()?;
+        if database.lock.is_held() { database.lock.lock_entry().confirm() } else { Ok(()) }
     })
 }

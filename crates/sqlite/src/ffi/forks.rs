@@ -11,7 +11,7 @@ use libsqlite3_sys::*;
 use onecopy_os::fork::{Origin, without_forks};
 use onecopy_os::sync::Mutex;
 
-use super::{attached, code};
+use super::{attached, code, inert};
 use crate::error::Error;
 
 /// Where SQLite keeps the connection of each open database.
@@ -38,7 +38,7 @@ unsafe extern "C" fn in_child() {
         if sqlite3_mutex_try(sqlite3_db_mutex(db)) == SQLITE_OK {
             if sqlite3_txn_state(db, ptr::null()) != SQLITE_TXN_NONE {
                 if sqlite3_txn_state(db, ptr::null()) == SQLITE_TXN_WRITE && has_open_blob(db) {
-                    roll_back(db);
+                    without_global_locks(|| roll_back(db));
                 }
                 sqlite3_progress_handler(db, 1, Some(interrupt), ptr::null_mut());
             }
@@ -54,29 +54,43 @@ unsafe fn has_open_blob(db: *mut sqlite3) -> bool {
         .any(|it| sqlite3_sql(it).is_null() && sqlite3_stmt_busy(it) != 0)
 }
 
+/// The child may only want to `exec`, and must not wait for a thread that is not here. Of what
+/// these locks guard, a rollback needs only counters and lists that change in one store.
+unsafe fn without_global_locks(work: impl FnOnce()) {
+    let is_held = |&mutex: &*mut sqlite3_mutex| {
+        let is_free = sqlite3_mutex_try(mutex) == SQLITE_OK;
+        if is_free {
+            sqlite3_mutex_leave(mutex);
+        }
+        !is_free
+    };
+    let all =
+        (SQLITE_MUTEX_STATIC_MAIN..=SQLITE_MUTEX_STATIC_VFS1).map(|id| sqlite3_mutex_alloc(id));
+    let held = Vec::from_iter(all.filter(is_held));
+    // Some builds keep all connections' pages in one list, which may be half changed.
+    if held.contains(&sqlite3_mutex_alloc(SQLITE_MUTEX_STATIC_LRU)) {
+        return;
+    }
+    held.iter().for_each(|&mutex| sqlite3_mutex_leave(mutex));
+    work();
+    held.iter().for_each(|&mutex| sqlite3_mutex_enter(mutex));
+}
+
 /// The rollback fails at its first call to a file, and SQLite then refuses all of that file's pages.
 unsafe fn roll_back(db: *mut sqlite3) {
-    // The child may only want to `exec`, and must not wait for a thread that is not here.
-    for mutex in SQLITE_MUTEX_STATIC_MAIN..=SQLITE_MUTEX_STATIC_VFS1 {
-        let mutex = sqlite3_mutex_alloc(mutex);
-        if sqlite3_mutex_try(mutex) != SQLITE_OK {
-            return;
-        }
-        sqlite3_mutex_leave(mutex);
-    }
     // The program is not yet ready to be called.
     sqlite3_set_authorizer(db, None, ptr::null_mut());
     sqlite3_trace_v2(db, 0, None, ptr::null_mut());
     sqlite3_rollback_hook(db, None, ptr::null_mut());
     sqlite3_progress_handler(db, 0, None, ptr::null_mut());
-    // That would undo the parent's changes there.
-    if attached::writes_local_file(db) {
-        return;
-    }
-    // A blob that is open for writing has a transaction even without `BEGIN`.
-    for statement in [c"BEGIN", c"ROLLBACK"] {
-        sqlite3_exec(db, statement.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
-    }
+    let Some(local) = attached::local_writes(db) else { return };
+    local.files.iter().for_each(|&file| inert::cut_off(file));
+    inert::with_private(&local.shared_memory, || {
+        // A blob that is open for writing has a transaction even without `BEGIN`.
+        for statement in [c"BEGIN", c"ROLLBACK"] {
+            sqlite3_exec(db, statement.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
+        }
+    });
 }
 
 unsafe extern "C" fn interrupt(_: *mut c_void) -> c_int {

@@ -8,6 +8,8 @@ mod attached;
 mod companions;
 mod file;
 mod forks;
+mod inert;
+mod local;
 mod vfs;
 
 use std::ffi::{CString, c_char, c_int};
@@ -34,6 +36,7 @@ unsafe extern "C" fn sqlite3_onecopysqlite_init(
     if sqlite3_vfs_find(vfs::NAME.as_ptr()).is_null() {
         attached::init(api);
         forks::init();
+        local::init();
         sqlite3_vfs_register(vfs::create(), 0);
         sqlite3_auto_extension(Some(mem::transmute::<EntryPoint, unsafe extern "C" fn()>(on_open)));
     }
@@ -50,7 +53,6 @@ unsafe extern "C" fn on_open(
     if used != sqlite3_vfs_find(vfs::NAME.as_ptr()) {
         return SQLITE_OK;
     }
-    companions::watch_commits(db);
     // SQLite reads pages in place only if it believes that the file is mapped.
     sqlite3_exec(db, c"PRAGMA mmap_size = 65536".as_ptr(), None, ptr::null_mut(), ptr::null_mut())
 }
@@ -71,7 +73,9 @@ unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
         Error::Storage(onecopy_client::Error::Failed {
             cause: Failure::OutOfRange { .. } | Failure::DiskFull,
             ..
-        }) => SQLITE_FULL,
+        })
+        | Error::NoRoom => SQLITE_FULL,
+        Error::ReadOnly => SQLITE_READONLY,
         _ => otherwise,
     };
     let message = format!("onecopy: {error}");

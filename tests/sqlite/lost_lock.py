@@ -1,0 +1,42 @@
+"""Loses a lock on a volume, and goes on with a local file. Usage: lost_lock.py LIBRARY CASE.
+
+The case `hook` commits to the file under a commit hook of its own. `shared` reads it through a shared cache.
+"""
+
+import ctypes
+import os
+import sqlite3
+import subprocess
+import sys
+
+library, case = sys.argv[1:]
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(library)
+sqlite, db = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p()
+READ_WRITE_CREATE_URI = 0x46
+assert sqlite.sqlite3_open_v2(b"db", ctypes.byref(db), READ_WRITE_CREATE_URI, b"onecopy") == 0
+
+
+def succeeds(sql):
+    return sqlite.sqlite3_exec(db, sql.encode(), None, None, None) == 0
+
+
+uri = "file:local.db?vfs=unix&cache=" + ("shared" if case == "shared" else "private")
+allow = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(lambda _: 0)
+if case == "hook":
+    sqlite.sqlite3_commit_hook(db, allow, None)
+assert succeeds(f"ATTACH '{uri}' AS local; CREATE TABLE local.t (x); BEGIN; SELECT * FROM transfers")
+if case == "hook":
+    assert succeeds("INSERT INTO t VALUES (1)")
+other = sqlite3.connect(uri, uri=True, isolation_level=None)
+if case == "shared":
+    other.executescript("BEGIN; SELECT * FROM t")
+
+writer = ["sqlite3", ":memory:", f".load {library}", ".open file:db?vfs=onecopy", ".timeout 60000"]
+freeze = f'kill -STOP {os.getpid()}; "$@"; status=$?; kill -CONT {os.getpid()}; exit $status'
+subprocess.run(["sh", "-c", freeze, "sh", *writer, "INSERT INTO transfers VALUES (1)"], check=True)
+
+print("allowed" if succeeds("COMMIT" if case == "hook" else "SELECT * FROM t") else "refused")
+sqlite.sqlite3_close(db)
+assert other.execute("SELECT * FROM t").fetchall() == []

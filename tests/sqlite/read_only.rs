@@ -1,0 +1,93 @@
+//! Readers that cannot write their lock.
+
+use std::fs;
+
+use onecopy_wire::BLOCK_SIZE;
+use rustix::process::Signal;
+
+use crate::common::{TestCluster, eventually, server};
+use crate::shell::{Shell, signal};
+use crate::{assert_sound, bank};
+
+const SPILL: &str = "PRAGMA cache_size = 8; BEGIN; UPDATE accounts SET balance = 0;";
+
+fn read_only(cluster: &TestCluster) -> Shell {
+    let issued = cluster.onecopy("credential issue node reader --volumes db --read-only").json();
+    let (file, text) = (cluster.dir().join("reader.toml"), fs::read_to_string(cluster.file_path()));
+    fs::write(&file, format!("credential = {}\n{}", issued["file"], text.unwrap())).unwrap();
+    Shell::open(&file)
+}
+
+fn fill_disks(cluster: &TestCluster) {
+    cluster.onecopy("volume create probe --size 1GiB").ok();
+    (0..3).for_each(|id| fs::write(cluster.data_dir(server(id)).join("fault"), "full").unwrap());
+    let volume = cluster.client(0).volume("probe").unwrap();
+    eventually("the disks are full", || {
+        (0..64).all(|stripe| volume.write(stripe * 16, &[1; BLOCK_SIZE]).is_err())
+    });
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_read_only_credential_reads_each_commit_and_never_a_mixture() {
+    let (cluster, mut writer) = bank("");
+    let mut reader = read_only(&cluster);
+    assert_sound(&mut reader);
+    assert!(reader.run("INSERT INTO transfers VALUES (1);").contains("readonly database"));
+    for change in [&format!("{SPILL} ROLLBACK;"), "INSERT INTO transfers VALUES (1);"] {
+        assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+        assert_eq!(writer.run("SELECT count(*) FROM transfers;"), "0");
+        assert_sound(&mut reader);
+        assert_eq!(writer.run(change), "");
+        assert!(reader.run("SELECT sum(balance) FROM accounts;").contains("a writer has come"));
+        reader.run("ROLLBACK;");
+    }
+    assert_eq!(reader.run("SELECT id FROM transfers;"), "1");
+    assert_eq!(writer.run(SPILL), "");
+    assert!(reader.run(".timeout 0\nSELECT sum(balance) FROM accounts;").contains("locked"));
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn it_reads_past_a_frozen_writer_only_while_that_has_changed_nothing() {
+    let (cluster, mut writer) = bank("");
+    let mut reader = read_only(&cluster);
+    let sum = "SELECT sum(balance) FROM accounts;";
+    assert_eq!(writer.run("BEGIN IMMEDIATE;"), "");
+    signal(writer.pid(), Signal::STOP);
+    assert_eq!(reader.run("BEGIN; SELECT count(*) FROM transfers;"), "0");
+    signal(writer.pid(), Signal::CONT);
+    assert_eq!(writer.run(&format!("COMMIT; {SPILL}")), "");
+    assert!(reader.run(sum).contains("a writer has come"));
+    reader.run("ROLLBACK;");
+
+    signal(writer.pid(), Signal::KILL);
+    assert!(reader.run(sum).contains("must be rolled back"));
+    assert_sound(&mut Shell::open(cluster.file_path()));
+    assert_sound(&mut reader);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn full_disks_fail_writes_and_no_reads() {
+    let (cluster, mut shell) = bank("");
+    fill_disks(&cluster);
+    assert!(shell.run("INSERT INTO transfers VALUES (1);").contains("full"));
+    assert_sound(&mut shell);
+    assert_sound(&mut Shell::open(cluster.file_path()));
+    (0..3).for_each(|id| fs::remove_file(cluster.data_dir(server(id)).join("fault")).unwrap());
+    eventually("it writes again", || shell.run("INSERT INTO transfers VALUES (1);").is_empty());
+}
+
+/// A known issue: the rollback needs room.
+#[test]
+#[ignore = "needs sqlite3"]
+#[should_panic(expected = "must be rolled back")]
+fn disks_that_fill_in_a_transaction_fail_no_reads() {
+    let (cluster, mut shell) = bank("");
+    assert_eq!(shell.run(SPILL), "");
+    fill_disks(&cluster);
+    assert!(shell.run("COMMIT;").contains("full"));
+    shell.run("ROLLBACK;");
+    assert_sound(&mut shell);
+}
