@@ -124,7 +124,7 @@ fn promises_hold_through_faults_of_lanes() {
 }
 
 #[test]
-#[ignore = "a known issue, which tests/known_issues runs"]
+#[ignore = "fails by chance, on known issue 425"]
 fn promises_hold_while_some_links_stall() {
     succession::play_if_asked();
     check(Rig::start(SERVERS), vec![LaneFault::CutSomeLinks; 3], LaneFault::inject);
