@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_cluster::messages::{Answer, Call, FromLink, Reply, ToLink};
-use onecopy_cluster::{Control, Interest, MapLink, Role};
+use onecopy_cluster::{ClusterFile, Control, Interest, MapLink, Role};
 use onecopy_launch::Process;
 use onecopy_net::admin::ServerClient;
 use onecopy_protocol::map_rules::{Action, NewServer, VolumeEdit, VolumeRef};
@@ -111,34 +111,55 @@ fn an_audit_ends_and_names_the_nodes_whose_pages_never_do() {
     assert_audit_names_two_nodes(&cluster);
 }
 
+/// Has a node answer audits with `count` copies that it was never granted, `spread` blocks apart.
+fn invent_copies(file: &ClusterFile, spread: u64, count: u64) {
+    let mut node = RawNode::connect(file, "db");
+    node.ask(session::Action::Scan).unwrap();
+    let row = move |number| FrameRow {
+        addr: BlockAddr::new(node.addr.volume(), number * spread),
+        token: Token(number),
+        version: Version::ZERO,
+        readable: true,
+        intact: true,
+    };
+    thread::spawn(move || {
+        while let Ok(body) = node.wire.next_body() {
+            let Ok(ToNode::Inspect(number, scope)) = decode(&body) else { continue };
+            let mut page = FramePage::default();
+            match scope {
+                Scope::Page(from) => {
+                    let to = count.min(from + FRAME_PAGE as u64);
+                    (page.rows, page.next) =
+                        ((from..to).map(row).collect(), (to < count).then_some(to));
+                }
+                _ if count == 1 => page.rows = vec![row(0)],
+                _ => {}
+            }
+            let _ = node.wire.stream.send(&framed(&ToServer::Inspected(number, page)));
+        }
+    });
+}
+
 #[test]
 fn an_audit_ends_and_names_the_nodes_that_invent_copies() {
     let cluster = cluster_with_volumes();
     let file = reader(&cluster, "reports");
     // One shows a new block in each row, and the other new copies of one block.
     for spread in [1, 0] {
-        let mut node = RawNode::connect(&file, "db");
-        node.ask(session::Action::Scan).unwrap();
-        let row = move |number| FrameRow {
-            addr: BlockAddr::new(node.addr.volume(), number * spread),
-            token: Token(number),
-            version: Version::ZERO,
-            readable: true,
-            intact: true,
-        };
-        thread::spawn(move || {
-            while let Ok(body) = node.wire.next_body() {
-                let Ok(ToNode::Inspect(number, scope)) = decode(&body) else { continue };
-                let mut page = FramePage::default();
-                if let Scope::Page(from) = scope {
-                    let to = from + FRAME_PAGE as u64;
-                    (page.rows, page.next) = ((from..to).map(row).collect(), Some(to));
-                }
-                let _ = node.wire.stream.send(&framed(&ToServer::Inspected(number, page)));
-            }
-        });
+        invent_copies(&file, spread, u64::MAX);
     }
     assert_audit_names_two_nodes(&cluster);
+}
+
+// A known issue: a node whose cache is broken would say the very same.
+#[test]
+#[should_panic(expected = "a reader failed the audit")]
+fn a_reader_cannot_fail_an_audit_by_inventing_a_copy() {
+    let cluster = cluster_with_volumes();
+    invent_copies(&reader(&cluster, "reports"), 1, 1);
+    let output = cluster.onecopy("audit").output();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "a reader failed the audit: {said}");
 }
 
 fn assert_audit_names_two_nodes(cluster: &TestCluster) {

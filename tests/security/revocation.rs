@@ -4,6 +4,7 @@ use std::fs;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use onecopy_auth::Holder;
@@ -172,9 +173,8 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
     cluster.onecopy("status --wait 90s").ok();
 }
 
-#[test]
-fn a_servers_key_cannot_lock_the_operator_out() {
-    let mut cluster = cluster_with_volumes();
+/// With the key of server 0, tells server 1 that every other credential is revoked.
+fn lie_with_a_servers_key(cluster: &mut TestCluster) {
     let issued = cluster.file().authority().unwrap().issued().unwrap();
     let others = issued.iter().filter(|pass| pass.holder != Holder::Server(ServerId(0)));
     cluster.kill(server(0));
@@ -190,6 +190,26 @@ fn a_servers_key_cannot_lock_the_operator_out() {
     // The link ends only after the frame before has been read.
     liar.send(&0x7d_u8);
     liar.last_body();
+}
+
+// A known issue: a partner's word may be all that such a server has of a true revocation.
+#[test]
+#[should_panic(expected = "the operator was locked out")]
+fn a_servers_key_has_nobody_refused_at_a_server_that_hears_no_leader() {
+    let mut cluster = cluster_with_volumes();
+    lie_with_a_servers_key(&mut cluster);
+    (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        assert!(!is_refused(cluster.file(), ServerId(1)), "the operator was locked out");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_servers_key_cannot_lock_the_operator_out() {
+    let mut cluster = cluster_with_volumes();
+    lie_with_a_servers_key(&mut cluster);
     eventually("the operator is let in", || !is_refused(cluster.file(), ServerId(1)));
 
     cluster.restart(server(0)).unwrap();
