@@ -144,6 +144,18 @@ impl Credential {
         if pass.has_expired() { Err(AuthError::Expired) } else { Ok(()) }
     }
 
+    /// Signs a statement, in a form that names the signer.
+    pub fn prove(&self, statement: &[u8]) -> Vec<u8> {
+        self.0.settings.read().notary.prove(statement)
+    }
+
+    /// Whether a server of the cluster has signed this. A revoked credential counts, since what
+    /// was signed before a rotation is still true.
+    pub fn is_proved_by_a_server(&self, statement: &[u8], proof: &[u8]) -> bool {
+        let signer = self.0.settings.read().notary.signer_of(statement, proof);
+        matches!(signer, Some(Holder::Server(_)))
+    }
+
     pub(crate) fn dialling(&self, remote: IpAddr) -> Arc<ClientConfig> {
         self.0.settings.read().dialling[usize::from(self.allows_clear(remote))].clone()
     }

@@ -12,6 +12,7 @@ mod channel;
 mod credential;
 mod error;
 mod pass;
+mod proof;
 mod provider;
 #[cfg(feature = "authority")]
 mod register;

@@ -8,10 +8,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 
 use crate::Pass;
 use crate::calendar::Calendar;
+use crate::proof::Notary;
 use crate::provider::provider;
 
 /// The host name in the certificate of every server and coordinator. Addresses change, so a
@@ -24,6 +25,7 @@ const SEALED: &[u8] = b"onecopy";
 /// Each pair is indexed by whether the connection may go on in the clear.
 pub struct Settings {
     pub pass: Pass,
+    pub notary: Notary,
     pub dialling: [Arc<ClientConfig>; 2],
     pub accepting: [Arc<ServerConfig>; 2],
 }
@@ -45,10 +47,15 @@ impl Settings {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         dialling.resumption = Resumption::disabled();
         dialling.enable_secret_extraction = true;
-        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let callers =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let own = provider.key_provider.load_private_key(key.clone_key())?;
+        let signer =
+            own.choose_scheme(&[SignatureScheme::ED25519]).ok_or("its key is not Ed25519")?;
+        let notary = Notary { certificate: chain[0].clone(), signer, verifier: callers.clone() };
         let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(callers.build()?)
+            .with_client_cert_verifier(callers)
             .with_single_cert(chain, key)?;
         accepting.send_tls13_tickets = 0;
         accepting.enable_secret_extraction = true;
@@ -64,6 +71,6 @@ impl Settings {
             config.alpn_protocols = offer;
             Arc::new(config)
         });
-        Ok(Self { pass, dialling, accepting })
+        Ok(Self { pass, notary, dialling, accepting })
     }
 }
