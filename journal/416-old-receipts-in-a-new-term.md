@@ -10,8 +10,12 @@ For its first 1.25 s a term still takes all for recent, since the old primary ma
 **What lost.** Undoing the fix of 401 would again end writes as unknown. A confirmation in `Goodbye` leaves killed programs. A mirror that aged receipts by itself
 would know nothing at a hand-back, which follows its resync at once.
 
-**Test.** `nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover`.
+**Tests.** `nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover` and `nor_after_a_hand_back_to_a_server_that_has_restarted`.
 
 **Cost.** A version in each heartbeat, for each shard. With such receipts, a writer is held to 8 writes at a time for 1.25 s of a new term, and for 5 s after both servers have restarted.
+
+**Left open.** Receipts that programs left in the last 10 s hold a deep writer with no failover at all: 4,096 writes took 9.4 s in the simulator.
+`nodes_that_have_just_closed_do_not_hold_a_deep_writer` is expected to fail. A primary could count a node that said `Goodbye` as old, but a full table drops its
+oldest writer, which may be one that will retry. Dropping the closed one first needs a new record on both disks. Neither was built.
 
 Found by: a tester of the clients' fixes.

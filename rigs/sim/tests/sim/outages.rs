@@ -1,6 +1,7 @@
 //! Servers, nodes and coordinators that stop, pause or are cut off.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::node::OpId;
 use onecopy_protocol::timing::LEASE;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Done, Host, Load, Op, Sim, Verdict, ms};
@@ -295,35 +296,81 @@ fn an_idle_nodes_write_survives_a_failover_just_after_a_burst_of_writers() {
     assert_ne!(scenario().unwrap(), Done::Failed(Failure::OutcomeUnknown), "a failover showed");
 }
 
+/// How many tenths of a second 4,096 writes take, after `gone` nodes have left receipts and `then` has happened.
+fn deep_writers_wait(gone: usize, then: impl Fn(&mut Sim) -> Verdict) -> Verdict<u32> {
+    let mut sim = Sim::healthy(Config { nodes: GONE + 1, inspections: 0.0, ..config() })?;
+    sim.excuse(&OUTAGE);
+    let write = Op::Write(Placement::Uncached);
+    let queue = |sim: &mut Sim, node, count: u64| -> Verdict<Vec<_>> {
+        (0..count).map(|number| sim.call(node, block(number % 16), write)).collect()
+    };
+    for node in 1..=gone {
+        // Its first write waits for a lease, so it confirms none of the later ones.
+        sim.write(0, block(16), Placement::Keep)?;
+        sim.inject(&[Freeze(N0)])?;
+        let slow = sim.call(node, block(16), write)?;
+        queue(&mut sim, node, 1000)?;
+        sim.wait(slow)?;
+        sim.inject(&[Close(node), Thaw(N0)])?;
+    }
+    then(&mut sim)?;
+    let calls = queue(&mut sim, 0, 4096)?;
+    tenths_until_done(&mut sim, &calls)
+}
+
+fn tenths_until_done(sim: &mut Sim, calls: &[OpId]) -> Verdict<u32> {
+    let mut tenths = 0;
+    while calls.iter().any(|&call| sim.result(call).is_none()) {
+        sim.run_for(ms(100))?;
+        tenths += 1;
+    }
+    Ok(tenths)
+}
+
+const GONE: usize = 20;
+
 #[test]
 fn nodes_that_closed_long_ago_do_not_hold_a_deep_writer_after_a_failover() {
-    const GONE: usize = 20;
-    let wait_after = |gone: usize| -> Verdict<u32> {
-        let mut sim = Sim::healthy(Config { nodes: GONE + 1, inspections: 0.0, ..config() })?;
-        sim.excuse(&OUTAGE);
-        let write = Op::Write(Placement::Uncached);
-        let queue = |sim: &mut Sim, node, count: u64| -> Verdict<Vec<_>> {
-            (0..count).map(|number| sim.call(node, block(number % 16), write)).collect()
-        };
-        for node in 1..=gone {
-            // Its first write waits for a lease, so it confirms none of the later ones.
-            sim.write(0, block(16), Placement::Keep)?;
-            sim.inject(&[Freeze(N0)])?;
-            let slow = sim.call(node, block(16), write)?;
-            queue(&mut sim, node, 1000)?;
-            sim.wait(slow)?;
-            sim.inject(&[Close(node), Thaw(N0)])?;
-        }
+    let fail_over = |sim: &mut Sim| {
+        sim.run_for(ms(12_000))?;
+        sim.inject(&[Crash(S0)])
+    };
+    assert!(deep_writers_wait(0, fail_over).unwrap() < 50);
+    let tenths = deep_writers_wait(GONE, fail_over).unwrap();
+    assert!(tenths < 50, "old receipts held it for {tenths} tenths of a second");
+}
+
+#[test]
+fn nor_after_a_hand_back_to_a_server_that_has_restarted() {
+    let hand_back = |sim: &mut Sim| {
         sim.run_for(ms(12_000))?;
         sim.inject(&[Crash(S0)])?;
-        let (calls, mut tenths) = (queue(&mut sim, 0, 4096)?, 0);
-        while calls.iter().any(|&call| sim.result(call).is_none()) {
-            sim.run_for(ms(100))?;
-            tenths += 1;
-        }
-        Ok(tenths)
+        sim.run_for(ms(2000))?;
+        sim.inject(&[Start(S0)])?;
+        sim.await_health()
     };
-    assert!(wait_after(0).unwrap() < 50);
-    let tenths = wait_after(GONE).unwrap();
-    assert!(tenths < 50, "old receipts held it for {tenths} tenths of a second");
+    let tenths = deep_writers_wait(GONE, hand_back).unwrap();
+    assert!(tenths < 30, "old receipts held it for {tenths} tenths of a second");
+}
+
+/// A known issue: nothing says that a node which has just closed will not retry.
+#[test]
+#[should_panic(expected = "their receipts held it")]
+fn nodes_that_have_just_closed_do_not_hold_a_deep_writer() {
+    let mut sim = Sim::healthy(Config { nodes: GONE + 2, inspections: 0.0, ..config() }).unwrap();
+    sim.excuse(&OUTAGE);
+    let write = Op::Write(Placement::Uncached);
+    sim.write(GONE + 1, BLOCK, Placement::Keep).unwrap();
+    sim.inject(&[Isolate(Host::Node(GONE + 1))]).unwrap();
+    for node in 1..=GONE {
+        sim.call(node, BLOCK, write).unwrap();
+        let own = |number: u64| block(1 + node as u64 * 32 + number % 32);
+        (0..1000).for_each(|number| _ = sim.call(node, own(number), write).unwrap());
+    }
+    sim.run_for(ms(900)).unwrap();
+    sim.inject(&Vec::from_iter((1..=GONE).map(Close))).unwrap();
+    let calls = (0..4096).map(|number| sim.call(0, block(1 + number % 16), write).unwrap());
+    let calls = Vec::from_iter(calls);
+    let tenths = tenths_until_done(&mut sim, &calls).unwrap();
+    assert!(tenths < 50, "their receipts held it for {tenths} tenths of a second");
 }
