@@ -2,6 +2,7 @@
 
 mod backlog;
 mod budgets;
+mod claims;
 #[path = "../common/mod.rs"]
 mod common;
 mod credentials;

@@ -10,6 +10,7 @@ use onecopy_fuzz::mutate;
 use onecopy_wire::attachment::Attend;
 use onecopy_wire::frame::{self, PREFIX, framed};
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Notice, Reason, Request, ToServer, Write};
 use onecopy_wire::{
     BlockAddr, Bytes, Content, LogicalTime, ServerId, SessionId, Time, Token, UNREAD, ZERO_BLOCK,
@@ -59,7 +60,12 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
         ToServer::Renew { asked: Time(1), volumes_revision: 0 },
         ToServer::Answer { id: 1, addr, is_wanted: true },
         ToServer::Left(shard, SessionId(1)),
-        ToServer::Witness { shard, term, seen: version },
+        ToServer::Witness {
+            shard,
+            term,
+            seen: version,
+            proof: Some(Proof { version, signature: vec![0x30; 80] }),
+        },
         ToServer::Attend(Attend { volume, asked: Time(1), uncleared: vec![shard] }),
     ];
     let all = reads.into_iter().chain(writes).map(request).chain(others);

@@ -7,7 +7,7 @@ use onecopy_client::{Client, Placement, Source};
 use onecopy_cluster::Control;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::session::{Action, Notice, Reason, ToNode, ToServer};
-use onecopy_wire::{BlockAddr, Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
+use onecopy_wire::{Bytes, Content, ServerId, ShardId, Term, Time, Version, ZERO_BLOCK};
 
 use crate::common::{PATIENCE, TestCluster, assert_holds, eventually, fill, pattern, server};
 use crate::raw_node::RawNode;
@@ -101,7 +101,12 @@ fn a_readers_claims_neither_depose_a_server_nor_discredit_a_disk() {
     for reader in &mut readers {
         for (shard, entry) in (0..).map(ShardId).zip(&before) {
             let seen = Version(entry.start.0 + 1_000_000);
-            reader.send(&ToServer::Witness { shard, term: Term(entry.term.0 + 1), seen });
+            reader.send(&ToServer::Witness {
+                shard,
+                term: Term(entry.term.0 + 1),
+                seen,
+                proof: None,
+            });
         }
         reader.send(&ToServer::Renew { asked: Time(1), volumes_revision: 0 });
         reader.next_body().unwrap();
@@ -127,48 +132,5 @@ fn a_reader_that_cannot_reach_a_server_is_told_what_its_partner_leads() {
             ToNode::Renewed { .. } => panic!("the complaint had no answer"),
             _ => {}
         }
-    }
-}
-
-/// Has a node that may write only `db` claim a later version than a restarted server's disk has.
-/// Gives the cluster, and the blocks of `db` and `other` that are in that shard.
-fn after_a_writers_false_claim() -> (TestCluster, [u64; 2]) {
-    let mut cluster = cluster_with_volumes();
-    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
-    let shards = || Control::new(&file).map().unwrap().shards;
-    cluster.kill(server(1));
-    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
-    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
-    let before = shards();
-    cluster.restart(server(0)).unwrap();
-    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..1, 0);
-
-    let mut witness = RawNode::connect(&file, "db");
-    let ShardEntry { shard, term, .. } = *witness.map.locate(witness.addr);
-    let seen = Version(before[shard.0 as usize].start.0 + 1_000_000);
-    witness.wire.send(&ToServer::Witness { shard, term, seen });
-    witness.sync();
-    let blocks = ["db", "other"].map(|name| {
-        let volume = witness.map.volumes.named(name).unwrap().id;
-        let is_in_shard = |&it: &u64| witness.map.locate(BlockAddr::new(volume, it)).shard == shard;
-        (0..1024).find(is_in_shard).unwrap()
-    });
-    (cluster, blocks)
-}
-
-#[test]
-fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
-    let (cluster, [block, _]) = after_a_writers_false_claim();
-    let error = cluster.client(0).volume("db").unwrap().read(block).unwrap_err();
-    assert!(error.to_string().contains("missing acknowledged writes"));
-}
-
-// A known issue: the shard refuses every volume.
-#[test]
-#[should_panic(expected = "missing acknowledged writes")]
-fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
-    let (cluster, [_, block]) = after_a_writers_false_claim();
-    if let Err(error) = cluster.client(0).volume("other").unwrap().read(block) {
-        panic!("{error}");
     }
 }

@@ -12,8 +12,9 @@ use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
+use onecopy_wire::proof::Proof;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{LaneId, ServerId, ShardId, Time};
+use onecopy_wire::{LaneId, ServerId, ShardId, Time, Version};
 
 use crate::partners::Partners;
 use crate::process::Process;
@@ -53,6 +54,11 @@ pub struct Network {
 impl ServerNet for Network {
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>) {
         self.links.send(LinkId(conn.0), message);
+    }
+
+    fn send_proof(&mut self, conn: ConnId, shard: ShardId, version: Version) {
+        let signature = self.links.credential().prove(&Proof::statement(shard, version));
+        self.to_node(conn, &ToNode::Proof(shard, Proof { version, signature }));
     }
 
     fn close_node(&mut self, conn: ConnId) {

@@ -3,10 +3,11 @@
 //! A checksum catches accidents, but anyone can make other bytes fit one. So a node's bytes are
 //! taken only for a volume that it could write anyway, and otherwise the block is reloaded.
 
-use onecopy_auth::{Access, Holder};
+use onecopy_auth::{Access, Credential, Holder};
 use onecopy_net::{LinkId, Links};
 use onecopy_server_rules::Server;
 use onecopy_wire::inspect::Query;
+use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
 use onecopy_wire::{LogicalTime, ServerId, Version, VolumeId};
 
@@ -38,7 +39,12 @@ pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
     server.volumes().by_id.get(volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
-pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> Decision {
+pub fn screen(
+    access: &Access,
+    server: &Server,
+    own: &Credential,
+    message: &mut ToServer<'_>,
+) -> Decision {
     let name = |id: VolumeId| server.volumes().by_id.get(&id).map(|volume| volume.name.as_str());
     let may_write = |id| name(id).is_some_and(|name| access.may_write(name));
     // The machine itself turns away whatever is about a volume that it does not know.
@@ -64,12 +70,14 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
         // A reader must not be able to depose a server, so it names none. It still hears who leads.
         ToServer::CannotReach(accused, _) if access.read_only => *accused = ServerId(u32::MAX),
-        // A false version would stop the shard for every volume. So only a writer is believed, and
-        // only about a disk that may really have been set back.
-        ToServer::Witness { shard, seen, .. }
-            if access.read_only || !server.is_unconfirmed(*shard) =>
-        {
-            *seen = Version::ZERO;
+        // A false version would stop the shard for every volume. So it takes a proof, which is
+        // checked only for a disk that may really have been set back.
+        ToServer::Witness { shard, seen, proof, .. } => {
+            let proved = proof.take().filter(|Proof { version, signature }| {
+                server.is_unconfirmed(*shard)
+                    && own.is_proved_by_a_server(&Proof::statement(*shard, *version), signature)
+            });
+            *seen = proved.map_or(Version::ZERO, |it| it.version);
         }
         ToServer::Attend(_)
         | ToServer::Answer { .. }
@@ -80,7 +88,6 @@ pub fn screen(access: &Access, server: &Server, message: &mut ToServer<'_>) -> D
         | ToServer::Queued
         | ToServer::Sibling(_)
         | ToServer::CannotReach(..)
-        | ToServer::Witness { .. }
         | ToServer::Renew { .. }
         | ToServer::Used { .. }
         | ToServer::Left(..)

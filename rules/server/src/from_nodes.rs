@@ -121,7 +121,7 @@ impl Shards {
                     primary.on_hello(cx, sender.node, sender.lane);
                 }
             }
-            ToServer::Witness { shard, term, seen } => {
+            ToServer::Witness { shard, term, seen, .. } => {
                 if let Some(shard) = self.by_id.get_mut(&shard) {
                     shard.on_witness(cx, sender.node, term, seen);
                 }

@@ -9,7 +9,7 @@ use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ServerId, ShardId, Time};
+use onecopy_wire::{ServerId, ShardId, Time, Version};
 
 use crate::disk::Disk;
 use crate::siblings::LaneReport;
@@ -22,6 +22,8 @@ pub struct ConnId(pub u64);
 pub trait ServerNet {
     /// Sends to a node, in order.
     fn to_node(&mut self, conn: ConnId, message: &ToNode<'_>);
+    /// Sends a node, in the same order, a signed proof that the shard has committed `version`.
+    fn send_proof(&mut self, _conn: ConnId, _shard: ShardId, _version: Version) {}
     /// Closes a node's connection. No event of it may follow, not even its end.
     fn close_node(&mut self, conn: ConnId);
     /// A number that nodes' connections share if their credentials have one name.

@@ -8,7 +8,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_wire::inspect::NodeStatus;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::session::{LeasedGrant, Reply, ToNode};
-use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, ShardId, Time};
+use onecopy_wire::{BlockAddr, LogicalTime, NodeId, NodeLane, ShardId, Time, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ConnId;
@@ -86,6 +86,8 @@ struct Connection {
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
     told_deletion: u64,
+    /// The last version of each shard of which it was sent a proof.
+    proved: FxHashMap<ShardId, Version>,
     has_asked: bool,
 }
 
@@ -196,6 +198,7 @@ impl Nodes {
                 tried,
                 told,
                 told_deletion: 0,
+                proved: FxHashMap::default(),
                 has_asked: false,
             },
         );
@@ -288,8 +291,25 @@ impl Nodes {
 }
 
 impl Cx<'_> {
+    /// A version that `reply` shows must have committed.
     pub fn reply(&mut self, caller: Caller, grant: Option<LeasedGrant>, reply: Reply<'_>) {
+        if let Some(version) = reply.version_seen() {
+            self.prove(caller, version);
+        }
         self.net.to_node(caller.sender.conn, &caller.reply(self.host.nodes.time, grant, reply));
+    }
+
+    /// Comes before a node is shown a committed version, so that it can later report its loss.
+    pub fn prove(&mut self, Caller { sender, addr, .. }: Caller, version: Version) {
+        if sender.account.is_some()
+            && let Some(connection) = self.host.nodes.connections.get_mut(&sender.conn)
+            && let shard = addr.shard(self.host.shard_count)
+            && let proved = connection.proved.entry(shard).or_default()
+            && *proved < version
+        {
+            *proved = version;
+            self.net.send_proof(sender.conn, shard, version);
+        }
     }
 
     /// Sends a reply that asks the caller to try again, and remembers to tell it when.

@@ -17,6 +17,7 @@ pub mod inspect;
 pub mod lanes;
 pub mod map;
 pub mod peer;
+pub mod proof;
 pub mod receipts;
 pub mod sequence;
 pub mod session;

@@ -8,6 +8,7 @@ use crate::attachment::{Attend, Attended};
 pub use crate::failure::Failure;
 use crate::inspect::{FramePage, Scope};
 use crate::map::{ShardEntry, Volumes};
+use crate::proof::Proof;
 use crate::sequence::{Predecessor, Sequence};
 use crate::{
     BlockAddr, Bytes, Checksum, Content, LogicalTime, ServerId, SessionId, ShardId, Term, Time,
@@ -50,6 +51,8 @@ pub enum ToServer<'a> {
         term: Term,
         /// The highest version that it has seen, to expose a disk that was set back.
         seen: Version,
+        /// It stands for `seen` if the node's credential is limited.
+        proof: Option<Proof>,
     },
     /// The node gets no answer from this partner of the server, on the lane that has these shards.
     CannotReach(ServerId, Vec<ShardId>),
@@ -318,6 +321,8 @@ pub enum ToNode<'a> {
     Echo(#[serde(borrow)] Bytes<'a>),
     /// Answers [`ToServer::CannotReach`], with those of the shards that this server leads.
     Entries(Vec<ShardEntry>),
+    /// Comes before a reply that shows a limited node a later version of the shard than any before.
+    Proof(ShardId, Proof),
 }
 
 /// The time for which a session's frames are readable.
@@ -376,6 +381,18 @@ pub enum Reply<'a> {
     Again,
     /// The block is not fetched: others use it, or the server has no time.
     Skipped,
+}
+
+impl Reply<'_> {
+    /// The version that its node can afterwards bear witness to.
+    pub fn version_seen(&self) -> Option<Version> {
+        match *self {
+            Self::Block { version, .. } | Self::Written(version) | Self::Conflict(version) => {
+                Some(version)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The tier that answered a read.

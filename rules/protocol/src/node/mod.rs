@@ -206,6 +206,11 @@ impl<F: Frames + ?Sized> Node<F> {
             ToNode::Entries(shards) => {
                 self.on_map(io, MapUpdate { shards, ..MapUpdate::default() })
             }
+            ToNode::Proof(shard, proof) => {
+                if let Some(shard) = self.shards.get_mut(shard.0 as usize) {
+                    shard.keep_proof(proof);
+                }
+            }
             ToNode::Volumes(volumes) => {
                 self.on_map(io, MapUpdate { volumes: Some(volumes), ..MapUpdate::default() });
             }

@@ -109,9 +109,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Says whether the request is done with, as opposed to turned away for now.
     fn apply(&mut self, io: &mut Io<'_, F>, it: &mut Answered<F::Page>, reply: Reply<'_>) -> bool {
         let shard = self.shard(self.shard_of(it.addr));
-        if let Reply::Block { version, .. } | Reply::Written(version) | Reply::Conflict(version) =
-            reply
-        {
+        if let Some(version) = reply.version_seen() {
             shard.seen = shard.seen.max(version);
         }
         if it.request.is_reclaim {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ShardEntry;
+use onecopy_wire::proof::Proof;
 use onecopy_wire::receipts::Receipts;
 use onecopy_wire::session::{Lease, ToServer};
 use onecopy_wire::{SessionId, ShardId, Time, Version};
@@ -38,6 +39,8 @@ pub(super) struct Shard {
     pub hidden: Hidden,
     /// The highest committed version that an answer has shown.
     pub seen: Version,
+    /// Of that version, if the node's credential is limited.
+    proof: Option<Proof>,
     /// The numbers of the writes that may yet be sent again, ascending.
     pub unconfirmed: VecDeque<u64>,
     /// The numbers of all writes from the oldest of those on. The primary keeps a receipt of each.
@@ -58,6 +61,7 @@ impl Shard {
             held: 0,
             hidden: Hidden::default(),
             seen: Version::ZERO,
+            proof: None,
             unconfirmed: VecDeque::new(),
             receipted: VecDeque::new(),
             awaits_receipts: false,
@@ -73,7 +77,14 @@ impl Shard {
     }
 
     pub fn witness(&self) -> ToServer<'static> {
-        ToServer::Witness { shard: self.entry.shard, term: self.entry.term, seen: self.seen }
+        let ShardEntry { shard, term, .. } = self.entry;
+        ToServer::Witness { shard, term, seen: self.seen, proof: self.proof.clone() }
+    }
+
+    pub fn keep_proof(&mut self, proof: Proof) {
+        if self.proof.as_ref().is_none_or(|kept| kept.version < proof.version) {
+            self.proof = Some(proof);
+        }
     }
 
     pub fn confirm(&mut self, write: u64) {

@@ -121,6 +121,7 @@ impl Primary {
         }
         cx.host.counters.ram_hits += 1;
         cx.host.counters.loans += u64::from(grant.is_none());
+        cx.prove(caller, it.version);
         let content = cx.host.ram.content(slot, it);
         let reply = Reply::Block { version: it.version, source: Source::Ram, content };
         cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, grant, reply));

@@ -226,6 +226,8 @@ impl Primary {
             return self.read(cx, caller, Use::Update);
         };
         let content = pending.content().unwrap_or(*ZEROS);
-        cx.reply(caller, None, Reply::Block { version, source: Source::Ram, content });
+        // It gets no proof, as a crash may yet undo this write.
+        let reply = Reply::Block { version, source: Source::Ram, content };
+        cx.net.to_node(caller.sender.conn, &caller.reply(cx.host.nodes.time, None, reply));
     }
 }

@@ -1,0 +1,103 @@
+//! A limited node's report of a lost write stops a shard if it is true, and only then.
+
+use std::fs;
+use std::process::Command;
+
+use onecopy_client::{Client, Placement};
+use onecopy_cluster::{Control, Role};
+use onecopy_wire::map::ShardEntry;
+use onecopy_wire::proof::Proof;
+use onecopy_wire::session::ToServer;
+use onecopy_wire::{BlockAddr, ShardId, Version};
+
+use crate::common::{TestCluster, assert_holds, eventually, fill, pattern, server};
+use crate::raw_node::RawNode;
+use crate::{cluster_with_volumes, file_for, issue};
+
+#[test]
+fn a_writers_claim_stops_no_volume_that_it_may_not_write() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let shards = || Control::new(&file).map().unwrap().shards;
+    cluster.kill(server(1));
+    eventually("server 0 is alone", || shards().iter().all(|entry| entry.mirror.is_none()));
+    fill(&cluster.client(0).volume("db").unwrap(), 0..1024, 0, Placement::Uncached);
+    let before = shards();
+    cluster.restart(server(0)).unwrap();
+    assert_holds(&cluster.client(0).volume("db").unwrap(), 0..1, 0);
+
+    let mut liar = RawNode::connect(&file, "db");
+    let ShardEntry { shard, term, .. } = *liar.map.locate(liar.addr);
+    let ShardEntry { start, floor, .. } = before[shard.0 as usize];
+    let seen = Version(start.0 + 1_000_000);
+    let other = liar.map.volumes.named("other").unwrap().id;
+    let block = (0..1024).find(|&it| liar.map.locate(BlockAddr::new(other, it)).shard == shard);
+    let mut read_after = |signature: Option<Vec<u8>>| {
+        let proof = signature.map(|signature| Proof { version: seen, signature });
+        liar.wire.send(&ToServer::Witness { shard, term, seen, proof });
+        liar.sync();
+        cluster.client(0).volume("other").unwrap().read(block.unwrap()).map(drop)
+    };
+    let own = file.client_credential().unwrap();
+    let partners = cluster.file().credential_of(server(1)).unwrap();
+    read_after(None).unwrap();
+    read_after(Some(own.prove(&Proof::statement(shard, seen)))).unwrap();
+    read_after(Some(partners.prove(&Proof::statement(shard, floor)))).unwrap();
+    read_after(Some(partners.prove(&Proof::statement(ShardId(shard.0 + 1), seen)))).unwrap();
+    // The same steps stop it with a true proof, so they test something.
+    let error = read_after(Some(partners.prove(&Proof::statement(shard, seen)))).unwrap_err();
+    assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
+}
+
+/// Block 0 of `db` is written with no coordinator running, and then both disks go back to before that.
+fn lose_an_unwitnessed_write(cluster: &mut TestCluster, write: impl FnOnce()) {
+    let (pair, coordinators) = ([0, 1].map(server), [0, 1, 2].map(Role::Coordinator));
+    let backups = pair.map(|role| {
+        let disk = cluster.data_dir(role).to_owned();
+        let backup = disk.with_extension("old");
+        cluster.freeze(role).unwrap();
+        assert!(Command::new("cp").arg("-aT").args([&disk, &backup]).status().unwrap().success());
+        cluster.thaw(role).unwrap();
+        backup
+    });
+    cluster.settle();
+    coordinators.iter().for_each(|&role| cluster.kill(role));
+    write();
+    for (role, backup) in pair.into_iter().zip(backups) {
+        cluster.kill(role);
+        fs::remove_dir_all(cluster.data_dir(role)).unwrap();
+        fs::rename(backup, cluster.data_dir(role)).unwrap();
+    }
+    coordinators.into_iter().chain(pair).for_each(|role| cluster.restart(role).unwrap());
+}
+
+#[test]
+fn a_writer_is_believed_about_a_disk_that_nobody_vouches_for() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let volume = Client::connect(&file, Default::default()).unwrap().volume("db").unwrap();
+    fill(&volume, 0..1, 0, Placement::Uncached);
+    cluster.settle();
+    lose_an_unwitnessed_write(&mut cluster, || fill(&volume, 0..1, 1, Placement::Uncached));
+    let error = volume.read(0).map(drop).expect_err("an old block was served");
+    assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
+    cluster.onecopy("read db 0").fails("missing acknowledged writes");
+}
+
+#[test]
+fn so_is_a_node_that_has_only_read_the_write_from_storage_ram() {
+    let mut cluster = cluster_with_volumes();
+    let file = file_for(&cluster, &issue(&cluster, "node reports --volumes db --read-only").0);
+    let reader = Client::connect(&file, Default::default()).unwrap().volume("db").unwrap();
+    let writer = cluster.client(0).volume("db").unwrap();
+    fill(&writer, 0..1, 0, Placement::Uncached);
+    assert!(*reader.scan(0).unwrap() == *pattern(0, 0));
+    cluster.settle();
+    lose_an_unwitnessed_write(&mut cluster, || {
+        fill(&writer, 0..1, 1, Placement::Evict);
+        drop(writer);
+        assert!(*reader.scan(0).unwrap() == *pattern(0, 1));
+    });
+    let error = reader.read(0).map(drop).expect_err("an old block was served");
+    assert!(error.to_string().contains("missing acknowledged writes"), "{error}");
+}
