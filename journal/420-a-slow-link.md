@@ -56,21 +56,41 @@ server fails over 500 ms later, and a slow one not at all. A lane in doubt sends
 With all four links at 2 Mbit/s and far more load than they carry, two runs had 4 and 24 changes of the map, against 75 before. But calls took longer: 1 and 5 failed after 30 s, where the
 longest had taken 16 s. The shards now keep both copies on those links, and echoes take a share too.
 
+## Second fix: nodes that are slow themselves
+
+The healthy server took slow echoes for its own fault, so nobody was blamed. The times are the longest calls on healthy nodes, with four real servers on an overloaded host, from one run each after the fix.
+
+| case | change | before | after |
+|---|---|--:|--:|
+| Nodes 30 ms away, 1 Mbit/s | An echo carries its node's quickest round trip to any server. Up to 100 ms of that is allowed for. | 7.3, 10.5 | 2.4 |
+| Nodes 30 ms away, 600 ms each way | The same. Heartbeats also carry the quickest echo of the last 3 s: one within 25 ms outweighs a partner's over 500 ms. | 25.3, 30 | 1.3 |
+| Two nodes on the sick host, 1 Mbit/s | Their late answers to probes no longer stop a server that hears a third one well. | 24.6, 26.6 | 3.4 |
+
+A probe goes ahead of each echo. Of an echo under 50 ms, only the time after that probe's answer is compared, so a route that has grown is told from a link of 4 Mbit/s.
+A partner that was blamed gets no resync for as long as it stays too late.
+
+| what failed | runs with two equally narrow links in which one server was thrown out |
+|---|--:|
+| Blaming a partner whose quickest echo takes four times as long | 33 of 72 |
+| Limits of 40 and 500 ms, with no probe ahead, and before [436](436-a-late-echo.md) was fixed | 3 of 144 |
+| The fix, at 1 to 8 Mbit/s | 0 of 240 |
+
+The tests are the two that begin `a_slow_server_leaves_although`, `a_server_with_a_narrow_link_leaves_although_the_nodes_are_30_ms_away` and
+`two_servers_whose_links_are_equally_narrow_blame_nobody_for_lateness`. The simulator has no shared hosts, so the third row has only that run.
+
+A node also tells a server when calls have waited 2 s for room in its window, and `status` then warns with `calls-queue`. `status_names_a_server_whose_link_is_too_narrow_for_its_calls` shows it.
+It costs a field in heartbeats, one in `Echo`, and the message `Queued`.
+
 ## Left open
 
-A link that is too narrow for its load, and still carries heartbeats within a lease, is not failed. Calls queue at it.
-`calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease` shows it, and is expected to fail. At 200 KB/s, 2 of 2,000 seeds had a call over 5 s.
+**A link that is too narrow for its load**, and still carries heartbeats within a lease, is not failed. Every write crosses it whichever server leads, so only dropping the server would help.
+But the same queue forms at a sound link when a burst meets one server, and load alone must throw nobody out. Telling the two apart would take filling the partner's link with trial traffic, at the cost of its calls.
+`calls_do_not_queue_at_a_link_that_is_too_narrow_for_them_but_not_for_a_lease` is expected to fail: its 16 MB need 8 s at 2 MB/s. At 200 KB/s, 2 of 2,000 seeds had a call over 5 s.
 
-Three more cases each have an expected failure in `bad_links`. The times are the longest calls on healthy nodes, with four real servers on an overloaded host.
+**Where every link is narrow**, both copies of each write must cross them, and the only way to send less is to drop a mirror that is as good as its partner.
+`calls_do_not_queue_when_every_servers_link_is_narrow` is expected to fail.
 
-| case | cause | seconds |
-|---|---|--:|
-| Nodes on the sick server's host | Their slow echoes make the healthy partner doubt its own link. | 3.9 to 26.6 |
-| Nodes 30 ms away | No echo is prompt, so nobody is blamed. | 7.3 to 30 |
-| Every link narrow | See the cost above. | 29.4 to 30 |
-
-The simulator has no shared hosts. It delays four of five nodes by 300 ms instead, as three were not enough. No fix was tried. Leaving out the nodes at a server's
-address leaves none where every node shares a host with one. A longer limit for echoes lets a server behind a narrow link pass for prompt, and so win.
+**With two servers and nodes on the sick one's host**, each server has nodes that are quick for it and slow for the other, and no third is there to ask. This was reasoned, not run.
 
 The plan leaves out two more things that broke the 5 s in those seeds. A disk that takes most of a second for each record cost up to 6.3 s in four of them.
 And an election can put off the write that shows a disk to hang, which cost 5.0 and 5.1 s in 6,000 seeds. With a link that drops large packets it cost 5.7 s in one of 20,000,

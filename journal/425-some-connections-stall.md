@@ -26,9 +26,18 @@ another node's write too, which needs a `settle`. Such a read now binds every wr
 
 A server that falls silent together with a node fails over 500 ms later. Writes to that node's blocks wait for its lease anyway.
 
+## Second fix: a stall towards a node that goes on speaking
+
+Such a node answers no probe, but its renewals passed for answers, so the sick server could still win. A node now sends `Unanswered` with a renewal if the one before has had no answer,
+and that counts as a stalled connection for 500 ms. `of_two_partners_that_lose_each_other_the_one_that_a_speaking_node_does_not_hear_leaves` failed in its third timing before.
+
 ## Left open
 
-The other run had calls of up to 6.1 s, with over ten runnable threads for each core. It was not traced. A server whose stalled connections all belong to partners, or
-stall only towards nodes that go on speaking, may still win. So the test stays among the known issues.
+One run had calls of up to 6.1 s. It was not traced, but the simulator shows a way to that. If only the link between the partners has stalled, the two look alike, and one must go on alone.
+A node whose connections to the winner then stall can only wait, as the other server lacks the writes since, and cannot get them over the stalled link.
+Dialling more often would make that rarer, and never rule it out.
+
+`a_node_is_served_when_its_connections_stall_after_those_between_the_partners` shows it every time, and is expected to fail. It replaces `promises_hold_while_some_links_stall`
+among the known issues, since that one draws its stalls at random and mostly passes.
 
 Found by: the review of 317d1f6.

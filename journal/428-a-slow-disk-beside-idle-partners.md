@@ -7,9 +7,15 @@ The fixes for 430 and [431](431-queues-are-not-lag.md) brought it in: at 8f799b4
 **Cause.** A queue is excused unless a partner reads over three times as quickly, by the time for which its device is busy with each read. For a disk with few reads at a time, that is near its latency, however many it could do at once.
 For the slow disk it is the inverse of its throughput. So 5 ms stands against 6.7 ms. The disk does fail over when the partners' reads overlap more, or with 2% writes.
 
-**Options that lost**, on paper. Dropping a disk whenever its partner has no queue would bring 431 back for any burst that meets one server.
-Heartbeats cannot tell an idle disk that could do 200 reads a second from one that could do 25,000. That would take a probe of the partner's disk at depth.
+**Fix.** A heartbeat says when reads have queued for 560 ms. For as long as it does, the partner reads its own blocks in batches, in turn, and so shows what its disk can do.
+A batch doubles up to 256 while it takes under 100 ms, and shrinks otherwise. The rule that compares the two is unchanged, so an equal disk still excuses the queue.
 
-**Still open.** `slow_disk_beside_idle_partners.py` is expected to fail.
+**Options that lost**, on paper. Dropping a disk whenever its partner has no queue, or handing its shards over then, would bring 431 back for any burst that meets one server.
+Reading a few blocks over and over would measure the device's cache.
+
+**Tests.** `a_slow_disk_loses_its_shards_to_an_idle_partner`. In the case that showed the bug, the longest call took 3.1 s. The cases of 424, 430 and 431 still held, in one run each.
+
+**Cost.** Heartbeats have one more field. While a partner has such a queue, each lane reads up to 10,000 blocks a second that nobody wants, and its callers' reads may wait about 200 ms longer.
+A server with a disk behind flash does not do so, as those reads would fill its flash. The tester found that such a disk failed over before, too.
 
 Found by: a tester of the fix.
