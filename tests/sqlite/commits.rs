@@ -7,13 +7,20 @@ use std::thread;
 use std::time::Duration;
 
 use onecopy_client::Options;
+use onecopy_cluster::Control;
 use onecopy_launch::Process;
+use onecopy_wire::frame::{Caller, Greeting, Hello, WIRE_VERSION};
+use onecopy_wire::receipts::Receipts;
+use onecopy_wire::session::{self, Action, Placement};
+use onecopy_wire::{BlockAddr, Content, NodeId};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
 use crate::bank;
 use crate::common::{TestCluster, server};
 use crate::detour::Detour;
+use crate::raw_node::RawNode;
 use crate::shell::{Shell, library, signal};
+use crate::wire::Wire;
 
 /// A process that deletes every account.
 fn committer(cluster_file: &Path, moment: &str, begin: &str) -> Process {
@@ -104,6 +111,42 @@ fn an_outage_at_the_moment_of_a_commit_does_not_make_it_look_failed() {
     });
 }
 
+/// Has more nodes write to the control block's shard than it keeps receipts for.
+fn displace_receipts(cluster: &TestCluster) {
+    const THREADS: usize = 32;
+    let map = Control::new(cluster.file()).map().unwrap();
+    // Block 1 is unused, and in that shard.
+    let addr = BlockAddr::new(map.volumes.named("db").unwrap().id, 1);
+    let (primary, shard) = (map.locate(addr).primary.unwrap().server, map.locate(addr).shard);
+    let write = Action::Write(session::Write {
+        number: 1,
+        confirmed_below: 1,
+        moment: 0,
+        retry_after: None,
+        heard: Default::default(),
+        if_version: None,
+        sequence: Default::default(),
+        placement: Placement::Uncached,
+        content: Some(Content::of(&[1; 8192])),
+    });
+    // One handshake each, where the library's nodes would make several.
+    let (file, table) = (cluster.file(), Wire::lanes_of(cluster.file(), primary));
+    let (credential, route) =
+        (file.client_credential().unwrap(), table.route_to(table.lane_of(shard)));
+    let write_once = |_| {
+        let mut wire = Wire::dial(file, primary, &credential);
+        let caller =
+            Caller::Node { node: NodeId(rand::random()), dial: 1, label: String::new(), route };
+        wire.send(&Hello { version: WIRE_VERSION, cluster: file.id, epoch: None, caller });
+        assert!(matches!(wire.receive(), Greeting::Welcome(_)));
+        RawNode { wire, map: map.clone(), addr }.ask(write).unwrap();
+    };
+    let each = Receipts::MAX_WRITERS / THREADS + 1;
+    thread::scope(|scope| {
+        (0..THREADS).for_each(|_| _ = scope.spawn(|| (0..each).for_each(write_once)));
+    });
+}
+
 /// Cuts a committer off with `cut` as it empties its journal, until its lock is broken and the shard
 /// has forgotten its receipts. `meanwhile` follows that. Gives whether it committed, and what
 /// `hear` gets from it.
@@ -119,11 +162,7 @@ fn commit_in_doubt(
     cut(&detour);
     writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
     let has_committed = other.run("SELECT count(*) FROM accounts;") == "0";
-    // Block 1 is unused, and in the control block's shard.
-    let write_once = |_| cluster.client(0).volume("db").unwrap().write(1, &[1; 8192]).map(drop);
-    thread::scope(|scope| {
-        (0..8).for_each(|_| _ = scope.spawn(|| (0..130).try_for_each(write_once).unwrap()));
-    });
+    displace_receipts(&cluster);
     meanwhile(&cluster);
     detour.release();
     (has_committed, hear(committer))

@@ -16,9 +16,15 @@ mod detour;
 mod forks;
 mod holders;
 mod lossy;
+#[path = "../security/raw_node.rs"]
+#[allow(dead_code, reason = "these tests use a part of it")]
+mod raw_node;
 mod read_only;
 mod shell;
 mod transfers;
+#[path = "../server/wire.rs"]
+#[allow(dead_code, reason = "these tests use a part of it")]
+mod wire;
 
 use std::process::Command;
 use std::thread;
