@@ -51,6 +51,10 @@ impl Facts {
     }
 }
 
+pub fn torn_entry(shard: ShardId, Torn { addr, version, replaced }: Torn) -> Entry {
+    Entry::Torn { shard: shard.into(), addr: addr.0, version: version.0, replaced: replaced.0 }
+}
+
 #[derive(Default)]
 pub struct Catalog {
     pub index: Index,
@@ -61,6 +65,8 @@ pub struct Catalog {
     pub facts: Facts,
     /// As found at this start or an earlier one.
     pub torn: Vec<(ShardId, Torn)>,
+    /// The shards in which a write of an earlier release may be in doubt, each with the last such.
+    pub inherited: BTreeMap<ShardId, Version>,
     staged: FxHashMap<Ticket, Staged>,
     last_staged: FxHashMap<(ShardId, BlockAddr), Ticket>,
 }
@@ -120,13 +126,7 @@ impl Catalog {
             is_next
         });
         self.torn.reverse();
-        let entry = |&(shard, it): &(ShardId, Torn)| Entry::Torn {
-            shard: shard.into(),
-            addr: it.addr.0,
-            version: it.version.0,
-            replaced: it.replaced.0,
-        };
-        self.torn.iter().map(entry).collect()
+        self.torn.iter().map(|&(shard, it)| torn_entry(shard, it)).collect()
     }
 
     /// Takes the chosen shards out.
@@ -137,6 +137,7 @@ impl Catalog {
             replaced: self.replaced.extract(&is_chosen),
             states: self.states.extract_if(.., |&shard, _| is_chosen(shard)).collect(),
             torn: self.torn.extract_if(.., |(shard, _)| is_chosen(*shard)).collect(),
+            inherited: self.inherited.extract_if(.., |&shard, _| is_chosen(shard)).collect(),
             ..Self::default()
         }
     }

@@ -259,6 +259,10 @@ pub trait Disk {
     /// reported them durable. They outlast further restarts.
     fn torn(&self, shard: ShardId) -> Vec<Torn>;
 
+    /// Notes that the next records undo these writes. If a crash leaves only some of those records,
+    /// the remaining writes count as [torn](Self::torn).
+    fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]);
+
     /// Each version that is kept, with the one whose commit ends that. Besides what a write
     /// replaced, it may list for that write what was kept under a hole, or by a repair.
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn>;

@@ -139,6 +139,8 @@ pub(crate) fn undo(cx: &mut Cx<'_>, entry: &ShardEntry, torn: &[Torn]) -> Ticket
         after.withdraw(write.version);
     }
     cx.stage(shard, &state.mark_with(meanwhile));
+    // Each hole leaves a gap in the versions, which a later start would take for barriers.
+    cx.disk.note_undoing(shard, torn);
     for &Torn { addr, version, replaced } in torn {
         tracing::warn!(block = ?addr, ?version, "undoing an unacknowledged write that cannot be read");
         match replaced {

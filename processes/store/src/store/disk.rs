@@ -1,11 +1,12 @@
 //! One tier's part in the methods of [`onecopy_server_rules::disk::Disk`]. They only touch memory.
 
-use onecopy_server_rules::disk::{Condition, ShardState, Stored, Ticket};
+use onecopy_server_rules::disk::{Condition, ShardState, Stored, Ticket, Torn};
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use super::{Filling, Store};
+use crate::catalog::torn_entry;
 use crate::fault::Fault;
 use crate::format::{Body, Entry, Location, Place, Sum, head_slots};
 use crate::index::Cursor;
@@ -117,20 +118,9 @@ impl Store {
         self.stage_block(shard, (addr, version), Filling::Hole { is_lost: false }, None, false)
     }
 
-    pub(crate) fn has_barriers(&self) -> bool {
-        self.shared.with(|state| state.facts.has_barriers)
-    }
-
-    /// Blocks. Call it at a start. It does nothing until one at which no write of an earlier release can be in doubt.
-    pub(crate) fn note_barriers(&mut self) {
-        let is_settled = self.catalog.torn.is_empty()
-            && self.shards().all(|shard| self.uncommitted(shard).next().is_none());
-        let has_room = self.shared.with(|state| state.space.has_room_for_upkeep());
-        if is_settled && has_room && !self.has_barriers() {
-            self.shared.with(|state| state.facts.has_barriers = true);
-            self.add_entry(&Entry::Barriers);
-            self.flush();
-        }
+    /// No compaction need repeat these entries, as none ends before the records that follow are durable.
+    pub(crate) fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
+        writes.iter().for_each(|&write| _ = self.add_entry(&torn_entry(shard, write)));
     }
 
     pub(crate) fn needs_rereading(&self) -> bool {

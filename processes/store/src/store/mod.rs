@@ -1,5 +1,6 @@
 //! The store as a lane of its server sees it: opened, asked for results, and closed.
 
+mod barriers;
 mod blocks;
 mod disk;
 mod lanes;

@@ -73,6 +73,7 @@ impl Store {
             }
         }
         self.releases.freed = freed;
+        self.review_inherited();
     }
 
     /// Whether it has let go of any version since the last call.

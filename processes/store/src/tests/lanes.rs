@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::crash::cuts;
 use super::directories;
-use super::driver::block;
+use super::driver::{block, open_flash};
 use super::lane_rig::Lane;
 use super::medium::{Image, Medium};
 use super::model::{Change, Model, SHARDS};
@@ -310,4 +310,28 @@ fn the_journal_is_compacted_while_a_lane_hangs() {
         medium.take_steps();
     }
     assert_ne!(medium.image().newest_head().start.offset, start, "it is never compacted");
+}
+
+/// Every start finds a write in doubt, as a server's does that is only ever killed under load.
+#[test]
+fn a_store_has_barriers_once_every_lane_has_committed_what_an_earlier_release_left() {
+    let ([_, dir], mut now) = (directories(), Time::ZERO);
+    let open = || Tiers::open(dir.path(), TierOptions::default()).unwrap();
+    let keeping = || Model::kinds().into_iter().find(|it| it.keeping.is_some()).unwrap();
+    let deal = |tiers, life| Lane::all(tiers, std::array::from_fn(|_| keeping()), life);
+    let close = |lanes: Vec<Lane>| lanes.into_iter().for_each(|lane| drop(lane.close()));
+    let mut lanes = deal(open_flash(dir.path(), StoreOptions::default()), 0);
+    lanes.iter_mut().for_each(|lane| lane.set(0, true));
+    let inherited = Vec::from_iter(lanes.iter().map(|lane| Version(lane.counter)));
+    close(lanes);
+    let mut lanes = deal(open(), 1);
+    lanes.iter_mut().for_each(|lane| lane.set(0, true));
+    for (at, last) in inherited.into_iter().enumerate() {
+        assert!(!lanes[0].tiers.has_barriers());
+        let shard = lanes[at].shard;
+        lanes[at].tiers.note_committed(shard, Version::ZERO..=last);
+        settle(&mut lanes, &mut now);
+    }
+    close(lanes);
+    assert!(open().has_barriers());
 }

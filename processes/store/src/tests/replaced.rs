@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use onecopy_server_rules::disk::{Disk, Loaded};
+use onecopy_server_rules::disk::{Disk, Loaded, Torn};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -302,6 +302,32 @@ fn torn_writes_of_one_block_are_listed_back_to_its_last_sound_version() {
             start_read(&mut store, block(0), sound);
             store.poll(now).unwrap();
             check(&store.next_read(now).unwrap());
+        }
+    }
+}
+
+#[test]
+fn the_writes_that_a_crash_leaves_of_an_undo_count_as_torn() {
+    let write = |number, version, replaced| Torn {
+        addr: block(number),
+        version: Version(version),
+        replaced: Version(replaced),
+    };
+    let undone = [write(0, 5, 3), write(1, 4, 2), write(0, 3, 1)];
+    for landed in 0..=undone.len() {
+        let medium = Medium::of(Image::default());
+        let mut store = medium.open().unwrap();
+        (1..=5)
+            .for_each(|version| apply(&mut store, Change::Write, block(1 - version % 2), version));
+        store.note_undoing(SHARD, &undone);
+        for write in &undone[..landed] {
+            let ticket = store.stage_hole(SHARD, write.addr, write.replaced);
+            store.publish(ticket);
+        }
+        settle(&mut store, &mut Time::ZERO.clone());
+        let medium = Medium::of(medium.image());
+        for _ in 0..2 {
+            assert!(medium.open().unwrap().torn(SHARD).iter().rev().eq(&undone[landed..]));
         }
     }
 }

@@ -152,6 +152,10 @@ impl Disk for Tiers {
         }
     }
 
+    fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
+        self.flash.note_undoing(shard, writes);
+    }
+
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {
         let kept = self.flash.uncommitted(shard).map(|(addr, place, version)| {
             let below = self.backing.as_ref().filter(|_| place.is_unwritten());

@@ -54,6 +54,8 @@ pub struct SimDisk {
     pub last_writes: Vec<(ShardId, Torn)>,
     /// What the store reports as torn.
     pub torn: Vec<(ShardId, Torn)>,
+    /// Writes that are being undone, each with the record that makes the note of that durable.
+    undoing: Vec<(Ticket, ShardId, Torn)>,
     /// Sealed writes whose commit it may have forgotten, as the power failed before it noted that.
     pub unnoted: Vec<(ShardId, Torn)>,
     /// For the checks to take: good copies that no newer bytes replaced, and reads that failed.
@@ -168,6 +170,7 @@ impl SimDisk {
     /// Keeps only the first `survivors` of the unsynced records, and opens the store again.
     pub fn crash(&mut self, survivors: usize) {
         self.sync(self.ticket_after(survivors));
+        self.tear_what_is_left_to_undo();
         let durable = std::mem::take(&mut self.durable);
         let mut applied = std::mem::take(&mut self.applied);
         applied.retain(|&(shard, _), version| {
@@ -187,6 +190,18 @@ impl SimDisk {
             failed_reads,
             ..Self::holding(durable)
         };
+    }
+
+    fn tear_what_is_left_to_undo(&mut self) {
+        let (durable, mut left) = (self.ticket_after(0), BTreeMap::new());
+        for &(_, shard, write) in self.undoing.iter().filter(|it| it.0 <= durable) {
+            let version = self.durable.shard(shard).cell(write.addr).version;
+            let version = left.entry(write.addr).or_insert(version);
+            if *version == write.version {
+                *version = write.replaced;
+                self.torn.push((shard, write));
+            }
+        }
     }
 
     /// Whether a good copy of this version waits for a sync.
@@ -409,6 +424,11 @@ impl Disk for SimDisk {
 
     fn torn(&self, shard: ShardId) -> Vec<Torn> {
         Vec::from_iter(self.torn.iter().filter(|it| it.0 == shard).map(|it| it.1))
+    }
+
+    fn note_undoing(&mut self, shard: ShardId, writes: &[Torn]) {
+        let next = Ticket(self.last_ticket.0 + 1);
+        self.undoing.extend(writes.iter().map(|&write| (next, shard, write)));
     }
 
     fn uncommitted(&self, shard: ShardId) -> Vec<Torn> {

@@ -50,6 +50,8 @@ pub struct State {
     pub scrub: Scrub,
     pub growth: Growth,
     pub facts: Facts,
+    /// How many shards the lanes have in [`crate::catalog::Catalog::inherited`].
+    pub shards_in_doubt: usize,
     /// The lanes that have yet to read all their blocks.
     rereading: LaneSet,
     /// Why the device is out of service, for good.
@@ -95,6 +97,7 @@ impl State {
             scrub,
             growth: Growth::default(),
             facts,
+            shards_in_doubt: 0,
             rereading: LaneSet::default(),
             failure: None,
             is_memory,

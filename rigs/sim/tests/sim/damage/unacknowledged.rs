@@ -240,6 +240,28 @@ fn a_write_that_only_the_primary_had_is_undone_though_a_barrier_follows_it() {
     scenario().unwrap();
 }
 
+/// It leaves the same disk and the same map as the next test, so nothing can tell the two apart.
+#[test]
+fn a_server_that_goes_on_alone_undoes_no_write_that_an_earlier_release_acknowledged() {
+    let scenario = |faults: &[Fault]| {
+        let mut sim = Sim::healthy(config())?;
+        sim.excuse(&[Failure::Corrupt]);
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.run_for(ms(1000))?;
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        Guard::PairedCommitWitnessed.without(|| sim.write(0, BLOCK, Placement::Uncached))?;
+        sim.inject(&[Crash(WRITER), Wear(0, Tear), EmptyDisk(1)])?;
+        sim.inject(faults)?;
+        sim.inject(&[Start(Host::Coordinators), DeclareLost(1)])?;
+        sim.repair()?;
+        sim.run_for(ms(20_000))?;
+        scan(&mut sim, BLOCK)
+    };
+    assert_eq!(scenario(&[Wear(0, LackBarriers)]).unwrap(), Done::Failed(Failure::Corrupt));
+    let undone = scenario(&[]).unwrap_err();
+    assert!([Promise::Saved, Promise::Fresh].contains(&undone.promise), "{undone:?}");
+}
+
 // A known issue: nothing shows that the earlier release had not acknowledged it.
 #[test]
 #[should_panic(expected = "promise: Saved")]
@@ -247,9 +269,8 @@ fn a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release() {
     rot_an_unmirrored_write(config(), &[], &[Wear(0, LackBarriers), DeclareLost(1)]).unwrap();
 }
 
-// A known issue: an undo is several records, and those that have landed leave a gap in the versions.
+/// An undo is several records, and those that have landed leave a gap in the versions.
 #[test]
-#[should_panic(expected = "promise: Saved")]
 fn an_undo_outlasts_a_power_cut() {
     let scenario = |config| {
         let mut sim = Sim::healthy(config)?;
