@@ -129,6 +129,11 @@ impl Catalog {
         self.torn.iter().map(|&(shard, it)| torn_entry(shard, it)).collect()
     }
 
+    /// Those that it has anything of, some more than once.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.states.keys().copied().chain(self.index.shards()).chain(self.replaced.shards())
+    }
+
     /// Takes the chosen shards out.
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
         assert!(self.staged.is_empty(), "a ticket stays with its lane");

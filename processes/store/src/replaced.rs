@@ -121,6 +121,11 @@ impl Replaced {
         self.0.range(keys(shard, ALL)).next().is_some()
     }
 
+    /// One for each kept version.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.0.keys().map(|key| key.0)
+    }
+
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.0.keys().filter_map(|key| key.3)
     }

@@ -40,6 +40,10 @@ impl Index {
         self.shards.values().map(|shard| shard.leaves.block_count).sum()
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
     pub fn tally(&self, shard: ShardId) -> Tally {
         self.shards.get(&shard).map(|shard| shard.tally).unwrap_or_default()
     }

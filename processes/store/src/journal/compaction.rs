@@ -4,10 +4,15 @@
 //! turns, as each has its own part. Once the last is through, nothing before the compaction's
 //! beginning is needed. That is also how a damaged page is mended.
 
+use std::time::Duration;
+
+use onecopy_wire::{ShardId, Time};
+
+use super::stand_in::{Replay, StandIn, Step};
 use super::{GROUP_ENTRY_BYTES, Journal};
-use crate::catalog::Facts;
+use crate::catalog::{Catalog, Facts};
 use crate::format::{Entry, Position};
-use crate::index::Index;
+use crate::index::{Cursor, Index};
 use crate::space::Space;
 
 /// A shorter journal is not worth a compaction.
@@ -23,6 +28,8 @@ const STEP_BYTES: usize = 8 << 10;
 const MENDING_STEP_BYTES: usize = 64 << 10;
 /// Bounds the work of one turn of a lane.
 const LONGEST_STEP_BYTES: usize = PACE * GROUP_ENTRY_BYTES + MENDING_STEP_BYTES;
+/// A lane that leaves a step untaken for this long gets a [`StandIn`].
+const HUNG_AFTER: Duration = Duration::from_secs(2);
 
 /// The most that repeating an index takes.
 pub fn bytes_to_repeat(index: &Index) -> u64 {
@@ -53,6 +60,11 @@ pub struct Compaction {
     step_bytes: usize,
     /// The journal must come to start past this page, which is damaged.
     damaged: Option<u64>,
+    /// How many turns have ended. A lane that hung may find that its own has.
+    pub turn: u64,
+    /// Since when a step has waited for its lane.
+    waiting_since: Option<Time>,
+    stand_in: Option<StandIn>,
 }
 
 impl Compaction {
@@ -144,8 +156,62 @@ impl Compaction {
     pub fn end_turn(&mut self, journal: &Journal) {
         let Stage::Repeating(start, lane) = self.stage else { unreachable!("a lane has its turn") };
         self.stage = Stage::Repeating(start, lane + 1);
+        (self.turn, self.waiting_since, self.stand_in) = (self.turn + 1, None, None);
         if lane + 1 == self.index_bytes.len() {
             (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
+        }
+    }
+
+    /// Call it whenever `lane` adds an entry or asks for work.
+    pub fn note_life(&mut self, lane: usize) {
+        if matches!(self.stage, Stage::Repeating(_, own) if own == lane) {
+            (self.waiting_since, self.stand_in) = (None, None);
+        }
+    }
+
+    /// The lane that needs a stand-in now.
+    pub fn hung_lane(&mut self, now: Time) -> Option<usize> {
+        let lane = self.next_lane().filter(|_| self.stand_in.is_none())?;
+        (*self.waiting_since.get_or_insert(now) + HUNG_AFTER <= now).then_some(lane)
+    }
+
+    /// Takes all the shards of that lane. The open group must be closed next.
+    pub fn stand_in(&mut self, journal: &Journal, shards: Vec<ShardId>) {
+        self.stand_in = Some(StandIn::new(journal, shards));
+    }
+
+    pub fn next_replay(&mut self, journal: &Journal) -> Option<Replay> {
+        self.stand_in.as_mut()?.next_replay(journal)
+    }
+
+    pub fn awaits(&self, replay: &Replay) -> bool {
+        self.stand_in.as_ref().is_some_and(|it| it.awaits(replay))
+    }
+
+    /// After a failure, another stand-in begins as much later as the first did.
+    pub fn note_replayed(&mut self, replay: &Replay, shard: Option<Box<Catalog>>) {
+        match (self.stand_in.as_mut().filter(|it| it.awaits(replay)), shard) {
+            (Some(stand_in), Some(shard)) => stand_in.step = Step::Repeating(shard, None),
+            (Some(_), None) => (self.waiting_since, self.stand_in) = (None, None),
+            (None, _) => {}
+        }
+    }
+
+    /// Takes a step for the hung lane, if there is one and a shard of it is ready.
+    pub fn repeat_for_hung_lane(&mut self, journal: &mut Journal, space: &mut Space) {
+        let Some(mut stand_in) = self.stand_in.take_if(|_| self.step_bytes > 0) else { return };
+        if let Some((shard, from)) = stand_in.take_shard() {
+            let from = from.unwrap_or_else(|| {
+                shard.preamble().for_each(|entry| self.add_preamble(&entry, journal, space));
+                Cursor::default()
+            });
+            let is_left = |(_, entry): &(Cursor, _)| !self.add_stripe(entry, journal, space);
+            let left = shard.repeat_stripes(from).find(is_left).map(|(at, _)| at);
+            stand_in.step = left.map_or(Step::Waiting, |at| Step::Repeating(shard, Some(at)));
+        }
+        match stand_in.is_through() {
+            true => self.end_turn(journal),
+            false => self.stand_in = Some(stand_in),
         }
     }
 }

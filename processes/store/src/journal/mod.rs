@@ -7,6 +7,7 @@ mod group;
 mod read_ahead;
 mod read_back;
 mod reader;
+mod stand_in;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -19,6 +20,7 @@ pub use group::{Commit, Group};
 pub use read_ahead::ReadAhead;
 use read_back::ReadBack;
 pub use reader::{Reader, Visit};
+pub use stand_in::Replay;
 
 use crate::device::{Buffer, Slot};
 use crate::format::{Entry, Head, Label, PageRef, Position, RING};

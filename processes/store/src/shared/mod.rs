@@ -15,6 +15,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 pub use jobs::Job;
 use onecopy_os::spin;
+use onecopy_wire::ShardId;
 pub use state::{News, RETRY_PAUSE, SEAL_DELAY, State, Task};
 
 use crate::device::Device;
@@ -75,8 +76,11 @@ impl Shared {
     }
 
     /// Returns the new lane's number.
-    pub fn add_lane(&self) -> io::Result<(usize, Arc<Wakeup>)> {
-        let (wakeup, lane) = (Wakeup::new()?, self.with(State::add_lane));
+    pub fn add_lane(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> io::Result<(usize, Arc<Wakeup>)> {
+        let (wakeup, lane) = (Wakeup::new()?, self.with(|state| state.add_lane(shards)));
         Ok((lane, Arc::clone(self.wakeups[lane].get_or_init(|| Arc::new(wakeup)))))
     }
 

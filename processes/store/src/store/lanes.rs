@@ -25,7 +25,7 @@ impl Store {
         slow_tier: Arc<SlowTier>,
         catalog: Catalog,
     ) -> io::Result<Self> {
-        let (lane, wakeup) = shared.add_lane()?;
+        let (lane, wakeup) = shared.add_lane(catalog.shards())?;
         let needs_rereading = shared.with(|state| {
             state.compaction.note_index(lane, bytes_to_repeat(&catalog.index), &mut state.space);
             state.facts.needs_rereading

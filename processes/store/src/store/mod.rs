@@ -87,8 +87,8 @@ pub struct Store {
     has_added: bool,
     /// When the shared state wants tending, unless another lane has taken that over.
     upkeep_at: Option<Time>,
-    /// How far it has come, while it has its turn in a compaction.
-    repeat_from: Option<Cursor>,
+    /// Its last turn in a compaction, and how far it came unless it ended that.
+    repeat_from: Option<(u64, Cursor)>,
     /// The commit that records the last drop of a volume.
     dropped_in: u64,
     reap_at: Time,

@@ -7,7 +7,7 @@ use crate::error::StoreError;
 use crate::fault::{self, Fault};
 use crate::format::Place;
 use crate::index::Cursor;
-use crate::journal::bytes_to_repeat;
+use crate::journal::{Replay, bytes_to_repeat};
 use crate::shared::{Job, News, SEAL_DELAY, State, Task};
 
 /// A dropped volume is taken apart this many stripes a turn, while few slots wait to be freed.
@@ -61,6 +61,7 @@ impl Store {
         let mut news = self.shared.with(|state| {
             self.slots.retired.drain(..).for_each(|(slot, it)| state.space.retire(slot, it));
             state.compaction.note_index(lane, index_bytes, &mut state.space);
+            state.compaction.note_life(lane);
             state.tend(now);
             state.news(lane, now)
         });
@@ -74,8 +75,12 @@ impl Store {
                     None
                 }
                 Task::Job(job) => Some(job.run(&self.shared)),
-                Task::Repeat => {
-                    self.repeat_catalog();
+                Task::Repeat(turn) => {
+                    self.repeat_catalog(turn);
+                    None
+                }
+                Task::Replay(replay) => {
+                    self.replay_for_hung_lane(replay);
                     None
                 }
             };
@@ -139,25 +144,39 @@ impl Store {
         is_due
     }
 
-    /// Takes a step of a compaction. The lock is held for one entry at a time.
-    fn repeat_catalog(&mut self) {
-        let from = self.repeat_from.take().unwrap_or_else(|| {
+    /// Takes a step of a compaction. The lock is held for one entry at a time, and a stand-in may
+    /// end the turn between any two.
+    fn repeat_catalog(&mut self, turn: u64) {
+        let in_turn = |work: &dyn Fn(&mut State) -> bool| {
+            self.shared.with(|state| state.compaction.turn == turn && work(state))
+        };
+        let begun = self.repeat_from.take().filter(|it| it.0 == turn);
+        if begun.is_none() {
             for entry in self.catalog.preamble() {
-                self.shared.with(|State { compaction, journal, space, .. }| {
+                in_turn(&|State { compaction, journal, space, .. }| {
                     compaction.add_preamble(&entry, journal, space);
+                    true
                 });
             }
-            Cursor::default()
-        });
+        }
         let is_left = |(_, entry): &(Cursor, _)| {
-            self.shared.with(|it| !it.compaction.add_stripe(entry, &mut it.journal, &mut it.space))
+            !in_turn(&|it| it.compaction.add_stripe(entry, &mut it.journal, &mut it.space))
         };
-        self.repeat_from = self.catalog.repeat_stripes(from).find(is_left).map(|(at, _)| at);
+        let from = begun.map_or_else(Cursor::default, |it| it.1);
+        self.repeat_from = self.catalog.repeat_stripes(from).find(is_left).map(|it| (turn, it.0));
         if self.repeat_from.is_none() {
-            self.shared.with(|state| {
+            in_turn(&|state| {
                 state.compaction.end_turn(&state.journal);
                 state.wake_for_compaction();
+                true
             });
         }
+    }
+
+    fn replay_for_hung_lane(&self, replay: Box<Replay>) {
+        self.workers.read(move |shared| {
+            let shard = replay.run(&*shared.device, || shared.with(|state| state.awaits(&replay)));
+            shared.with(|state| state.compaction.note_replayed(&replay, shard));
+        });
     }
 }

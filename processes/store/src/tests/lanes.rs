@@ -296,9 +296,7 @@ fn two_lanes_cannot_write_one_shard() {
     }
 }
 
-// A known issue: no other lane can take a hung one's turn.
 #[test]
-#[should_panic(expected = "never compacted")]
 fn the_journal_is_compacted_while_a_lane_hangs() {
     let medium = Medium::of(Image::default());
     let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
@@ -334,4 +332,72 @@ fn a_store_has_barriers_once_every_lane_has_committed_what_an_earlier_release_le
     }
     close(lanes);
     assert!(open().has_barriers());
+}
+
+/// Each lane in turn hangs, with changes of its own under way, and wakes at any step of its stand-in.
+#[test]
+fn a_hung_lanes_blocks_outlast_the_compactions_that_go_on_without_it() {
+    for_each_kind(|empty| {
+        let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
+        let mut lanes = Lane::all(medium.open().unwrap(), empty, 0);
+        lanes.iter_mut().for_each(|lane| (0..4000).for_each(|it| lane.set(1000 + it * 64, false)));
+        let (mut start, mut compactions) = (0, 0);
+        for life in 1..=6 {
+            let mut now = Time::ZERO;
+            settle(&mut lanes, &mut now);
+            // The first to hang in a life has changed nothing since the start.
+            for hung in (life..life + 3).map(|it| it % SHARDS) {
+                for _ in 0..rng.random_range(1..40) {
+                    now = now + Duration::from_millis(rng.random_range(0..500));
+                    for lane in lanes.iter_mut().filter(|it| it.shard.0 as usize != hung) {
+                        (0..300).for_each(|it| lane.set(it % 9, false));
+                        lane.poll(now);
+                        lane.commit();
+                    }
+                    medium.take_steps();
+                    let was =
+                        std::mem::replace(&mut start, medium.image().newest_head().start.offset);
+                    compactions += usize::from(start != was);
+                }
+                let store = Medium::of(medium.image()).open().unwrap();
+                lanes.iter().for_each(|lane| _ = lane.held_by(&store));
+                for lane in &mut lanes {
+                    (0..50).for_each(|_| lane.set(1000 + rng.random_range(0..4000) * 64, true));
+                }
+            }
+            settle(&mut lanes, &mut now);
+            lanes = restart(&lanes, medium.open().unwrap(), life as u64);
+        }
+        assert!(compactions >= 6, "{compactions} compactions");
+    });
+}
+
+#[test]
+fn a_lane_that_hangs_at_any_step_of_a_round_holds_up_no_other_lanes_writes() {
+    for steps in 0..16 {
+        let [_, dir] = directories();
+        let open = || Tiers::open(dir.path(), tier_rig::options()).unwrap();
+        let (mut lanes, mut now) = (Lane::all(open(), Default::default(), 0), Time::ZERO);
+        (0..200).for_each(|number| lanes[0].set(number * 256, true));
+        for _ in 0..=steps {
+            now = now + Duration::from_millis(2);
+            lanes[0].poll(now);
+        }
+        (0..300).for_each(|number| lanes[1].set(number * 256, true));
+        let end = now + Duration::from_secs(30);
+        while lanes[1].is_busy() {
+            now = now + Duration::from_millis(2);
+            assert!(now < end, "the writes wait for a lane that hung after {steps} steps");
+            lanes[1..].iter_mut().for_each(|lane| lane.poll(now));
+        }
+        if steps % 3 != 0 {
+            settle(&mut lanes, &mut now);
+            let on_flash: usize = lanes.iter().map(|it| it.tiers.flash.index().block_count()).sum();
+            assert!(on_flash <= FLASH_BLOCKS, "{on_flash} on flash");
+        }
+        for lane in &mut lanes {
+            lane.tiers = Medium::of(Image::default()).open().unwrap();
+        }
+        restart(&lanes, open(), 1);
+    }
 }

@@ -42,6 +42,11 @@ pub struct Round {
 }
 
 impl Round {
+    fn new(stamp: Stamp, step: Step, victims: Vec<Option<BlockAddr>>) -> Self {
+        let (unreadable, has_given, has_failed) = Default::default();
+        Self { stamp, step, victims, unreadable, has_given, has_failed }
+    }
+
     /// Takes the chosen victims out of the round.
     pub fn withdraw(
         &mut self,
@@ -75,8 +80,9 @@ impl Backing {
     pub fn can_demote(&self, flash: &Store) -> bool {
         match self.round.as_ref().map(|round| round.step) {
             None => self.share.is_first(flash).unwrap_or_else(|| self.wants_round(flash)),
-            Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Copying(reads) | Step::ReadingBack(reads)) => reads == 0,
+            Some(_) if !self.share.is_in_line(flash) => true,
+            Some(Step::Announcing(ticket)) => ticket <= flash.durable(),
             Some(Step::Syncing(ticket)) => {
                 ticket <= self.disk.durable()
                     && (self.disk.is_read_back() || !Guard::DemotionIsReadBack.holds())
@@ -90,17 +96,24 @@ impl Backing {
             return;
         }
         let Some(mut round) = self.round.take() else { return self.begin_round(flash, now) };
+        let cache = self.share.cache.clone();
+        let Some(mut line) = cache.hold_turn(flash) else { return self.give_up(round) };
         round.step = match round.step {
             Step::Announcing(_) => {
                 round.stamp.begin(&mut self.disk);
+                line.begun = Some(round.stamp);
+                drop(line);
                 Step::Copying(self.read_victims(flash, &mut round.victims))
             }
             Step::Copying(_) => Step::Syncing(round.stamp.end(&mut self.disk)),
             Step::Syncing(_) => {
                 round.stamp.rely_on(flash);
+                line.begun = None;
+                drop(line);
                 Step::ReadingBack(self.read_back(&round))
             }
             Step::ReadingBack(_) => {
+                drop(line);
                 self.next_round = (round.has_failed && !round.has_given).then(|| now + RETRY_PAUSE);
                 self.purge.may_find_discards |= !self.disk.has_room();
                 let dropped = self.drop_victims(flash, round.victims);
@@ -114,18 +127,30 @@ impl Backing {
     }
 
     fn begin_round(&mut self, flash: &mut Store, now: Time) {
-        if !self.share.join_line(flash) {
-            return;
+        self.share.join_line(flash);
+        let cache = self.share.cache.clone();
+        let Some(line) = cache.hold_turn(flash) else { return };
+        if let Some(stamp) = line.begun {
+            // A lane that hung has left it, and it must end before another is announced.
+            return self.round = Some(Round::new(stamp, Step::Copying(0), Vec::new()));
         }
         if !self.wants_round(flash) {
+            drop(line);
             return self.share.leave_line(flash);
         }
         let victims =
             if self.disk.is_full() { self.choose_discards(flash) } else { self.choose_victims() };
         let (stamp, ticket) = Stamp::announce(flash, &self.disk, now);
-        let step = Step::Announcing(ticket);
-        let (unreadable, has_given, has_failed) = Default::default();
-        self.round = Some(Round { stamp, step, victims, unreadable, has_given, has_failed });
+        self.round = Some(Round::new(stamp, Step::Announcing(ticket), victims));
+    }
+
+    /// The lane has hung and lost its turn. Its victims stay on flash, and are copied again.
+    fn give_up(&mut self, round: Round) {
+        self.purge.may_find_discards = true;
+        for addr in round.victims.into_iter().flatten() {
+            self.residents.get_mut(&addr).expect("a victim is resident").is_clean = false;
+            self.clock.push_back(addr);
+        }
     }
 
     /// Passes a victim that has been read from flash on to the disk.
@@ -140,6 +165,8 @@ impl Backing {
         }
         let Request { shard, addr, place, .. } = read.request;
         if let Some(filling) = read.filling() {
+            let cache = self.share.cache.clone();
+            let Some(_line) = cache.hold_turn(flash) else { return };
             let block = (addr, place.version);
             self.change(flash, (shard, addr), |_, disk| disk.put(shard, block, filling));
         } else if is_copy(self.disk.place(shard, addr), place) {

@@ -15,7 +15,7 @@ use super::growth::Growth;
 use super::jobs::Job;
 use crate::catalog::Facts;
 use crate::format::Entry;
-use crate::journal::{Compaction, Journal};
+use crate::journal::{Compaction, Journal, Replay};
 use crate::lanes::{LaneSet, MAX_LANES};
 use crate::scrub::{Check, Scrub};
 use crate::space::Space;
@@ -39,8 +39,9 @@ pub struct News {
 /// Something for that lane to do now.
 pub enum Task {
     Job(Job),
-    /// A step of a compaction.
-    Repeat,
+    /// A step of a compaction, in that turn.
+    Repeat(u64),
+    Replay(Box<Replay>),
 }
 
 pub struct State {
@@ -70,7 +71,7 @@ pub struct State {
     last_commit: Option<Time>,
     /// The lane that has the timers.
     pub tender: usize,
-    /// The lane that has changed each shard.
+    /// The lane of each shard that has anything here.
     owners: FxHashMap<ShardId, usize>,
     to_wake: LaneSet,
     /// To be logged once the lock is free.
@@ -118,14 +119,14 @@ impl State {
         }
     }
 
-    pub(super) fn add_lane(&mut self) -> usize {
+    pub(super) fn add_lane(&mut self, shards: impl Iterator<Item = ShardId>) -> usize {
         let lane = self.lane_count();
         assert!(lane < MAX_LANES, "a store has at most {MAX_LANES} lanes");
         self.compaction.index_bytes.push(0);
         if self.facts.needs_rereading {
             self.rereading.add(LaneSet::of(lane));
         }
-        self.owners.clear();
+        self.owners.extend(shards.map(|shard| (shard, lane)));
         lane
     }
 
@@ -161,6 +162,7 @@ impl State {
             let owner = *self.owners.entry(shard.id()).or_insert(lane);
             assert_eq!(owner, lane, "a shard has one lane");
         }
+        self.compaction.note_life(lane);
         let commit = self.journal.open_commit();
         self.journal.add_change(lane, entry, &mut self.space);
         if self.journal.is_open_group_full() {
@@ -190,6 +192,7 @@ impl State {
         }
         self.space.release(self.journal.trusted_commit());
         self.compaction.begin_if_due(&self.facts, &mut self.journal, &mut self.space);
+        self.stand_in_for_hung_lane(now);
         if self.journal.change_bytes() > 0 {
             self.requested = self.journal.open_commit();
         }
@@ -198,6 +201,24 @@ impl State {
         }
         self.start_writes(now);
         self.jobs.extend(self.growth.give_back(now, &mut self.space).map(Job::Resize));
+    }
+
+    fn stand_in_for_hung_lane(&mut self, now: Time) {
+        if let Some(lane) = self.compaction.hung_lane(now) {
+            let shards = self.owners.iter().filter(|it| *it.1 == lane).map(|it| *it.0);
+            self.compaction.stand_in(&self.journal, shards.collect());
+            self.close_group();
+        }
+        let turn = self.compaction.turn;
+        self.compaction.repeat_for_hung_lane(&mut self.journal, &mut self.space);
+        if turn != self.compaction.turn {
+            self.wake_for_compaction();
+        }
+    }
+
+    /// Whether a replay is still of use.
+    pub fn awaits(&self, replay: &Replay) -> bool {
+        !self.is_dropped && self.compaction.awaits(replay)
     }
 
     /// Starts the next commit, and the next step towards a whole reserve.
@@ -219,12 +240,15 @@ impl State {
         self.to_wake.remove(LaneSet::of(lane));
         let job = self.take_job_for_lane().or_else(|| self.check.take().map(Job::Check));
         let repeats = self.compaction.next_lane() == Some(lane) && self.failure.is_none();
+        let task = job.map(Task::Job).or(repeats.then_some(Task::Repeat(self.compaction.turn)));
+        let task =
+            task.or_else(|| Some(Task::Replay(self.compaction.next_replay(&self.journal)?.into())));
         News {
             sealed_commit: self.journal.sealed_commit(),
             deadline: self.deadline(),
             retired_count: self.space.retired_count(),
             failure: self.failure.clone(),
-            task: job.map(Task::Job).or(repeats.then_some(Task::Repeat)),
+            task,
         }
     }
 
