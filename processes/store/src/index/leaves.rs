@@ -1,8 +1,10 @@
 //! The places of blocks, a stripe at a time, in 20.5 bytes each whatever their versions are.
+//! A stripe that holds only discards has a shorter form.
 
 use onecopy_server_rules::disk::{Cause, Flaw};
 use onecopy_wire::Version;
 
+use super::discards::{Discards, RecordId};
 use crate::device::Slot;
 use crate::format::{Body, Location, Place, STRIPE, Sum};
 
@@ -21,6 +23,13 @@ const CAUSES: [Option<Cause>; 4] =
 const CHUNK: usize = 1 << 14;
 
 pub type LeafId = u32;
+
+/// From this id on, a leaf is a record of [`Discards`].
+const SHORT: LeafId = 1 << 31;
+
+fn record(leaf: LeafId) -> Option<RecordId> {
+    leaf.checked_sub(SHORT)
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 #[repr(C, packed(4))]
@@ -46,13 +55,14 @@ pub struct Leaves {
     /// Of the leaves ever used.
     count: usize,
     unused: Vec<LeafId>,
+    discards: Discards,
     /// Of those that are not unwritten.
     pub block_count: usize,
 }
 
 impl Leaves {
     pub fn len(&self) -> usize {
-        self.count - self.unused.len()
+        self.count - self.unused.len() + self.discards.len
     }
 
     /// A leaf of unwritten blocks.
@@ -64,12 +74,41 @@ impl Leaves {
             }
             self.chunks[self.count / CHUNK].push(Leaf::default());
             self.count += 1;
-            (self.count - 1).try_into().expect("the index is under a terabyte")
+            let leaf = LeafId::try_from(self.count - 1).ok().filter(|&leaf| leaf < SHORT);
+            leaf.expect("a shard's index is under 700 GB")
         })
+    }
+
+    /// The same places, in a leaf that can be changed.
+    pub fn expand(&mut self, leaf: LeafId) -> LeafId {
+        let Some(record) = record(leaf) else { return leaf };
+        let (versions, leaf) = (self.discards.remove(record), self.add());
+        self.leaf_mut(leaf).blocks =
+            versions.map(|version| Packed { version, sum: 0, slot: EMPTY });
+        leaf
+    }
+
+    /// The reverse, if it holds only discards.
+    pub fn shrink(&mut self, leaf: LeafId) -> LeafId {
+        let Leaf { blocks, notes } = self.leaf(leaf);
+        let has_only_discards = *notes == 0 && blocks.iter().all(|it| it.slot == EMPTY);
+        let versions = has_only_discards.then(|| blocks.map(|it| it.version));
+        let Some(record) = versions.and_then(|it| self.discards.add(it, SHORT)) else {
+            return leaf;
+        };
+        *self.leaf_mut(leaf) = Leaf::default();
+        self.unused.push(leaf);
+        SHORT + record
+    }
+
+    #[cfg(test)]
+    pub fn memory(&self) -> usize {
+        self.count * size_of::<Leaf>() + self.discards.memory()
     }
 
     /// Gives a leaf back, and returns what it held.
     pub fn remove(&mut self, leaf: LeafId) -> [Place; STRIPE] {
+        let leaf = self.expand(leaf);
         self.unused.push(leaf);
         std::array::from_fn(|at| self.replace(leaf, at, Place::default()))
     }
@@ -79,7 +118,7 @@ impl Leaves {
     }
 
     pub fn has_flaw(&self, leaf: LeafId) -> bool {
-        self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
+        record(leaf).is_none() && self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
     }
 
     /// Every slot that a leaf names.
@@ -89,10 +128,18 @@ impl Leaves {
     }
 
     pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
-        std::array::from_fn(|at| self.get(leaf, at))
+        match record(leaf) {
+            Some(record) => {
+                self.discards.get(record).map(|it| Place::sound(Version(it), Body::Empty))
+            }
+            None => std::array::from_fn(|at| self.get(leaf, at)),
+        }
     }
 
     pub fn get(&self, leaf: LeafId, at: usize) -> Place {
+        if record(leaf).is_some() {
+            return self.places(leaf)[at];
+        }
         let leaf = self.leaf(leaf);
         let (Packed { version, sum, slot }, notes) = (leaf.blocks[at], leaf.notes >> (4 * at));
         let sum = if notes & HAS_CRC == 0 { Sum::Checksum(sum) } else { Sum::Crc(sum as u32) };
@@ -120,10 +167,14 @@ impl Leaves {
             notes |= CAUSES.iter().position(|&it| it == Some(cause)).expect("all are there") as u64;
             notes |= if is_lost { IS_LOST } else { 0 };
         }
-        let leaf = &mut self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK];
+        let leaf = self.leaf_mut(leaf);
         leaf.blocks[at] = Packed { version: place.version.0, sum, slot };
         leaf.notes = leaf.notes & !(15 << (4 * at)) | notes << (4 * at);
         old
+    }
+
+    fn leaf_mut(&mut self, leaf: LeafId) -> &mut Leaf {
+        &mut self.chunks[leaf as usize / CHUNK][leaf as usize % CHUNK]
     }
 
     fn leaf(&self, leaf: LeafId) -> &Leaf {

@@ -2,6 +2,7 @@
 //!
 //! Shards share no memory, so each can be replayed on a thread of its own, and handed to its lane.
 
+mod discards;
 mod leaves;
 mod shard;
 mod tally;
@@ -153,4 +154,49 @@ pub fn order(addr: BlockAddr) -> Order {
 /// From `first` to the end of its stripe.
 pub fn addresses(first: BlockAddr) -> impl Iterator<Item = BlockAddr> {
     (first.0..=first.0 | (STRIPE_BLOCKS - 1)).map(BlockAddr)
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::Version;
+
+    use super::*;
+    use crate::format::{Body, Location, Sum};
+
+    const BLOCKS: u64 = 16_000;
+
+    /// Writes blocks that lie `step` apart, discards them, and moves on. Gives the bytes that each
+    /// leaves behind, once the first round has made room for the live ones.
+    fn cost_of_a_discard(step: u64) -> f64 {
+        let (mut index, shard, mut version) = (Index::default(), ShardId(0), Version(1 << 44));
+        let written = Body::At(Location { slot: 9, sum: Sum::Checksum(9) });
+        let mut round = |round: u64| {
+            for body in [written, Body::Empty] {
+                for number in round * BLOCKS..(round + 1) * BLOCKS {
+                    let addr = BlockAddr::new(VolumeId(1), number * step);
+                    version = version.next();
+                    index.replace(shard, addr, Place::sound(version, body));
+                    assert_eq!(index.get(shard, addr), Place::sound(version, body));
+                }
+            }
+            assert_eq!(index.blocks().count() as u64, (round + 1) * BLOCKS);
+            assert_eq!(index.block_count() as u64, (round + 1) * BLOCKS);
+            index.shards[&shard].memory()
+        };
+        let memory = [0, 1, 2, 3, 4].map(&mut round);
+        (memory[4] - memory[0]) as f64 / (4 * BLOCKS) as f64
+    }
+
+    #[test]
+    fn a_stripe_of_discards_takes_little_memory() {
+        let (alone, together) = (cost_of_a_discard(STRIPE_BLOCKS), cost_of_a_discard(1));
+        assert!(alone < 32.0 && together < 4.0, "{alone} and {together} bytes");
+    }
+
+    // A known issue: a discard's version must outlast any disk that may come back.
+    #[test]
+    #[should_panic(expected = "a discard takes memory")]
+    fn discarded_blocks_take_no_memory() {
+        assert!(cost_of_a_discard(STRIPE_BLOCKS) < 1.0, "a discard takes memory");
+    }
 }

@@ -94,7 +94,7 @@ impl ShardIndex {
             run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
             at
         });
-        let (leaf, mut change) = (run.stripes[at].leaf, Tally::default());
+        let (leaf, mut change) = (self.leaves.expand(run.stripes[at].leaf), Tally::default());
         for (addr, place) in addresses(first).zip(places) {
             let old = self.leaves.replace(leaf, within_stripe(addr), *place);
             run.digest ^= addr.digest(old.version) ^ addr.digest(place.version);
@@ -104,9 +104,18 @@ impl ShardIndex {
         run.tally += change;
         self.tally += change;
         if self.leaves.is_unwritten(leaf) {
-            self.leaves.remove(run.stripes.remove(at).leaf);
+            run.stripes.remove(at);
+            self.leaves.remove(leaf);
+        } else {
+            run.stripes[at].leaf = self.leaves.shrink(leaf);
         }
         is_new
+    }
+
+    #[cfg(test)]
+    pub fn memory(&self) -> usize {
+        let references: usize = self.runs(0).map(|(_, run)| run.stripes.capacity()).sum();
+        references * size_of::<StripeRef>() + self.leaves.memory()
     }
 
     pub fn digests(&self) -> Vec<u64> {
