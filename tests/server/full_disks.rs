@@ -1,5 +1,6 @@
 //! Disks that really run out of space, under more writes at once than the reserve holds.
 
+use std::cell::Cell;
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
@@ -110,6 +111,25 @@ fn a_store_that_takes_its_space_again_leaves_the_last_of_it_to_others() {
 #[test]
 fn coordinators_on_a_full_disk_change_the_map_and_restart() {
     let Some(disk) = SmallDisk::new(8) else { return };
+    change_the_map_and_restart(&disk, |_| disk.fill(u64::MAX));
+}
+
+/// Such a program has emptied their reserves, and gets nothing more.
+#[test]
+fn so_they_do_beside_a_program_that_takes_each_free_byte_at_once() {
+    let Some(disk) = SmallDisk::new(8) else { return };
+    let taken = Cell::new(None);
+    change_the_map_and_restart(&disk, |dir| {
+        let reserves = (0..3).map(|id| dir.join(format!("coordinator-{id}/reserve")));
+        reserves.for_each(|reserve| fs::write(reserve, []).unwrap());
+        disk.fill(u64::MAX);
+        let length = disk.path().join("filler").metadata().unwrap().len();
+        assert!(taken.replace(Some(length)).is_none_or(|before| length < before + (64 << 10)));
+    });
+}
+
+/// `hog` gets the cluster's directory, before each change and each start.
+fn change_the_map_and_restart(disk: &SmallDisk, hog: impl Fn(&Path)) {
     let mut cluster = TestCluster::start(2);
     let restart_each = |cluster: &mut TestCluster, meanwhile: &dyn Fn(u32)| {
         for id in 0..3 {
@@ -122,39 +142,22 @@ fn coordinators_on_a_full_disk_change_the_map_and_restart() {
     let dir = cluster.dir().to_owned();
     restart_each(&mut cluster, &|id| disk.take(&dir.join(format!("coordinator-{id}"))));
     for number in 0..60 {
-        disk.fill(u64::MAX);
+        hog(&dir);
         cluster.onecopy(&format!("volume create {number:v>60} --size 1MiB")).ok();
     }
-    restart_each(&mut cluster, &|_| disk.fill(u64::MAX));
+    (0..2).for_each(|_| restart_each(&mut cluster, &|_| hog(&dir)));
     cluster.onecopy(&format!("volume delete {:v>60} --yes", 0)).ok();
-}
-
-/// Appends most of a reserve's worth to a file. The disk is filled before each write, and `hog` runs before each try.
-fn append_on_reserve(disk: &SmallDisk, hog: impl Fn()) {
-    let dir = DataDir::open(disk.path().join("data"), ClusterId(1), Role::Coordinator(0)).unwrap();
-    let mut log = fs::File::create(dir.path().join("log")).unwrap();
-    for _ in 0..200 {
-        disk.fill(u64::MAX);
-        let append = || {
-            hog();
-            log.write_all(&[1; 4096])
-        };
-        dir.with_reserve(append).expect("the reserve has room");
-    }
 }
 
 #[test]
 fn a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys_reserve() {
     let Some(disk) = SmallDisk::new(8) else { return };
-    append_on_reserve(&disk, || ());
-}
-
-// A known issue: space is free for a moment on its way out of the reserve.
-#[test]
-#[should_panic(expected = "the reserve has room")]
-fn a_program_that_takes_each_free_byte_at_once_gets_none_of_a_directorys_reserve() {
-    let disk = SmallDisk::new(8).expect("only a small disk shows whether the reserve has room");
-    append_on_reserve(&disk, || disk.fill(u64::MAX));
+    let dir = DataDir::open(disk.path().join("data"), ClusterId(1), Role::Coordinator(0)).unwrap();
+    let mut log = fs::File::create(dir.path().join("log")).unwrap();
+    for _ in 0..200 {
+        disk.fill(u64::MAX);
+        dir.with_reserve(|| log.write_all(&[1; 4096])).expect("the reserve has room");
+    }
 }
 
 /// The cluster that 0.2.0 left in `dir`, with that one of its directories on a full `disk`.

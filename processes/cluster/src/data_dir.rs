@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::held::{Gone, HeldFiles};
 use crate::identity::Identity;
-use crate::reserve;
+use crate::{reserve, spares};
 
 const IDENTITY: &str = "identity.toml";
 const PRIVATE: u32 = 0o700;
@@ -167,15 +167,31 @@ impl DataDir {
 
     /// Replaces one of its files and holds the new one, unless the path leads elsewhere by now.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<(), DataDirError> {
-        let (mut held, path) = (self.held.lock(), self.path.join(name));
-        held.check()?;
-        self.check_token()?;
-        let replaced = self.with_reserve(|| replace_file(&path, contents));
-        replaced.and_then(|()| held.hold(path)).map_err(|cause| self.failed(name, cause))?;
-        drop(held);
+        self.replace_by(name, |path| self.with_reserve(|| replace_file(path, contents)))?;
         // The old file's space is free now.
         self.fill_reserve();
         Ok(())
+    }
+
+    /// The same in one of the file's spares, which takes and frees no space. Zeros follow `contents`.
+    pub fn replace_with_spare(&self, name: &str, contents: &[u8]) -> Result<(), DataDirError> {
+        self.replace_by(name, |path| spares::replace(path, contents))
+    }
+
+    /// Takes what the file's two spares lack of `bytes` each, and says whether the disk had all of that.
+    pub fn fill_spares(&self, name: &str, bytes: u64) -> bool {
+        spares::fill(&self.path.join(name), bytes)
+    }
+
+    fn replace_by(
+        &self,
+        name: &str,
+        replace: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<(), DataDirError> {
+        let (mut held, path) = (self.held.lock(), self.path.join(name));
+        held.check()?;
+        self.check_token()?;
+        replace(&path).and_then(|()| held.hold(path)).map_err(|cause| self.failed(name, cause))
     }
 
     /// Runs `write`, and on a full disk runs it again with space that the directory has kept back.

@@ -21,6 +21,7 @@ mod relocation;
 mod reserve;
 mod roll_call;
 mod roster;
+mod spares;
 mod threads;
 pub mod units;
 mod validation;

@@ -11,13 +11,14 @@ const STEP: u64 = 32 << 10;
 
 /// Takes as much of its space as there is, and says whether that is all.
 pub fn fill(dir: &Path) -> bool {
-    fill_to(dir, BYTES)
+    fill_to(&dir.join(NAME), BYTES)
 }
 
-fn fill_to(dir: &Path, bytes: u64) -> bool {
-    let lacking = bytes.saturating_sub(length(dir));
+/// The same for any file, which it lengthens with zeros.
+pub fn fill_to(path: &Path, bytes: u64) -> bool {
+    let lacking = bytes.saturating_sub(length(path));
     let append = || {
-        let mut file = File::options().append(true).create(true).open(dir.join(NAME))?;
+        let mut file = File::options().append(true).create(true).open(path)?;
         file.write_all(&vec![0; lacking as usize]).and(file.sync_all())
     };
     lacking == 0 || append().is_ok()
@@ -28,14 +29,15 @@ fn fill_to(dir: &Path, bytes: u64) -> bool {
 pub fn draw_on<T>(dir: &Path, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let mut outcome = write();
     if is_full(&outcome) {
-        let had = length(dir);
+        let path = dir.join(NAME);
+        let had = length(&path);
         for kept in (0..had.div_ceil(STEP)).rev().map(|steps| steps * STEP) {
-            if !is_full(&outcome) || shrink(dir, kept).is_err() {
+            if !is_full(&outcome) || shrink(&path, kept).is_err() {
                 break;
             }
             outcome = write();
         }
-        fill_to(dir, had);
+        fill_to(&path, had);
     }
     outcome
 }
@@ -45,12 +47,12 @@ fn is_full<T>(outcome: &io::Result<T>) -> bool {
     matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
-fn length(dir: &Path) -> u64 {
-    dir.join(NAME).metadata().map_or(0, |it| it.len())
+pub fn length(path: &Path) -> u64 {
+    path.metadata().map_or(0, |it| it.len())
 }
 
-fn shrink(dir: &Path, length: u64) -> io::Result<()> {
-    let file = File::options().write(true).open(dir.join(NAME))?;
+fn shrink(path: &Path, length: u64) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
     file.set_len(length)?;
     // Some file systems free space only once that is durable.
     file.sync_all()

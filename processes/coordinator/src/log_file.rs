@@ -1,7 +1,7 @@
 //! The one file that holds a coordinator's vote, snapshot and log.
 //!
 //! ```text
-//! file   = "onecopyC" format:u32 crc32c(both):u32 record*
+//! file   = "onecopyC" format:u32 crc32c(both):u32 record* zero*
 //! record = length:u32 postcard[length] crc32c(length, postcard):u32
 //! ```
 //!
@@ -10,13 +10,14 @@
 //! once had, so a torn or corrupt record only makes the disk old, which recovery allows for.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use onecopy_cluster::DataDir;
+use onecopy_cluster::{DataDir, DataDirError};
 use onecopy_os::durable;
 use onecopy_wire::crc32c;
 use onecopy_wire::frame::{self, PREFIX};
@@ -34,6 +35,8 @@ const FORMAT: u32 = 3;
 const HEADER: usize = 16;
 /// Format 1's has no checksum.
 const OLD_HEADER: usize = 12;
+/// On a full disk the log lives in two spare files by turns, each twice its size and at least this.
+const LEAST_SPARE_BYTES: u64 = 512 << 10;
 /// When this many writes wait for a hung disk, Raft stalls, and another coordinator leads.
 pub const QUEUE: usize = 256;
 
@@ -70,7 +73,7 @@ pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
         format1::take_image(&mut rest)
     });
     let Some(image) = image else { return Ok(Found::Damaged) };
-    if !rest.is_empty() {
+    if rest.iter().any(|&byte| byte != 0) {
         tracing::warn!("ignoring {} torn or corrupt bytes at the end of {path:?}", rest.len());
     }
     Ok(Found::Image(image.into()))
@@ -144,7 +147,8 @@ pub type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub fn start_writer(dir: Arc<DataDir>) -> io::Result<mpsc::Sender<(Change, Done)>> {
     let (sender, mut queue) = mpsc::channel::<(Change, Done)>(QUEUE);
     thread::Builder::new().name("map-log".into()).spawn(move || {
-        let (path, mut writer) = (dir.path().join(NAME), Writer { dir, file: None, length: 0 });
+        let (path, mut writer) =
+            (dir.path().join(NAME), Writer { dir, file: None, contents: Vec::new(), length: 0 });
         let mut batch = Vec::new();
         while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
             let result = writer.write(batch.iter().map(|(change, _)| change));
@@ -167,9 +171,7 @@ fn until_there_is_room(mut write: impl FnMut() -> io::Result<()>) -> io::Result<
     let mut has_warned = false;
     loop {
         match write() {
-            Err(cause)
-                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
+            Err(cause) if is_full(&cause) => {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!("{NAME} waits for room on its disk; free some space ({cause})");
                 }
@@ -180,9 +182,16 @@ fn until_there_is_room(mut write: impl FnMut() -> io::Result<()>) -> io::Result<
     }
 }
 
+fn is_full(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 struct Writer {
     dir: Arc<DataDir>,
     file: Option<File>,
+    /// The file's header and records.
+    contents: Vec<u8>,
+    /// With the zeros that follow those in a spare.
     length: u64,
 }
 
@@ -195,49 +204,108 @@ impl Writer {
                 Change::Replace(bytes) => {
                     // The new image holds whatever came before it.
                     added.clear();
-                    // Closed, the old file's space goes back to the reserve.
-                    self.file = None;
-                    until_there_is_room(|| {
-                        self.dir.replace(NAME, bytes).map_err(|error| {
-                            let kind = if error.is_full() {
-                                ErrorKind::StorageFull
-                            } else {
-                                ErrorKind::Other
-                            };
-                            io::Error::new(kind, error)
-                        })
-                    })?;
-                    let file =
-                        durable::open(&self.dir.path().join(NAME), File::options().append(true))?;
-                    self.dir.check().map_err(io::Error::other)?;
-                    (self.file, self.length) = (Some(file), bytes.len() as u64);
+                    until_there_is_room(|| self.replace(bytes))?;
                 }
             }
             is_awaited |= matches!(change, Change::Add(_));
         }
-        let file = self.file.as_mut().expect("recovery replaced the file first");
-        // Records must not follow those of a backup that was copied over it, shorter or longer.
-        if file.metadata()?.len() != self.length {
-            self.dir.expect_length(NAME, u64::MAX);
-            return Err(io::Error::other("it was overwritten"));
-        }
-        let mut append =
-            || file.write_all(&added).or_else(|cause| file.set_len(self.length).and(Err(cause)));
-        until_there_is_room(|| self.dir.with_reserve(&mut append))?;
-        self.length += added.len() as u64;
-        self.dir.expect_length(NAME, self.length);
+        until_there_is_room(|| self.append(&added))?;
         if is_awaited {
-            file.sync_data()?;
+            self.file().sync_data()?;
             // A write to a file that no start would find is not durable.
             self.dir.check().map_err(io::Error::other)?;
         }
         Ok(())
     }
+
+    fn file(&self) -> &File {
+        self.file.as_ref().expect("recovery replaced the file first")
+    }
+
+    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+        // Closed, the old file's space goes back to the reserve.
+        self.file = None;
+        let longest = self.contents.len().max(contents.len()) as u64;
+        let spare_bytes = (2 * longest).next_power_of_two().max(LEAST_SPARE_BYTES);
+        let mut ways = [DataDir::replace, DataDir::replace_with_spare];
+        if !self.dir.fill_spares(NAME, spare_bytes) {
+            // The old file may be a spare, whose space would not come back once it was free.
+            ways.reverse();
+        }
+        let replaced = match ways[0](&self.dir, NAME, contents) {
+            Err(error) if error.is_full() => ways[1](&self.dir, NAME, contents),
+            outcome => outcome,
+        };
+        self.take_up(replaced, contents.to_vec())
+    }
+
+    /// Goes on in the file that now has `contents`, if it was `replaced`.
+    fn take_up(&mut self, replaced: Result<(), DataDirError>, contents: Vec<u8>) -> io::Result<()> {
+        replaced.map_err(|error| {
+            let kind = if error.is_full() { ErrorKind::StorageFull } else { ErrorKind::Other };
+            io::Error::new(kind, error)
+        })?;
+        let path = self.dir.path().join(NAME);
+        let file = durable::open(&path, File::options().read(true).write(true))?;
+        self.dir.check().map_err(io::Error::other)?;
+        self.length = file.metadata()?.len().max(contents.len() as u64);
+        (self.file, self.contents) = (Some(file), contents);
+        self.dir.expect_length(NAME, self.length);
+        Ok(())
+    }
+
+    fn append(&mut self, added: &[u8]) -> io::Result<()> {
+        // Records must not follow those of a backup that was copied over it, shorter or longer.
+        if !self.ends_as_written()? {
+            self.dir.expect_length(NAME, u64::MAX);
+            return Err(io::Error::other("it was overwritten"));
+        }
+        let (file, end) = (self.file(), self.contents.len() as u64);
+        let mut write = || {
+            file.write_all_at(added, end).or_else(|cause| {
+                file.set_len(self.length)?;
+                file.write_all_at(&vec![0; added.len().min((self.length - end) as usize)], end)?;
+                Err(cause)
+            })
+        };
+        match self.dir.with_reserve(&mut write) {
+            Err(cause) if is_full(&cause) => {
+                let contents = [&self.contents, added].concat();
+                return self.take_up(self.dir.replace_with_spare(NAME, &contents), contents);
+            }
+            outcome => outcome?,
+        }
+        self.contents.extend_from_slice(added);
+        self.length = self.length.max(self.contents.len() as u64);
+        self.dir.expect_length(NAME, self.length);
+        Ok(())
+    }
+
+    /// A spare's length says nothing, so the bytes on both sides of its records' end are compared.
+    fn ends_as_written(&self) -> io::Result<bool> {
+        const SIDE: usize = 64;
+        if self.file().metadata()?.len() != self.length {
+            return Ok(false);
+        }
+        let (from, end) = (self.contents.len().saturating_sub(SIDE), self.contents.len());
+        let zeros = (self.length as usize - end).min(SIDE);
+        if zeros == 0 {
+            return Ok(true);
+        }
+        let written = [&self.contents[from..], &[0; SIDE][..zeros]].concat();
+        let mut found = vec![0; written.len()];
+        self.file().read_exact_at(&mut found, from as u64)?;
+        Ok(found == written)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use onecopy_cluster::Role;
+    use onecopy_wire::ClusterId;
+
     use super::*;
+    use crate::image::Edit;
 
     fn file() -> Vec<u8> {
         encode(&Image::blank([0, 1, 2].into()))
@@ -249,6 +317,23 @@ mod tests {
         let old = [&header(2), &new[HEADER..]].concat();
         assert_ne!(new, old, "a release that reads format 2 would drop the newer entries");
         assert!(matches!(parse(&old, path), Ok(Found::Image(_))));
+    }
+
+    #[test]
+    fn a_spare_takes_records_unless_a_backup_of_its_length_was_copied_over_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let data = DataDir::open(dir.path(), ClusterId(1), Role::Coordinator(0)).unwrap();
+        let mut writer = Writer { dir: data.into(), file: None, contents: Vec::new(), length: 0 };
+        let (path, vote) = (dir.path().join(NAME), record(&Edit::Committed(0)));
+        writer.replace(&file()).unwrap();
+        writer.take_up(writer.dir.replace_with_spare(NAME, &file()), file()).unwrap();
+        let backup = fs::read(&path).unwrap();
+        writer.append(&vote).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        assert!(bytes.len() == backup.len() && bytes.starts_with(&[file(), vote.clone()].concat()));
+        assert!(matches!(parse(&bytes, &path), Ok(Found::Image(_))));
+        fs::write(&path, backup).unwrap();
+        assert_eq!(writer.append(&vote).unwrap_err().to_string(), "it was overwritten");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::path::{self, Path};
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
 /// How often, and how far apart, an open is tried while no descriptor is free.
@@ -67,6 +68,12 @@ fn replace_with(
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
     sync_parent(to)
+}
+
+/// Swaps the names of two files in one directory, whose contents are durable. Not every file system can.
+pub fn exchange(one: &Path, other: &Path) -> io::Result<()> {
+    renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?;
+    sync_parent(other)
 }
 
 /// Makes a directory, and any that are missing above it. One that exists is left as it is.
