@@ -34,10 +34,16 @@ A restore or an accepted loss puts that bound past all that the disk has. An ear
 at which none of its writes is in doubt, and only from then does a lone server undo. `a_block_outlasts_such_rot_though_the_mirror_is_declared_lost`,
 `a_server_that_goes_on_alone_undoes_no_acknowledged_write` and `a_store_has_barriers_from_its_first_start_with_no_write_in_doubt` show it. It costs a new entry in the journal.
 
-**Limits.** Each needs a further fault, and no fix was tried.
+**A crash in the middle of an undo** left a gap in the versions, which the next start took for barriers, so the remaining writes stayed lost. An undo now begins by noting its writes as torn,
+with the entry that a start uses for those of an unsealed commit. Whatever a crash leaves of it is then undone under the same conditions. `an_undo_outlasts_a_power_cut` and
+`the_writes_that_a_crash_leaves_of_an_undo_count_as_torn` show it. It costs an entry for each undone write. Undoing the oldest first lost, as the writes of two blocks may alternate.
 
-- A crash in the middle of an undo leaves a gap, so the remaining writes may need `recover` too: `an_undo_outlasts_a_power_cut`.
-- Earlier releases wrote no barriers. The first start after killing one of them has no such guard for its last 100 ms of writes:
-  `a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release`.
+**An upgraded store that was only ever killed under load** had writes in doubt at every start, so it never undid one alone, though this release had written it. It now notes its barriers as soon as
+what it found at its start has committed, in every lane: `a_store_has_barriers_once_every_lane_has_committed_what_an_earlier_release_left`.
+
+**Still open: the last 100 ms of a killed earlier release**, if the disk spoils a write and the partner is declared lost. `a_server_that_goes_on_alone_undoes_a_spoiled_write_of_an_earlier_release` is expected to fail.
+Undoing those too was tried. It passes that case, and serves an old block in `a_server_that_goes_on_alone_undoes_no_write_that_an_earlier_release_acknowledged`, which runs both ways.
+Such a release acknowledged a write once both disks had it, and recorded that nowhere for 100 ms. So the disk and the map are the same whether the write was acknowledged or not. Only the lost disk
+and the dead writer could tell, and no fix exists. The older bytes are kept, and `recover` offers them.
 
 Found by: a test with one bad disk under real servers. The remainders, by attempts to break the fix.

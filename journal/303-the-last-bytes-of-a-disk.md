@@ -15,8 +15,11 @@ back at once: `a_program_that_goes_on_filling_the_disk_gets_none_of_a_directorys
 A coordinator with no reserve left, as at its first start after an upgrade on a full disk (304), now waits for room and no longer exits. The others go on without it.
 Test: `a_coordinator_that_is_upgraded_on_a_full_disk_waits_for_room_while_the_others_serve`. It replaces one that wanted the log rewritten with no free byte, which only an overwrite that a crash could tear would do.
 
-Still open, with a test that is expected to fail: a program that takes every byte in the moment that it is free drains the reserve. Avoiding that needs files that are overwritten in place, which was not tried.
+A program that takes every byte in the moment that it is free still drained the reserve, and the coordinator then waited. Its log now has two spare files. When the disk is full, the log is written
+over the longer one, with zeros after it, and the two exchange names. No space is ever free. A spare's length cannot show that a backup was copied over it, so the bytes around the last record's end are compared.
+Allocating past the file's end lost, as each snapshot needs a new file. Tests: `so_they_do_beside_a_program_that_takes_each_free_byte_at_once` and
+`a_spare_takes_records_unless_a_backup_of_its_length_was_copied_over_it`. The first replaces an expected failure that asked the reserve itself to withstand such a program, which freeing space cannot.
 
-**Cost.** 1 MiB for each directory. On tmpfs, refilled holes are now written with zeros too.
+**Cost.** 1 MiB for each directory, and at least 1 MiB more for a coordinator's, which also keeps its log's bytes in memory. On tmpfs, refilled holes are now written with zeros too.
 
 Found by: the review of 317d1f6.

@@ -1,11 +1,14 @@
 # Discarded blocks cost memory until their volume is deleted
 
-**Shown by** writing 100,000 blocks that lie 16 apart, discarding them, and moving on. Each round costs a server 22 MiB, on an empty volume.
-`tests/known_issues/stuck/trimmed_index_growth.py` does that, and is expected to fail.
+**Shown by** writing 100,000 blocks that lie 16 apart, discarding them, and moving on. Each round cost a server 22 MiB, on an empty volume.
 
-**Cause.** A discard leaves its version in the index, and a stripe with one version takes as much memory as a full one.
+**Cause.** A discard leaves its version in the index, and a stripe with one version took as much memory as a full one, 340 bytes.
 
-**Not fixed.** The options were weighed on paper, and none was built. Four things rest on that version.
+**Fix of the size.** A stripe that holds only discards is now a mask and the steps between its versions, in as many words as those need. Nothing is forgotten, and the format is the same.
+The same rounds now cost a server 1.5 MiB each (resident memory of a debug build, from 105 to 111 MiB over four). `a_stripe_of_discards_takes_little_memory` holds the index to 32 bytes for a
+discard that is alone in its stripe, and 4 for one of a trimmed range. Such a stripe is decoded for each look-up, which was not timed.
+
+**The cost has no bound but the volume's size**, so `discarded_blocks_take_no_memory` is expected to fail. Four things rest on that version.
 
 | what | if the version were simply forgotten |
 |---|---|
@@ -20,6 +23,6 @@ that it forgot from one that it lost, so it would either bring discarded bytes b
 
 Forgetting only while no outdated disk exists is no way out, as a backup or a replaced disk is on no list.
 
-**What could be done safely.** A smaller form for a stripe that holds only discards would cut the cost, and leave it without bound.
+Keeping the versions on the disk alone lost too. The server's rules ask for a block's version without waiting, when they order a write or answer a claim, so a lane would block on its disk.
 
 Found by: a test of memory under long use, with real servers.

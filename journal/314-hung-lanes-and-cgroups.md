@@ -10,11 +10,16 @@
 ended a server that used to heal by itself, and with no supervisor it stayed down. Without coordinators it could not hand over either. That was worse than a growing journal.
 `a_server_heals_by_itself_after_a_lane_has_hung_for_long` and `a_last_copy_is_served_beside_a_lane_that_has_hung_for_long` guard against it.
 
-**Option that lost**, on paper. Another thread could rebuild the hung lane's part from the journal. It would need a second index in memory, and a lane that wakes meanwhile could have its changes overwritten.
+**Fix of the compaction.** A lane that leaves its step untaken for 2 s gets a stand-in. A reader thread replays the lane's shards from the journal, one at a time, and the other lanes repeat them.
+That is what a restart would find, and it stays true while the lane adds no entry. So any entry or poll of the lane ends the stand-in, under the store's lock, and a lane that wakes in the middle of
+a step checks that the turn is still its own. Tests: `the_journal_is_compacted_while_a_lane_hangs` and `a_hung_lanes_blocks_outlast_the_compactions_that_go_on_without_it`.
 
-**Still open.** A server with a hung lane does not compact. `the_journal_is_compacted_while_a_lane_hangs` is expected to fail.
+**Fix of the flash cache.** On a server with two lanes and a dead partner, the other lane's writes had stopped in 2 of 16 runs. The hung lane kept its place at the head of the line for a round.
+The lanes behind it now wake it, and pass it over after a second with no poll. A lane changes a stamp or the disk's blocks only while it holds the line and is first in it. The next lane ends a round
+that was begun, and the one that was passed over drops none of its victims. Test: `a_lane_that_hangs_at_any_step_of_a_round_holds_up_no_other_lanes_writes`.
+Acknowledging writes over the cache's limit lost, as flash would grow without bound.
 
-With a flash cache, the other lanes' writes can stop too. On a server with two lanes and a dead partner, they fell to none in 2 of 16 runs, until the stopped lane ran again. They also did in 1 of 6 runs at 8f799b4.
-They never did with no flash cache (5 runs), or with a live partner (6). The likely cause was read, not traced: a lane that hangs while it is in line in `tiers/share.rs` keeps its turn, so no round runs again. No test shows this part.
+**Cost.** While a lane hangs, each compaction reads the journal once for each of its shards, and holds one shard's index twice. On tmpfs a lane does that reading itself. A demoted block takes one more lock.
+A thread that is stopped from outside just while it holds one of the store's locks still stops every lane.
 
 Found by: reading 317d1f6, and the exit and the stopped writes by fault tests of the fix.
