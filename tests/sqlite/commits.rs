@@ -3,8 +3,8 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use onecopy_client::Options;
 use onecopy_cluster::Control;
@@ -175,6 +175,33 @@ fn assert_lost_answer_is_learnt(meanwhile: fn(&TestCluster)) {
         // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
         if has_committed {
             return;
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one() {
+    loop {
+        let (cluster, mut other) = bank("");
+        let issue = || cluster.onecopy("credential issue node app --volumes db").json();
+        let (detour, issued) = (Detour::new(&cluster), issue());
+        let text = fs::read_to_string(&detour.file).unwrap();
+        fs::write(&detour.file, format!("credential = {}\n{text}", issued["file"])).unwrap();
+        let mut committer = committer(&detour.file, "asks", "BEGIN");
+        committer.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        detour.lose_answers();
+        writeln!(committer.0.stdin.as_mut().unwrap()).unwrap();
+        // Otherwise a renewal of the lock was the first to lose its answer, and held the commit up.
+        if other.run("SELECT count(*) FROM accounts;") == "0" {
+            cluster.onecopy("credential revoke").arg(issued["serial"].as_str().unwrap()).ok();
+            detour.release();
+            let (mut log, mut said) =
+                (BufReader::new(committer.0.stderr.take().unwrap()), String::new());
+            log.read_line(&mut said).unwrap();
+            issue();
+            assert_committed(committer, &mut other);
+            return assert!(said.contains("waits to learn its outcome"), "{said}");
         }
     }
 }

@@ -78,3 +78,8 @@ impl Error {
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+/// Not through `io::stderr`, whose lock a fork may have left held.
+pub fn say(text: &str) {
+    let _ = rustix::io::write(rustix::stdio::stderr(), format!("onecopy: {text}\n").as_bytes());
+}

@@ -6,13 +6,13 @@
 use std::thread;
 use std::time::Duration;
 
-use onecopy_client::{Placement, Version, Volume, WriteOptions};
+use onecopy_client::{Failure, Placement, Version, Volume, WriteOptions};
 use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
 use crate::control::{CONTROL_BLOCK, Control, File, Holder, Level, MAX_HOLDERS};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, say};
 use crate::lookout::{self, Lookout};
 use crate::ousted;
 
@@ -22,6 +22,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 const _: () = assert!(TRUST.as_millis() * 11 < SILENCE.as_millis() * 9);
 /// Longer gaps between looks count as this much, since a holder cannot write while storage stalls.
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(100);
 
 pub struct LockEntry {
     volume: Volume,
@@ -229,12 +230,13 @@ impl LockEntry {
             Err(onecopy_client::Error::Conflict { .. }) => self.refresh().map(|()| false),
             Err(error) if empties_journal && error.is_outcome_unknown() => {
                 // This read is final. While the entry stands, nobody else changes the journal.
-                self.refresh_through(patient.as_ref())?;
+                insist(|| self.refresh_through(patient.as_ref()))?;
                 if self.mine().is_some() {
                     return Ok(self.control.lengths == lengths);
                 }
                 let volume = patient.as_ref().unwrap_or(&self.volume);
-                let is_ousted = ousted::includes(volume, self.id, ousted, self.control.ousted)?;
+                let is_ousted =
+                    insist(|| ousted::includes(volume, self.id, ousted, self.control.ousted))?;
                 Ok(!is_ousted.unwrap_or_else(|| never_answer()))
             }
             Err(error) => Err(error.into()),
@@ -242,11 +244,30 @@ impl LockEntry {
     }
 }
 
+/// Repeats a read that learns a commit's outcome, since SQLite would report its error as a failed
+/// commit. Nothing stands on a deleted volume.
+fn insist<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut has_said = false;
+    loop {
+        match read() {
+            done @ (Ok(_)
+            | Err(Error::Storage(onecopy_client::Error::Failed {
+                cause: Failure::UnknownVolume,
+                ..
+            }))) => return done,
+            Err(error) if !has_said => {
+                has_said = true;
+                say(&format!("a commit waits to learn its outcome: {error}"));
+            }
+            Err(_) => thread::sleep(RETRY),
+        }
+    }
+}
+
 /// SQLite has no result for a commit that may or may not stand.
 fn never_answer() -> ! {
-    let message = "onecopy: a commit was cut off for so long that its outcome is unknown; \
-                   end this process, and look at the database\n";
-    let _ = rustix::io::write(rustix::stdio::stderr(), message.as_bytes());
+    say("a commit was cut off for so long that its outcome is unknown; \
+         end this process, and look at the database");
     loop {
         thread::park();
     }

@@ -18,7 +18,7 @@ use std::{mem, ptr};
 use libsqlite3_sys::*;
 use onecopy_client::Failure;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, say};
 
 type EntryPoint =
     unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, *mut sqlite3_api_routines) -> c_int;
@@ -79,8 +79,7 @@ unsafe fn code(result: Result<()>, otherwise: c_int) -> c_int {
         _ => otherwise,
     };
     let message = format!("onecopy: {error}");
-    // Not through `io::stderr`, whose lock a fork may have left held.
-    let _ = rustix::io::write(rustix::stdio::stderr(), format!("{message}\n").as_bytes());
+    say(&error.to_string());
     sqlite3_log(code, c"%s".as_ptr(), CString::new(message).unwrap_or_default().as_ptr());
     code
 }
