@@ -14,6 +14,6 @@ that had gone.
 
 **Tried against it.** A dropped `Queue` did the same. It promises to run what was submitted, so its drop now waits for its writes, each until its
 deadline at most. `no_write_of_a_dropped_queue_lands_on_a_later_one` failed before. A queue that is dropped on the node's own background thread, by
-a waker that runs its task in place, cannot wait.
+a waker that runs its task in place, cannot wait. Its writes could still land late, and now end as a dropped future's do: `nor_does_one_of_a_queue_that_is_dropped_on_the_background_thread`.
 
 Found by: the review of 317d1f6.

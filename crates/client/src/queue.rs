@@ -28,7 +28,8 @@ const MAX_WATCHERS: usize = 64;
 /// owner does the I/O, inside [`Self::poll`] and [`Self::wait`].
 ///
 /// If it is dropped, what was submitted runs to its end unobserved. The drop waits for the writes,
-/// so that none lands on a later one.
+/// so that none lands on a later one. On the node's background thread it cannot wait, so they end as
+/// a dropped future's do.
 pub struct Queue {
     client: Client,
     mailbox: Mailbox,
@@ -215,11 +216,12 @@ impl Drop for Queue {
         }
         self.flush();
         // A tied queue's writes end with their client, and the background thread keeps the deadlines.
-        if !self.hub().is_inherited()
-            && self.tied_to.is_none()
-            && !self.client.is_background_thread()
-        {
-            self.finish_writes();
+        if self.hub().is_inherited() || self.tied_to.is_some() {
+            return;
+        }
+        match self.client.is_background_thread() {
+            true => self.mailbox.abandon(),
+            false => self.finish_writes(),
         }
     }
 }
