@@ -373,6 +373,32 @@ fn a_hung_lanes_blocks_outlast_the_compactions_that_go_on_without_it() {
 }
 
 #[test]
+fn a_stand_in_repeats_nothing_over_the_change_of_a_lane_that_stirs() {
+    let medium = Medium::of(Image::default());
+    let (mut lanes, mut now) = (on(&medium, StoreOptions::default()), Time::ZERO);
+    let blocks = || (0..4000).map(|it| 1000 + it * 64);
+    blocks().for_each(|number| lanes[0].set(number, false));
+    settle(&mut lanes, &mut now);
+    for steps in (1..=4).cycle().take(20) {
+        for _ in 0..steps {
+            now = now + Duration::from_secs(1);
+            (0..50).for_each(|it| lanes[1].set(it % 9, false));
+            lanes[1..].iter_mut().for_each(|lane| lane.poll(now));
+        }
+        blocks().for_each(|number| lanes[0].set(number, false));
+        for _ in 0..30 {
+            now = now + Duration::from_millis(10);
+            lanes[1].set(0, false);
+            lanes[1].poll(now);
+        }
+        medium.take_steps();
+        assert!(
+            lanes[0].model.resembles_in(&Medium::of(medium.image()).open().unwrap(), ShardId(0))
+        );
+    }
+}
+
+#[test]
 fn a_lane_that_hangs_at_any_step_of_a_round_holds_up_no_other_lanes_writes() {
     for steps in 0..16 {
         let [_, dir] = directories();
