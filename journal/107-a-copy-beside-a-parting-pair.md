@@ -11,8 +11,7 @@ withdraws the proposal: that only raises the revision. The partner passes that o
 **What failed.** The first withdrawal proposed the same members again. Real coordinators refuse that from a mirror, and the simulator has no such check.
 A server that was leaving could not withdraw, so a pair that lost both its directories during a hand-over stopped for good. `two_partners_that_both_lose_their_files_are_replaced_in_turn`
 showed it in 2 of 16 runs, and `a_pair_reads_on_though_both_lose_their_files_during_a_hand_over` always does.
-In over 200 more runs of stops, pauses and deleted directories no read was wrong. If both directories go and one server has become the only copy of some shards, `status` does not say which
-of the two is safe to restart. That was seen in 11 runs, and is not mended.
+In over 200 more runs of stops, pauses and deleted directories no read was wrong. In 11 of them `status` [did not say which server was safe to restart](176-which-partner-to-restart.md).
 
 **Not taken.** A restarted server could wait for its partner unless its disk knew that it was alone. A crash during a failover would then need an operator.
 

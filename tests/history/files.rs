@@ -113,6 +113,29 @@ fn two_partners_that_both_lose_their_files_are_replaced_in_turn() {
 }
 
 #[test]
+fn status_says_when_one_of_two_partners_without_files_holds_no_last_copy() {
+    let mut cluster = filled(TestCluster::start(3));
+    cluster.kill(server(2));
+    write(&cluster, "v", 2);
+    eventually("the others lead every shard", || {
+        status(cluster.file()).shards.not_serving.is_empty()
+    });
+    // Neither may get its shards to the other first.
+    cluster.freeze_together(COORDINATORS).unwrap();
+    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(cluster.data_dir(server(id))).unwrap());
+    expect_warning(&cluster, "partners-files-gone", "not yet known");
+    COORDINATORS.into_iter().for_each(|role| cluster.thaw(role).unwrap());
+    expect_warning(&cluster, "partners-files-gone", "each holds a last copy");
+
+    cluster.restart(server(2)).unwrap();
+    expect_warning(&cluster, "partners-files-gone", "server 0 holds no last copy");
+    cluster.restart(server(0)).unwrap();
+    expect_exit(&mut cluster, server(1), "was deleted");
+    supervise(&mut cluster);
+    expect(&cluster, "v", 2);
+}
+
+#[test]
 fn the_map_outlives_the_deletion_of_every_coordinators_directory() {
     let mut cluster = filled(TestCluster::start(2));
     COORDINATORS.iter().for_each(|&role| fs::remove_dir_all(cluster.data_dir(role)).unwrap());

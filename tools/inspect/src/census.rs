@@ -139,10 +139,15 @@ impl Census {
     }
 
     /// Whether `member` answered, and knows of no block of `shard` that it could not supply.
-    pub fn is_sound(&self, member: Member, shard: ShardId) -> bool {
+    pub fn can_supply(&self, member: Member, shard: ShardId) -> bool {
         let status = self.servers.get(&member.server).and_then(|it| it.as_ref().ok());
-        let status = status.filter(|status| status.files_gone.is_none());
         status.zip(self.account(Some(member), shard)).is_some_and(|(it, copy)| is_sound(it, copy))
+    }
+
+    /// The same, and its copy will outlast its process.
+    pub fn is_sound(&self, member: Member, shard: ShardId) -> bool {
+        self.can_supply(member, shard)
+            && self.servers[&member.server].as_ref().is_ok_and(|it| it.files_gone.is_none())
     }
 
     /// The primary and the mirror of a shard, if it has both, and both answered and have their files.

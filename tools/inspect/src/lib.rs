@@ -12,6 +12,7 @@ mod contents;
 mod damage;
 mod deletion;
 mod discovery;
+mod fileless;
 mod findings;
 mod kept;
 mod last_copies;

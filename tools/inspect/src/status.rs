@@ -158,7 +158,7 @@ impl Status {
             database_nodes: census.nodes.len(),
             volumes: map.map(|map| map.volumes.by_id.into_values().collect()),
         };
-        status.warnings = warnings(&status);
+        status.warnings = warnings(&status, &census);
         status
     }
 

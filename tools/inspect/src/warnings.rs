@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use onecopy_cluster::CoordinatorState;
 use serde::Serialize;
 
+use crate::census::Census;
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status, damage, placement};
+use crate::{ServerState, Status, damage, fileless, placement};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -113,7 +114,7 @@ const OUT_OF_THE_MAJORITY: Trouble<CoordinatorState> = (
 );
 
 /// Every warning, the worst first.
-pub fn warnings(status: &Status) -> Vec<Warning> {
+pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     let servers = status.servers.iter().map(|it| (it.id.0, it.state, it.problem.as_deref()));
     let coordinators =
         status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
@@ -125,6 +126,7 @@ pub fn warnings(status: &Status) -> Vec<Warning> {
     all.extend(damage::rereading_warning(status));
     all.extend(damage::uncompared_warning(status));
     all.extend(no_leader(status));
+    all.extend(fileless::warning(status, census));
     all.extend(troubled("server", &Vec::from_iter(servers), SERVER_TROUBLES));
     all.extend(troubled("coordinator", &coordinators, &COORDINATOR_TROUBLES));
     if status.has_leader() {

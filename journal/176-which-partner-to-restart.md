@@ -1,0 +1,15 @@
+# With both directories of a pair deleted, nothing said which server to restart
+
+**Shown by** deleting both directories during a hand-over. Each server then waits for the other to take its shards, so an operator must restart one.
+In 11 of over 200 runs one had become the only copy of some shards, and restarting that one loses them. `status` gave both the same warning.
+
+**Cause.** The tools count no copy whose files have gone, so the two looked alike.
+
+**Fix.** The warning `partners-files-gone` names one server whose shards are all in sync and undamaged on another running server, or says that each holds a last copy.
+It names none while there is no leader or one of their shards does not serve, as a hand-over may yet commit. `ok-to-stop` still refuses both, since scripts act on it.
+
+**Test.** `status_says_when_one_of_two_partners_without_files_holds_no_last_copy` goes through all three findings, follows the advice, and reads every block.
+
+**Cost.** One more warning code.
+
+Found by: a tester of 107's fix.
