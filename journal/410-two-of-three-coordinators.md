@@ -23,6 +23,19 @@ After a crash, or once a keeper has restarted, it still needs a leader or everyb
 that the third never saw. If its disk was then set back, the two that run look exactly as they would if nothing had been committed.
 `one_that_crashed_makes_a_majority_again_on_its_own_disk` shows it, and is expected to fail.
 
+Call the dead one A, the restarted one B, and the third C. Each way to use what C knows was weighed, and each lets an old disk vote:
+
+| option | the run that defeats it |
+|---|---|
+| Trust B's disk if it has all that C has seen B store | C is cut off, A and B commit an entry, and B's disk goes back to the moment of the cut. |
+| Trust C if it led until B fell silent | C cannot tell B's crash from a cut, behind which A and B have elected A. |
+| Trust C if B is back within an election's timeout | The new B may be a copy. The old one runs on behind a cut with A, and there are two majorities. |
+| Trust B's disk if its host has not rebooted | A directory can be put back on a running host, together with any note of that host. |
+| Have B store each vote and entry with C before it answers | Then A and B commit nothing without C, and one failure stops the map. |
+| Ask the servers how far they have seen the map | An order that only an operator saw acknowledged, such as a revocation, is lost. So is a takeover that only an absent server heard of. |
+
+Five coordinators outlast this pair of faults.
+
 ## Tried against it
 
 Stops, crashes and old disks that race among five coordinators lost nothing (`stops_and_restarts_that_race_lose_nothing`). Two scripts broke it.

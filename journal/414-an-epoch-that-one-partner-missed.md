@@ -9,6 +9,15 @@ coordinators from that of a copy of the cluster: both descend from its own. If s
 server 1's disk for as long as the outage lasts, with no mark to show it. That trades a right answer for availability.
 A safe fix needs proof, which server 0 can pass on, that the epoch is from the coordinators at server 1's addresses.
 
+**No such proof exists.** The new processes have never reached server 1, so all that they could prove comes from their disks and credentials, which a copy has too.
+Server 1 sees the same bytes whether server 0 has heard the true coordinators or a copy. The other ways were weighed too:
+
+| option | why not |
+|---|---|
+| Server 0 names the addresses at which it heard the epoch | The same address can lead to a copy from one host only, which is the case that epochs guard against. |
+| Server 0 enters an epoch only once its partners have been shown it | It must enter in the end, or one cut-off server would block every failover. An outage just after that splits the pair as before. |
+| The link stays, and server 0 refuses the new epoch's nodes | Nodes hear the coordinators too, so most are in the new epoch, and neither server could admit them. |
+
 **Test.** `a_pair_outlasts_a_short_return_of_the_coordinators_that_one_server_missed` is expected to fail.
 
 Found by: a tester of the core.
