@@ -12,7 +12,16 @@ has waited a second for its own disk. Tests: `a_leader_whose_syncs_hang_makes_wa
 In the simulator, over 100 seeds, the first read after a leader's death took 3.1 to 31 s with the first change alone, and 2.3 to 8.2 s with two. With all three it takes under 3.8 s
 (`slow_disks_delay_the_first_commit_after_an_election_by_few_syncs`). Of the next 600 seeds not all do: 187 takes 5.8 s. Syncing no vote at all lost: a term could be used twice if the one disk with its entries were away at a cold start.
 
-409 is still open: on real processes the failover fell from about 9 s to 5.9 s, in one run. The new primary and the witness of its first write each wait for further syncs.
+On real processes that took the failover from about 9 s to 6 s. A trace of the leader's batches then showed four commits after the takeover, where two would do:
+one for the new primary's first mark and one for the first writes. Each burst's first report left alone, and the rest of it waited for that whole commit.
+
+- A server follows its first unanswered report up after 30 ms (`a_write_just_behind_a_slow_report_is_reported_soon_after`).
+- After a commit of over 400 ms, the leader waits 70 ms before it starts the next.
+- A proposal that was repeated during its own commit is answered by that commit. By itself this gained nothing.
+
+`on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync` shows the last two. With two servers of one lane, four runs took 4.7 to 4.9 s.
+That is 1.2 s and five syncs, so slower disks or a split vote still take over 5 s. With 1 s syncs `slow_coordinator_disks_delay_failover.py` is expected to fail.
+The cost is one more report for each that takes over 30 ms, and 70 ms for each commit on such disks.
 
 **501.** A coordinator whose disk has held a write for 4 s shows as `no-majority`, with that cause. The first test above checks it.
 

@@ -7,7 +7,20 @@ Judging by Raft's own acknowledgements was not chosen, as slow disks would count
 
 Test: `a_leader_on_a_slow_link_makes_way_for_a_sound_majority`. Cost: three small requests a second to each follower. If every link is that slow, each leader passes the lead on once in 30 s.
 
-**Still open.** That pause of 30 s also holds when the lead comes back because the next leader crashed. The slow coordinator then commits nothing, so no server fails over.
-`slow_leader_regains_the_lead.py` is expected to fail. With 400 ms each way, over 500 writes ran into their 10 s timeout in each of three runs. With no crash none failed. No fix was tried.
+## After the next leader's crash
+
+With 400 ms each way, the next leader was killed and restarted. Over 500 writes ran into their timeout, and 80 s later there was still no leader that could commit. There were three causes.
+
+- **The pause of 30 s also held when the lead came back.** Every voter now probes all the time, and a probe's answer says whether a majority answers that coordinator promptly.
+  Such an heir gets the lead at once. The pause is left for when none is prompt.
+- **The restarted coordinator could not dial the slow one.** The four round trips of a dial and a request shared one limit of 2 s. Each step now has its own, so a dead peer costs no more than before.
+- **It waited for a leader's commit**, as the other two were a majority, and they could commit nothing. After 5 s it now takes the most advanced log of all, as it does when no majority votes.
+  Every other coordinator must first have turned from its earlier process, or that one could commit on after the logs were compared.
+
+`a_sound_majority_leads_again_after_a_crash_beside_a_slow_link` shows it in the coordinators' simulator. With real processes a prompt leader committed 18 s after the crash, and 16 s at 220 ms each way, in one run each.
+The cost is three small requests a second between any two coordinators, and the new request `Probe`.
+
+**Still open.** Until the restarted one has caught up, two of three coordinators are at fault, and nothing fails over. It may not vote sooner, as only the slow one may know what it has promised.
+A longer lease of Raft would let the other two commit, but would lengthen every election. `slow_leader_regains_the_lead.py` kills a server in that time, and is expected to fail.
 
 Found by: a tester of the core, and what is still open by a tester of the fix.

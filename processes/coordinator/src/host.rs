@@ -12,7 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use crate::consensus::PATIENCE;
 use crate::framed::{Ended, Framed};
 use crate::peers::{Request, Sender, rejected};
 
@@ -24,17 +26,20 @@ pub fn unix_seconds() -> u64 {
 pub struct Line(Framed);
 
 impl Line {
+    /// Each step has its own time limit, as all of them together outlast one on a slow link.
     pub async fn dial(credential: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let address = to.address.clone();
-        let address = spawn_blocking(move || address.resolve()).await.map_err(rejected)??;
-        let stream = TcpStream::connect(address).await?;
+        let address = timeout(PATIENCE, spawn_blocking(move || address.resolve()))
+            .await?
+            .map_err(rejected)??;
+        let stream = timeout(PATIENCE, TcpStream::connect(address)).await??;
         let mut line = Self(Framed::dialled(stream, credential, to.id)?);
-        line.0.shake_hands().await?;
+        timeout(PATIENCE, line.0.shake_hands()).await??;
         let hello = handshake::plain_hello(
             credential,
             Caller { coordinator: to.id, purpose: Purpose::Peer },
         );
-        line.exchange::<Welcome>(hello).await?;
+        timeout(PATIENCE, line.exchange::<Welcome>(hello)).await??;
         Ok(line)
     }
 

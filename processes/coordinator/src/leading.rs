@@ -1,11 +1,10 @@
 //! A leader's ongoing work: telling the links that it leads, committing their proposals, and
 //! passing the lead on.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use onecopy_cluster::messages::MAX_PROPOSALS;
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::Proposal;
@@ -17,11 +16,15 @@ use crate::Error;
 use crate::consensus::Raft;
 use crate::ledger::{Command, Ledger};
 use crate::node::{Node, fatal};
-use crate::peers::{Peer, Request};
+use crate::peers::Request;
 
 /// How many frames of proposals may wait. When it is full, the links are not read.
 const QUEUE: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(20);
+/// After a commit that took this long, the next waits a moment for the rest of a burst, which would
+/// otherwise wait for a whole commit more.
+const SLOW_COMMIT: Duration = Duration::from_millis(400);
+const GATHERING: Duration = Duration::from_millis(70);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
 const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a leader keeps the lead whoever asks, so that it cannot go round without a commit.
@@ -29,12 +32,6 @@ const LEAST_REIGN: Duration = Duration::from_secs(1);
 
 /// How long a leader's own disk may hold up an entry that a follower has stored.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
-
-/// A longer round trip to a majority leaves little of Raft's lease, without which nothing commits.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
-const SLOW_PROBES: u32 = 3;
-/// If every link is slow, the lead must not go round all the time.
-const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
 
 /// Keeps [`Node::reign`] current until Raft stops. The first leader also gives the cluster its map.
 pub async fn announce_reigns(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
@@ -124,38 +121,6 @@ pub async fn resign_if_disk_lags(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
-/// Passes the lead on while a majority is slow to answer. The followers still hear its heartbeats,
-/// so they would not elect another. The probes wait for no disk.
-pub async fn resign_if_links_lag(node: &Node, raft: &Raft) -> Infallible {
-    let voters = node.machine.ledger.borrow().voters.clone();
-    // By follower, how many probes in a row were slow or failed.
-    let lapses = parking_lot::Mutex::new(BTreeMap::new());
-    let next_resignation = parking_lot::Mutex::new(Instant::now());
-    let probe = async |mut peer: Peer| loop {
-        sleep(SLOW_ROUND_TRIP).await;
-        if !raft.metrics().borrow_watched().state.is_leader() {
-            lapses.lock().clear();
-            continue;
-        }
-        let (id, began) = (peer.entry.id, Instant::now());
-        let has_answered = peer.ask::<()>(Request::Vet).await.is_ok();
-        let is_prompt = has_answered && began.elapsed() <= SLOW_ROUND_TRIP;
-        let lagging = {
-            let mut lapses = lapses.lock();
-            let count: &mut u32 = lapses.entry(id).or_default();
-            *count = if is_prompt { 0 } else { count.saturating_add(1) };
-            lapses.values().filter(|&&it| it >= SLOW_PROBES).count()
-        };
-        if has_answered && lagging > voters.len() / 2 && began >= *next_resignation.lock() {
-            *next_resignation.lock() = began + AFTER_SLOW_LINKS;
-            tracing::warn!("its links to the others are slow, so coordinator {id} is to lead");
-            let _ = raft.trigger().transfer_leader(id).await;
-        }
-    };
-    join_all(node.peers().into_iter().filter(|it| voters.contains(&it.entry.id)).map(&probe)).await;
-    std::future::pending().await
-}
-
 /// Asks the leader for the lead, for a server that reaches this coordinator and not that one.
 pub async fn ask_for_lead(node: &Node) -> Option<()> {
     let leader = node.raft().ok()?.metrics().borrow_watched().current_leader?;
@@ -206,20 +171,45 @@ impl Proposals {
 
     pub async fn commit_in_batches(&self, node: &Node) -> Infallible {
         let mut queue = self.queue.lock().await;
+        let (mut next, mut last_commit) = (VecDeque::new(), Duration::ZERO);
         loop {
-            let (mut proposals, first) = queue.recv().await.expect("`self` has a sender");
-            let mut waiting = vec![first];
+            if next.is_empty() {
+                next.push_back(queue.recv().await.expect("`self` has a sender"));
+            }
+            if last_commit > SLOW_COMMIT {
+                sleep(GATHERING).await;
+            }
+            let (mut proposals, mut waiting) = (Vec::new(), Vec::new());
             while proposals.len() < MAX_PROPOSALS
-                && let Ok((more, done)) = queue.try_recv()
+                && let Some((more, done)) = next.pop_front().or_else(|| queue.try_recv().ok())
             {
                 proposals.extend(more);
                 waiting.push(done);
             }
-            if node.commit(Command::Propose(proposals)).await.is_ok() {
-                for done in waiting {
-                    let _ = done.send(());
+            let (mut batch, began) = (proposals.clone(), Instant::now());
+            if node.commit(Command::Propose(proposals)).await.is_err() {
+                continue;
+            }
+            last_commit = began.elapsed();
+            // Servers repeat what has no answer yet. On slow disks, committing that again would
+            // hold their next step up for a whole sync.
+            batch.sort_unstable_by_key(|it| it.shard);
+            let room = QUEUE - next.len();
+            next.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+            for (proposals, done) in std::mem::take(&mut next) {
+                match proposals.iter().all(|it| is_among(it, &batch)) {
+                    true => waiting.push(done),
+                    false => next.push_back((proposals, done)),
                 }
+            }
+            for done in waiting {
+                let _ = done.send(());
             }
         }
     }
+}
+
+fn is_among(proposal: &Proposal, by_shard: &[Proposal]) -> bool {
+    let from = by_shard.partition_point(|it| it.shard < proposal.shard);
+    by_shard[from..].iter().take_while(|it| it.shard == proposal.shard).any(|it| it == proposal)
 }

@@ -27,6 +27,7 @@ mod machine;
 mod node;
 mod peers;
 mod permits;
+mod probes;
 mod recovery;
 pub mod restore;
 mod rights;

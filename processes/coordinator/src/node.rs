@@ -24,6 +24,7 @@ use crate::lineage::Lineage;
 use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer, Sender};
+use crate::probes::{self, Lapses};
 use crate::runs::Runs;
 use crate::store::Store;
 use crate::vetting::Vetted;
@@ -54,6 +55,7 @@ pub struct Node {
     pub deposits: Deposits,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
+    pub lapses: Lapses,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
@@ -97,6 +99,7 @@ impl Node {
             deposits: Deposits::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
+            lapses: Lapses::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),
@@ -141,7 +144,7 @@ impl Node {
             biased;
             result = leading::announce_reigns(self, raft) => result,
             never = leading::resign_if_disk_lags(self, raft) => match never {},
-            never = leading::resign_if_links_lag(self, raft) => match never {},
+            never = probes::resign_if_links_lag(self, raft) => match never {},
             never = self.proposals.commit_in_batches(self) => match never {},
         }
     }

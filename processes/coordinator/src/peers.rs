@@ -29,6 +29,7 @@ use crate::ledger::Ledger;
 use crate::lineage::{Lineage, UNRELATED};
 use crate::machine::as_snapshot;
 use crate::node::Node;
+use crate::probes::Fitness;
 use crate::recovery::{self, Progress};
 use crate::vetting::Vetted;
 use crate::{leading, vetting};
@@ -79,6 +80,8 @@ pub enum Request {
     Introduce(Lineage),
     /// The run that the receiver will have in this generation. It answers any set.
     RunIn(u64),
+    /// [`Fitness`].
+    Probe,
 }
 
 impl Request {
@@ -88,7 +91,7 @@ impl Request {
             Append(_) | Vote(_) | PreVote(_) | Snapshot(..) | TakeOver(_) | Ticket
             | Deposit(..) | PassLead => true,
             Progress(_) | Vet | Image | ConfirmedImage | Withdraw | Dismiss(_) | Introduce(_)
-            | RunIn(_) => false,
+            | RunIn(_) | Probe => false,
         }
     }
 }
@@ -117,6 +120,7 @@ pub enum Response {
     Run(u64),
     Considered(()),
     Withdrawn(Option<Box<Deposit>>),
+    Probed(Fitness),
 }
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
@@ -204,6 +208,7 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         }
         Request::RunIn(_) => unreachable!("it has been answered"),
         Request::Vet => Response::Vetted(()),
+        Request::Probe => Response::Probed(Fitness::of(node)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {
             Response::Image(recovery::confirmed_image(node).await.map_err(rejected)?.into())
@@ -273,17 +278,14 @@ impl Peer {
     }
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: Request) -> Result<(u64, T), Ended> {
-        let exchange = async {
-            // It is put back only after a whole exchange, so no answer can pass for the next one's.
-            let mut line = match self.line.take() {
-                Some(line) => line,
-                None => Line::dial(&self.credential, &self.entry).await?,
-            };
-            let answer = line.ask(self.sender, request).await?;
-            self.line = Some(line);
-            Ok(answer)
+        // It is put back only after a whole exchange, so no answer can pass for the next one's.
+        let mut line = match self.line.take() {
+            Some(line) => line,
+            None => Line::dial(&self.credential, &self.entry).await?,
         };
-        timeout(PATIENCE, exchange).await?
+        let answer = timeout(PATIENCE, line.ask(self.sender, request)).await??;
+        self.line = Some(line);
+        Ok(answer)
     }
 
     async fn rpc<T: DeserializeOwned>(

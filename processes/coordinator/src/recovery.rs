@@ -127,8 +127,15 @@ pub async fn recover(node: &Node) -> Image {
     let voters = node.machine.ledger.borrow().voters.clone();
     let (peers, outsiders) = node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
     let started = Instant::now();
-    let mut recovery =
-        Recovery { node, peers, outsiders, runs: Vec::new(), lineage: Lineage::default(), started };
+    let mut recovery = Recovery {
+        node,
+        peers,
+        outsiders,
+        runs: Vec::new(),
+        vetted_by: Vec::new(),
+        lineage: Lineage::default(),
+        started,
+    };
     let mut pause = FIRST_PAUSE;
     let mut warned = String::new();
     loop {
@@ -161,6 +168,8 @@ struct Recovery<'a> {
     outsiders: Vec<Peer>,
     /// The peers' processes, when they last all answered.
     runs: Vec<u64>,
+    /// Those that have all taken this process for the coordinator, while no leader helped.
+    vetted_by: Vec<u64>,
     /// What the last answers would give it.
     lineage: Lineage,
     started: Instant,
@@ -189,7 +198,11 @@ impl Recovery<'_> {
             deposit.cold_start.map(|index| self.node.cold_start.set(index));
             return Ok(deposit.image);
         }
-        without_leader.map_or(Ok(()), Err)?;
+        if let Some(obstacle) = without_leader
+            && !self.may_do_without_leader(&answers).await
+        {
+            return Err(obstacle);
+        }
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         if let Some(parted) = failures.find(|why| why.ends_with(PARTED)) {
             return Err(parted.clone());
@@ -223,11 +236,32 @@ impl Recovery<'_> {
         }
         // Otherwise a copy could start from the original's disks, and pass for them. It goes on the
         // round's connections, and so also fails if a peer has restarted.
-        let asked_again = self.peers.iter_mut().filter(|_| Guard::RecoveryAsksTwice.holds());
-        let vetted = join_all(asked_again.map(|peer| fetch::<()>(peer, Request::Vet)));
-        vetted.await.into_iter().collect::<Result<(), _>>()?;
+        if Guard::RecoveryAsksTwice.holds() {
+            self.have_all_vet().await?;
+        }
         self.note_cold_start(&image, others.iter());
         Ok(image)
+    }
+
+    /// The others may be a majority that commits nothing, as one has a slow link. They must all have
+    /// turned from the process before this one ahead of these `answers`, or it could commit on with them.
+    async fn may_do_without_leader(&mut self, answers: &[Result<Progress, String>]) -> bool {
+        let runs = Vec::from_iter(answers.iter().flatten().map(|progress| progress.run));
+        if runs.len() < answers.len() || self.started.elapsed() < NORMAL_WAIT {
+            return false;
+        }
+        if runs == self.vetted_by {
+            return true;
+        }
+        if self.have_all_vet().await.is_ok() {
+            (self.runs, self.vetted_by) = (runs.clone(), runs);
+        }
+        false
+    }
+
+    async fn have_all_vet(&mut self) -> Result<(), String> {
+        let vetted = join_all(self.peers.iter_mut().map(|peer| fetch::<()>(peer, Request::Vet)));
+        vetted.await.into_iter().collect()
     }
 
     async fn leaders_image(

@@ -18,6 +18,8 @@ use crate::shards::Shards;
 
 /// How soon a report that has no answer is made again.
 const REPEAT: Duration = Duration::from_millis(200);
+/// The first is also followed up this soon, so that a slow commit takes a whole burst of writes along.
+const FOLLOW_UP: Duration = Duration::from_millis(30);
 /// How long a whole pair waits for the coordinators. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -26,6 +28,7 @@ pub(crate) struct FloorReports {
     /// A shard may have something to report.
     pub is_due: bool,
     sent: Time,
+    is_followed_up: bool,
     /// Until when the partners pass them on too.
     relayed_until: Time,
     /// The floors that it has passed on for partners, and not yet seen in the map.
@@ -54,9 +57,9 @@ impl Shards {
         if !std::mem::take(&mut cx.host.floor_reports.is_due) {
             return;
         }
-        if cx.now - cx.host.floor_reports.sent < REPEAT
-            && self.primaries().any(|primary| primary.awaits_floor())
-        {
+        let FloorReports { sent, owed_since, is_followed_up, .. } = cx.host.floor_reports;
+        let is_early = cx.now - sent < REPEAT && self.primaries().any(|it| it.awaits_floor());
+        if is_early && (is_followed_up || owed_since != Some(sent) || cx.now - sent < FOLLOW_UP) {
             return;
         }
         let proposals = Vec::from_iter(self.all().filter_map(Shard::report_floor));
@@ -64,6 +67,10 @@ impl Shards {
             return cx.host.floor_reports.stop_waiting();
         }
         cx.net.propose(&proposals);
+        cx.host.floor_reports.is_followed_up = is_early;
+        if is_early {
+            return;
+        }
         cx.host.floor_reports.sent = cx.now;
         let owed_since = *cx.host.floor_reports.owed_since.get_or_insert(cx.now);
         if cx.host.stalls.waited(owed_since) >= REPEAT {

@@ -1,4 +1,4 @@
-"""An election and the first commit after it cost the time of six or more syncs, so slow coordinator disks break the 5 s.
+"""An election, a takeover and the first write after it cost the time of five syncs, so slow coordinator disks break the 5 s.
 
 Each sync of the coordinators takes 700 ms longer, or as many ms as a further argument says. A server's disk counts as healthy up to
 2.25 s, and the manual lets coordinators share the servers' hosts. The leading coordinator and a server are killed together.

@@ -11,10 +11,11 @@ use openraft::{AsyncRuntime, TokioRuntime};
 use rand::Rng;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::scheduler::{self, Owner};
 use super::world::with;
+use crate::consensus::PATIENCE;
 use crate::framed::Ended;
 use crate::node::Node;
 use crate::peers::{self, Request, Sender};
@@ -40,7 +41,7 @@ impl Line {
     pub async fn dial(_: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let route = scheduler::running().machine().map(|from| (from, to.id));
         let to = route.and_then(|it| with(|world| world.routes.get(&it).copied())).unwrap_or(to.id);
-        let run = visit(to, |node| async move { node.run }).await?;
+        let run = timeout(PATIENCE, visit(to, |node| async move { node.run })).await??;
         Ok(Self { to, run })
     }
 

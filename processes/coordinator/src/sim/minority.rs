@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::{ShardId, Version};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -70,6 +72,24 @@ pub async fn distant_leader() {
     pass();
 }
 
+/// The same, and the next leader crashes and restarts, so that the lead may come back to it.
+pub async fn distant_leader_and_a_crash() {
+    calm(any_size()).await;
+    let distant = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let distance = Duration::from_millis(with(|world| world.rng.random_range(200..480)));
+    with(|world| world.machine(distant).distance = distance);
+    sleep(Duration::from_secs(7)).await;
+    let heir = with(|world| world.leader()).expect("the lead has been passed on").id;
+    machine::crash(heir);
+    machine::start(heir);
+    // Catching up takes many slow round trips. The pause after passing the lead on is longer still.
+    sleep(Duration::from_secs(22)).await;
+    if timeout(Duration::from_secs(1), operators::create_volume()).await.is_err() {
+        with(|world| world.broken(format!("slow: no prompt leader returns at {distance:?}")));
+    }
+    pass();
+}
+
 /// A follower's syncs hang, and another coordinator is restarted in good order.
 pub async fn restart_beside_a_hung_disk() {
     let mut ids = calm(3).await;
@@ -96,6 +116,31 @@ pub async fn slow_election() {
     // One sync for the votes, another if two stand at once, one for the first entry, and some slack.
     if began.elapsed() > LEADER_SILENCE + 4 * SYNC {
         with(|world| world.broken(format!("slow: {:?}", began.elapsed())));
+    }
+    pass();
+}
+
+/// Every disk is slow, and a server repeats a proposal until it is answered. Its next two follow
+/// each other closely.
+pub async fn repeats_on_slow_disks() {
+    const SYNC: Duration = Duration::from_millis(700);
+    calm(3).await;
+    with(|world| world.machines.values_mut().for_each(|it| it.slow = SYNC));
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let submit = async |floor, after| {
+        sleep(after).await;
+        let change = Change::Floor(Version(floor));
+        leader.proposals.submit(vec![Proposal { shard: ShardId(0), revision: 0, change }]).await
+    };
+    let steps = async {
+        submit(1, Duration::ZERO).await
+            && tokio::join!(submit(2, SYNC / 4), submit(3, SYNC / 4 + SYNC / 20)) == (true, true)
+    };
+    let began = Instant::now();
+    assert_eq!(tokio::join!(steps, submit(1, SYNC / 2)), (true, true));
+    assert_eq!(leader.machine.ledger.borrow().state.map().shards[0].floor, Version(3));
+    if began.elapsed() >= 3 * SYNC {
+        with(|world| world.broken(format!("slow: two steps took {:?}", began.elapsed())));
     }
     pass();
 }

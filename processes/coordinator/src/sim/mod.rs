@@ -233,6 +233,16 @@ fn a_leader_on_a_slow_link_makes_way_for_a_sound_majority() {
 }
 
 #[test]
+fn a_sound_majority_leads_again_after_a_crash_beside_a_slow_link() {
+    always(minority::distant_leader_and_a_crash);
+}
+
+#[test]
+fn on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync() {
+    always(minority::repeats_on_slow_disks);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..8).into_par_iter().for_each(|seed| {
         let first = run(seed, None);

@@ -328,6 +328,19 @@ fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() -> Verdict {
     })
 }
 
+/// Slow coordinators wait a moment before a commit, and it must find both floors there by then.
+#[test]
+fn a_write_just_behind_a_slow_report_is_reported_soon_after() -> Verdict {
+    let (mut sim, addr) = written(config(), &[])?;
+    sim.inject(&[Detour(S0, 700)])?;
+    sim.call(0, addr, Op::Write(Uncached))?;
+    sim.run_for(ms(10))?;
+    let second = sim.call(1, addr, Op::Write(Uncached))?;
+    sim.run_for(ms(850))?;
+    assert!(sim.result(second).is_some(), "its report waited for the usual repeat");
+    sim.finish()
+}
+
 // A known issue: the pair cannot tell this from a proposal that has committed behind a cut.
 #[test]
 #[should_panic(expected = "promise: Progress")]
