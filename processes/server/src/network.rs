@@ -115,7 +115,7 @@ impl ServerNet for Network {
         self.process.map_link.leader_due()
     }
 
-    fn is_silent_to_leader(&self, server: ServerId) -> bool {
+    fn is_silent_to_majority(&self, server: ServerId) -> bool {
         self.process.map_link.is_silent(server)
     }
 

@@ -66,7 +66,7 @@ pub trait ServerNet {
         Time::NEVER
     }
     /// Whether a majority has just said that it has not heard this server for a few seconds.
-    fn is_silent_to_leader(&self, _server: ServerId) -> bool {
+    fn is_silent_to_majority(&self, _server: ServerId) -> bool {
         false
     }
     /// Reports a change to a cached copy.

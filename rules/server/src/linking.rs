@@ -80,8 +80,8 @@ impl Shards {
         for (&peer, partner) in &mut host.partners.links {
             partner.expire_complaints(cx.now);
             partner.measure_lag(cx.now, &host.stalls, blamed.contains(&peer));
-            partner.is_silent_to_leader =
-                partner.live(&host.stalls).is_none() && cx.net.is_silent_to_leader(peer.server);
+            partner.is_silent_to_majority =
+                partner.live(&host.stalls).is_none() && cx.net.is_silent_to_majority(peer.server);
             partner.beat_due |= cx.now - partner.beat_sent >= HEARTBEAT;
             if partner.link.is_some() && (hang_changed || partner.silence(&host.stalls) > REDIAL) {
                 useless.push(peer);

@@ -55,8 +55,8 @@ pub(crate) struct Partner {
     pub missed_since: Option<Time>,
     /// Its last word, on any link, was that it misses this server and no other.
     blames_me: bool,
-    /// The coordinators' leader does not hear it either.
-    pub is_silent_to_leader: bool,
+    /// A majority of the coordinators does not hear it either.
+    pub is_silent_to_majority: bool,
     /// It hears from a node that cannot reach this server.
     pub passes_on_complaint: bool,
     pub disk_full: bool,

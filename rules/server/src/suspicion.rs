@@ -73,7 +73,9 @@ impl Host {
             partner.disk_speed == DiskSpeed::Crawling && self.device.may_judge(partner.read_times);
         match partner.link {
             Some(linked) if linked != member => true,
-            _ if hearing.has_faded && self.hears_nobody() && !partner.is_silent_to_leader => false,
+            _ if hearing.has_faded && self.hears_nobody() && !partner.is_silent_to_majority => {
+                false
+            }
             _ if hearing.has_faded && self.is_to_blame(partner) && silence <= SELF_DOUBT => false,
             Some(_) if crawls_alone => true,
             Some(_) if !defers && partner.is_deaf(&self.stalls) => true,

@@ -177,7 +177,7 @@ impl ServerNet for ServerWires<'_> {
         if has_left { Parting::Sent } else { Parting::Dropped }
     }
 
-    fn is_silent_to_leader(&self, server: ServerId) -> bool {
+    fn is_silent_to_majority(&self, server: ServerId) -> bool {
         self.world.reaches_map(self.shared.host) && self.world.is_silent(server.into())
     }
 
