@@ -332,7 +332,7 @@ fn a_pair_serves_on_after_a_pause_under_a_leader_with_no_majority() -> Verdict {
 #[test]
 fn a_write_just_behind_a_slow_report_is_reported_soon_after() -> Verdict {
     let (mut sim, addr) = written(config(), &[])?;
-    sim.inject(&[Detour(S0, 700)])?;
+    sim.inject(&[Detour(S0, 700), Detour(S1, 700)])?;
     sim.call(0, addr, Op::Write(Uncached))?;
     sim.run_for(ms(10))?;
     let second = sim.call(1, addr, Op::Write(Uncached))?;
