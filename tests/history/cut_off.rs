@@ -70,3 +70,16 @@ fn a_pair_outlasts_a_short_return_of_the_coordinators_that_one_server_missed() {
         assert!(volume.read_many(BLOCKS).is_ok(), "the pair has split");
     }
 }
+
+#[test]
+fn status_says_why_shards_stay_away_from_a_server_that_a_node_cannot_reach() {
+    let cluster = filled(TestCluster::start(2));
+    let (route, mut file) = (Route::new(), cluster.file().clone());
+    file.servers[0].address = route.to(file.servers[0].address.clone());
+    let options = Options { cache: 0, ..Options::default() };
+    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
+    volume.read_many(BLOCKS).unwrap();
+    route.cut();
+    volume.read_many(BLOCKS).unwrap();
+    expect_warning(&cluster, "node-cut-off", "server 0");
+}

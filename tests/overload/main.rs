@@ -181,3 +181,66 @@ fn a_disk_that_reads_far_slower_than_its_partners_is_dropped_once_its_queue_is_l
         terms() != before
     });
 }
+
+/// Floods `volume` with reads of `blocks` until `holds`.
+fn read_until(volume: &Volume, blocks: &[u64], what: &str, holds: impl FnMut() -> bool) {
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&is_done);
+        scope.spawn(|| {
+            let mut queue = volume.client().queue(DEPTH).unwrap();
+            let mut blocks = blocks.iter().cycle();
+            while !is_done.load(Ordering::SeqCst) {
+                for &block in blocks.by_ref().take(2048 - queue.in_flight()) {
+                    queue.submit(volume, block, Request::Scan(block)).unwrap();
+                }
+                queue.wait(PATIENCE).expect("the calls go on ending").result.unwrap();
+            }
+        });
+        eventually(what, holds);
+    });
+}
+
+/// Stores blocks that [`FIRST`] leads, none of them next to another, so that none is read ahead.
+fn stored_blocks_of_first(cluster: &TestCluster) -> Vec<u64> {
+    let blocks = Vec::from_iter(blocks_of_first(cluster, 3 * 2048).into_iter().step_by(3));
+    let volume = open(cluster.file());
+    let results = flood(&volume, &blocks, |queue, block| {
+        let bytes = pattern(block, 1);
+        queue.submit(&volume, block, Request::Write(block, &bytes, Placement::Uncached.into()))
+    });
+    assert!(results.iter().all(|(_, result)| result.is_ok()));
+    blocks
+}
+
+#[test]
+fn a_slow_disk_loses_its_shards_to_an_idle_partner() {
+    let (ram, flash_latency) = (Some(1 << 20), Some(Duration::from_millis(5)));
+    let mut cluster =
+        TestCluster::with(&Spec { servers: Some(2), ram, flash_latency, ..Spec::default() });
+    let blocks = stored_blocks_of_first(&cluster);
+    // It still ends enough reads a second for its queue to be excused beside an equal.
+    let (mut slow, path) = (cluster.file().clone(), cluster.dir().join("slow.toml"));
+    slow.flash_latency = Duration::from_millis(600);
+    slow.save(&path).unwrap();
+    cluster.set_cluster_file(server(0), path);
+    cluster.terminate(server(0)).unwrap();
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
+
+    let control = Control::new(cluster.file());
+    read_until(&open(cluster.file()), &blocks, "the slow disk leaves its shards", || {
+        control.map().is_ok_and(|map| map.shards.iter().any(|it| !it.has_in_sync(FIRST)))
+    });
+}
+
+#[test]
+fn status_names_a_server_whose_link_is_too_narrow_for_its_calls() {
+    let cluster = TestCluster::start(2);
+    let blocks = stored_blocks_of_first(&cluster);
+    let volume = open(&Narrow::new(cluster.file(), Some(ServerId(1)), 500_000).file);
+    read_until(&volume, &blocks, "status warns of the queue", || {
+        let warnings = onecopy_inspect::status(cluster.file()).warnings;
+        warnings.iter().any(|it| it.code == "calls-queue" && it.cause.starts_with("server 0"))
+    });
+}

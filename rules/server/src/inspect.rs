@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use onecopy_protocol::copies::scan_slots;
+use onecopy_protocol::timing::DISK_PATIENCE;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{
     Answer, DirectoryRow, Duty, FramePage, FrameRow, LaneStatus, OwedBlock, PAGE, Query, Scope,
@@ -128,6 +129,12 @@ impl Server {
             device: String::new(),
             misses_coordinators: host.stalls.waited(io.net.leader_due().min(io.net.majority_due()))
                 >= LEADER_SILENCE,
+            has_long_queue: io.now < host.nodes.queue_until
+                || host.device.has_queue_over(DISK_PATIENCE),
+            unreached_partners: (host.partners.links.iter())
+                .filter(|(_, it)| it.is_avoided(io.now) && it.live(&host.stalls).is_some())
+                .map(|(peer, _)| peer.server)
+                .collect(),
             disk_full: io.disk.is_full(),
             disk_hung: host.device.is_hung,
             fails_reads: host.device.failed_reads.is_failing,

@@ -32,6 +32,12 @@ pub struct ServerReport {
     pub refused_copy: Option<String>,
     /// It has not heard the coordinators' leader for seconds.
     pub misses_coordinators: bool,
+    /// Calls have waited for seconds for its link or its disk.
+    #[serde(skip)]
+    pub has_long_queue: bool,
+    /// Its running partners that some node has lately been unable to reach.
+    #[serde(skip)]
+    pub unreached_partners: Vec<ServerId>,
     /// How many shards it serves as primary.
     pub leads: usize,
     /// Blocks that it should have and cannot read.
@@ -136,6 +142,11 @@ impl ServerReport {
                 .and_then(|status| status.refused_copy.clone())
                 .and_then(|(place, seconds_ago)| (seconds_ago < COPY_SECONDS).then_some(place)),
             misses_coordinators: status.is_some_and(|status| status.misses_coordinators),
+            has_long_queue: status.is_some_and(|status| status.has_long_queue),
+            unreached_partners: status
+                .iter()
+                .flat_map(|it| it.unreached_partners.clone())
+                .collect(),
             leads: shards.clone().filter(|shard| shard.duty == Duty::Serving).count(),
             damaged_copies: status.map_or(0, damaged_copies),
             unconfirmed_blocks: shards.map(|shard| shard.damage.unconfirmed).sum(),

@@ -1,5 +1,6 @@
 //! What needs an operator's attention, why, and what to do about it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use onecopy_cluster::CoordinatorState;
@@ -133,6 +134,8 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
         all.extend(troubled("coordinator", &coordinators, &[OUT_OF_THE_MAJORITY]));
         all.extend(cut_off(status));
     }
+    all.extend(long_queue(status));
+    all.extend(unreached(status));
     all.extend(refused_map(status));
     all.extend(copied(status));
     all.extend(placement::warnings(status));
@@ -189,6 +192,28 @@ fn cut_off(status: &Status) -> Option<Warning> {
         code: "server-cut-off",
         cause: format!("{names}: cannot hear the coordinators, so can take no shard over"),
         remedy: "stop no other server; check its log, its cluster file and the network",
+    })
+}
+
+fn long_queue(status: &Status) -> Option<Warning> {
+    let queued = status.servers.iter().filter(|it| it.has_long_queue);
+    let names = name_some("server", queued.map(|it| it.id))?;
+    Some(Warning {
+        code: "calls-queue",
+        cause: format!("{names}: calls have waited over 2 s for the link or the disk"),
+        remedy: "lower the load; if one server's link or disk is slower than the others', drain it",
+    })
+}
+
+/// It says why shards do not return to their usual primary.
+fn unreached(status: &Status) -> Option<Warning> {
+    let unreached =
+        BTreeSet::from_iter(status.servers.iter().flat_map(|it| &it.unreached_partners));
+    let names = name_some("server", unreached).filter(|_| status.shards.displaced > 0)?;
+    Some(Warning {
+        code: "node-cut-off",
+        cause: format!("{names}: out of some database node's reach, so partners lead instead"),
+        remedy: "check the network between the nodes and that server; moves of its shards wait",
     })
 }
 

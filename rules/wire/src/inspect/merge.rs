@@ -21,6 +21,8 @@ impl ServerStatus {
         // Whoever waits for a revision must find it in every lane.
         self.volumes_revision = self.volumes_revision.min(lane.volumes_revision);
         self.misses_coordinators &= lane.misses_coordinators;
+        self.has_long_queue |= lane.has_long_queue;
+        self.unreached_partners.extend(lane.unreached_partners);
         self.disk_full |= lane.disk_full;
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;

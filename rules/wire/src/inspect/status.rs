@@ -34,6 +34,10 @@ pub struct ServerStatus {
     pub device: String,
     /// It has not heard the coordinators' leader for seconds, so it could take no shard over.
     pub misses_coordinators: bool,
+    /// Calls have waited for seconds for its link or its disk, which are at work.
+    pub has_long_queue: bool,
+    /// The running partners that some node has lately been unable to reach.
+    pub unreached_partners: Vec<ServerId>,
     /// Its disk has no room for new writes.
     pub disk_full: bool,
     /// Its disk has stopped answering.

@@ -251,6 +251,8 @@ impl World {
             disk_hung: false,
             fails_reads: false,
             misses_coordinators: false,
+            has_long_queue: false,
+            unreached_partners: Vec::new(),
             is_rereading: false,
             ram_capacity: 1 << 20,
             ram_used: 0,
