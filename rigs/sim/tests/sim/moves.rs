@@ -111,3 +111,18 @@ fn a_server_stops_without_the_coordinators_too() -> Verdict {
     assert!(sim.run_until(ms(2200), is_stopped(0))?);
     sim.finish()
 }
+
+// A known issue: the primary waits for a newcomer that it has proposed, even if that proposal never left.
+#[test]
+#[should_panic(expected = "promise: Progress")]
+fn a_pair_writes_on_when_its_newcomer_dies_in_an_outage_of_the_coordinators() {
+    let mut sim = Sim::healthy(config_with_spare()).unwrap();
+    sim.write(0, BLOCK, Placement::Uncached).unwrap();
+    sim.inject(&[Drain(1)]).unwrap();
+    sim.run_to(|sim| sim.counters(0).resync_copies > 0).unwrap();
+    sim.inject(&[Crash(Host::Coordinators)]).unwrap();
+    sim.run_for(ms(3000)).unwrap();
+    sim.inject(&[Crash(S2)]).unwrap();
+    assert_eq!(sim.in_sync(), [S0, S1]);
+    sim.write(0, BLOCK, Placement::Uncached).unwrap();
+}
