@@ -143,6 +143,10 @@ impl Instance {
         fs::read_to_string(&self.log).unwrap()
     }
 
+    pub fn postmaster(&self) -> Pid {
+        Pid::from_child(&self.postmaster)
+    }
+
     pub fn signal(&self, signal: Signal) {
         send_signal(&self.postmaster, signal);
     }
@@ -191,7 +195,7 @@ fn title(process: Pid) -> String {
 impl Drop for Instance {
     fn drop(&mut self) {
         if !self.has_ended() {
-            let _ = kill_process(Pid::from_child(&self.postmaster), Signal::QUIT);
+            let _ = kill_process(self.postmaster(), Signal::QUIT);
             let _ = self.postmaster.wait();
         }
         if std::thread::panicking() {

@@ -5,6 +5,7 @@
 mod common;
 
 mod copies;
+mod directories;
 mod durable;
 mod faults;
 mod homes;

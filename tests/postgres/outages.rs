@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 
+use onecopy_client::{EngineOptions, EngineVolume};
+use onecopy_launch::freeze;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::{eventually, server};
@@ -146,6 +148,30 @@ fn a_recovery_that_loses_its_agent_begins_again() {
     eventually("recovery has begun", || site.path("waits").exists());
     kill_process(postgres.child("onecopy-postgres-agent"), Signal::KILL).unwrap();
     site.sh("rm held");
+    let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
+    eventually("PostgreSQL has recovered", || postgres.has_ended() || sum().is_ok());
+    assert_eq!(sum().unwrap(), SUM);
+}
+
+/// If the network lost a dead agent's goodbye, the servers take it for alive for some seconds.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_restart_waits_until_the_servers_take_the_last_holder_for_gone() {
+    let site = Site::new("1GiB");
+    let mut postgres = site.set_up("autovacuum = off");
+    site.sql(TABLE);
+    let agent = postgres.child("onecopy-postgres-agent");
+    freeze(&[postgres.postmaster()]).unwrap();
+    kill_process(agent, Signal::KILL).unwrap();
+    let mut holder = None;
+    eventually("a stand-in has the volume", || {
+        holder = EngineVolume::open(site.cluster.file(), "pg", EngineOptions::default()).ok();
+        holder.is_some()
+    });
+    postgres.signal(Signal::CONT);
+    eventually("a restart fails", || postgres.log().contains("another instance is running"));
+
+    drop(holder);
     let sum = || run(&mut site.psql(FIRST, "db", "SELECT sum(n) FROM t"));
     eventually("PostgreSQL has recovered", || postgres.has_ended() || sum().is_ok());
     assert_eq!(sum().unwrap(), SUM);

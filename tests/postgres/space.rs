@@ -75,6 +75,24 @@ fn a_full_volume_fails_the_statement_and_can_be_grown() {
     assert_eq!(ok(&mut sql(moved)), "9000\n9000");
 }
 
+/// Redo makes the dropped table again beside the later one, as it does in files.
+#[test]
+#[ignore = "builds PostgreSQL"]
+fn a_recovery_that_finds_the_volume_full_says_so_and_ends_once_it_is_grown() {
+    let site = Site::new("16MiB");
+    site.initdb(FIRST, "autovacuum = off");
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
+    sql(&format!("CREATE TABLESPACE volume LOCATION '{}'", site.path("tablespace").display()));
+    let make = format!("CREATE TABLE t (n int, filler text) TABLESPACE volume; {}", fill("t"));
+    sql(&format!("{make}; DROP TABLE t; {make}"));
+    postgres.end(Signal::QUIT);
+    site.assert_refused(FIRST, &["the volume is full", "onecopy volume resize"]);
+    site.cluster.onecopy("volume resize pg --size 64MiB").ok();
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql("SELECT count(*) FROM t"), "9000");
+}
+
 #[test]
 #[ignore = "builds PostgreSQL"]
 fn relations_without_wal_survive_a_crash_as_they_do_in_files() {

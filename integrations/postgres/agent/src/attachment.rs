@@ -20,10 +20,16 @@ use onecopy_wire::map::Volume;
 use crate::place::Place;
 use crate::record::{self, Record};
 use crate::stamp::{self, BLANK, OTHER_DATA, OTHER_DIRECTORY, OTHER_MOMENT, WITNESS_BLOCKS};
-use crate::tablespaces;
+use crate::tablespaces::{self, Stamps};
 
 /// Storage that does not answer is waited for, as a disk would be.
 pub const PATIENCE: Duration = Duration::from_hours(365 * 24);
+
+/// The servers heard the volume's holder lately. It may be this instance's own agent, if that died
+/// while the network was cut, so this may pass. A true successor changes the stamp, which does not.
+#[derive(Debug, thiserror::Error)]
+#[error("another instance is running on it; stop that one first")]
+pub struct Occupied;
 
 /// Returns the attached volume, and the record that is to be kept for it.
 pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<(EngineVolume, Record)> {
@@ -38,7 +44,7 @@ pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<(EngineVol
         ..Options::default()
     };
     match EngineVolume::open(file, name, EngineOptions { node, ..EngineOptions::default() }) {
-        Err(Error::Attached(_)) => bail!("another instance is running on it; stop that one first"),
+        Err(Error::Attached(_)) => bail!(Occupied),
         opened => Ok((opened?, record)),
     }
 }
@@ -47,7 +53,7 @@ pub fn open(file: &ClusterFile, name: &str, buffers: usize) -> Result<(EngineVol
 fn check_directory() -> Result<Record> {
     let Some(record) = Record::load()? else {
         ensure!(
-            tablespaces::on_volume()?.is_empty(),
+            tablespaces::on_volume(&Stamps::new())?.is_empty(),
             "the data directory has a tablespace on a volume, but has lost {}; put that file back",
             record::FILE
         );
@@ -110,7 +116,7 @@ impl<'a> Candidate<'a> {
              a whole image. If only unused space was cut off, grow it back or {}",
             adopt_command()?
         );
-        tablespaces::check(&record.tablespaces)?;
+        tablespaces::check_all(&record.tablespaces)?;
         let record =
             Record { volume: Some(id), is_adopted: false, witness: (block, found), ..record };
         // A restored volume has new versions, which a crash right after attaching would meet.

@@ -7,6 +7,7 @@
 //! - A notice names the grant that its buffer had when it was evicted, however late it is sent.
 //! - Every block past the end of a fork reads as zeros before the fork grows over it.
 //! - No copy of the data directory fits the volume if its WAL lacks a page there, or a commit to one.
+//! - No page is freed for a file's size unless its directory has the tablespace's stamp.
 //! - A write that fails ends the agent, and PostgreSQL recovers from its WAL.
 //! - Once another instance has the volume, this one is shut down.
 
@@ -35,6 +36,7 @@ use onecopy_inspect::ListError;
 use onecopy_postgres_channel::{Channel, REFUSED, Reply, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 
+use crate::attachment::Occupied;
 use crate::keeper::Keeper;
 use crate::relay::Relay;
 use crate::stamp::Stamper;
@@ -99,6 +101,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| match cause.downcast_ref() {
         Some(Error::UnknownVolume(_) | Error::Superseded) => false,
         Some(_) => true,
+        None if cause.is::<Occupied>() => true,
         None => cause.is::<ListError>() || cause.is::<ControlError>() || cause.is::<io::Error>(),
     })
 }
@@ -113,7 +116,8 @@ fn start_up(channel: &'static Channel, path: &str, name: &str) -> Result<(Engine
     let (volume, record) =
         attachment::open(&file, name, channel.buffers().len()).with_context(in_volume)?;
     let stamper = Stamper::start(&volume, channel, record, lock).with_context(in_volume)?;
-    let keeper = Keeper::open(&volume, channel).with_context(in_volume)?;
+    let keeper =
+        Keeper::open(&volume, channel, stamper.tablespaces.clone()).with_context(in_volume)?;
     let (placement, stamped) = (keeper.placement(), stamper.stamped.clone());
     let to_stamper = spawn("stamper", &volume, |requests| stamper.run(requests))?;
     let to_keeper = spawn("keeper", &volume, |requests| keeper.run(requests))?;

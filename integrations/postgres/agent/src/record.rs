@@ -1,6 +1,5 @@
 //! The data directory's half of the tie with its volume: the file `onecopy_stamp`.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
 use crate::stamp::{BLANK, WITNESS_BLOCKS};
-use crate::tablespaces;
+use crate::tablespaces::{self, Stamps};
 
 /// The patch knows this name too.
 pub const FILE: &str = "onecopy_stamp";
@@ -35,8 +34,7 @@ pub struct Record {
     pub blocks: u64,
     /// An operator has allowed the next start to use a volume that was restored from an image.
     pub is_adopted: bool,
-    /// By tablespace: its directory has one of these stamps.
-    pub tablespaces: BTreeMap<u32, Vec<String>>,
+    pub tablespaces: Stamps,
 }
 
 impl Record {
@@ -50,7 +48,7 @@ impl Record {
             place: None,
             blocks: 0,
             is_adopted: false,
-            tablespaces: BTreeMap::new(),
+            tablespaces: Stamps::new(),
         }
     }
 
@@ -81,7 +79,7 @@ impl Record {
         // Format 1 is two stamps. It lists "blank" until the first checkpoint, even with tables.
         let mut stamps = Vec::from_iter(text.split_whitespace().map(String::from));
         ensure!(stamps.len() == 2, damaged());
-        if !tablespaces::on_volume()?.is_empty() {
+        if !tablespaces::on_volume(&Stamps::new())?.is_empty() {
             stamps.retain(|stamp| stamp != BLANK);
         }
         Ok(Self { stamps, ..Self::blank() })

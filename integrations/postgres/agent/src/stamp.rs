@@ -21,7 +21,7 @@ use onecopy_wire::ZERO_BLOCK;
 use crate::gate::StampedWal;
 use crate::place::Place;
 use crate::record::Record;
-use crate::tablespaces;
+use crate::tablespaces::{self, SharedStamps, Stamps};
 
 /// These are in the extent of the first table.
 const BLOCK: u64 = 1;
@@ -71,6 +71,7 @@ pub struct Stamper {
     record: Record,
     channel: &'static Channel,
     pub stamped: StampedWal,
+    pub tablespaces: SharedStamps,
     _directory_lock: File,
 }
 
@@ -83,7 +84,9 @@ impl Stamper {
         lock: File,
     ) -> Result<Self> {
         let (volume, stamped) = (volume.clone(), StampedWal::default());
-        let mut this = Self { volume, record, channel, stamped, _directory_lock: lock };
+        let tablespaces = SharedStamps::default();
+        let mut this =
+            Self { volume, record, channel, stamped, tablespaces, _directory_lock: lock };
         this.checkpoint()?;
         Ok(this)
     }
@@ -115,12 +118,15 @@ impl Stamper {
     /// Two changes, so that the directory no longer lists the stamp from before.
     fn checkpoint(&mut self) -> Result<()> {
         let stamp = new_stamp();
-        let before = self.record.tablespaces.clone();
-        self.record.tablespaces.values_mut().for_each(|stamps| stamps.push(stamp.clone()));
-        self.renew(&stamp).inspect_err(|_| self.record.tablespaces = before)?;
-        let stamped = tablespaces::stamp_all(&stamp)?;
-        self.record.tablespaces = stamped.into_iter().map(|it| (it, vec![stamp.clone()])).collect();
+        self.expect(tablespaces::plan(&self.record.tablespaces, &stamp)?);
+        self.renew(&stamp)?;
+        self.expect(tablespaces::stamp_all(&self.record.tablespaces)?);
         self.renew(&new_stamp())
+    }
+
+    fn expect(&mut self, stamps: Stamps) {
+        self.tablespaces.lock().clone_from(&stamps);
+        self.record.tablespaces = stamps;
     }
 
     /// It may stop at any step, and be called again.
