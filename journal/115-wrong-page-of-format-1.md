@@ -28,7 +28,7 @@ first is right or wrong. Refusing the repair would lose a block to one bad disk,
 `add-server` or `update-servers` can then replay as stale, unless a snapshot covers it. After such an upgrade a drain was undone, 33 of 64 reads gave old blocks, and the other 31 failed.
 By the code, aaf9a32 changed `Released` and `GiveUpHolders` in place too, for lists that have overflowed.
 
-No release is affected, and 317d1f6 passes, as its order is `DeclareLostAndBar`. This is not fixed, and has no test: the changelog says that only 0.2.0 and builds up to 317d1f6 can be upgraded.
+No release is affected, nor is 317d1f6, whose order is `DeclareLostAndBar`, though [other rules](184-logs-of-317d1f6-replayed-differently.md) changed its replay. This is not fixed, and has no test: the changelog says that only 0.2.0 and builds up to 317d1f6 can be upgraded.
 A new variant of `Action` would have kept the old order's meaning.
 
 Found by: the simulator. The private seed, by an attempt to break the first fix. The changed replay was found by a tester of the fix.

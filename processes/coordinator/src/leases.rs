@@ -38,8 +38,12 @@ pub fn promise(node: &Node, seen: Mark, request: LeaseRequest) -> Option<Promise
 
 fn may_end(command: &Command, term: LoneTerm, primary: Member) -> bool {
     match command {
-        Command::Propose(proposals) => proposals.iter().any(|it| term.may_end_by(it, primary)),
-        Command::Execute(order) => lone_lease::may_depose(&order.action, primary),
+        Command::Propose(proposals) | Command::EarlierPropose(proposals) => {
+            proposals.iter().any(|it| term.may_end_by(it, primary))
+        }
+        Command::Execute(order) | Command::EarlierExecute(order) => {
+            lone_lease::may_depose(&order.action, primary)
+        }
         // This set will not hear of what the next one commits.
         Command::ChangeVoters(_) | Command::HandOver(..) | Command::Overwrite(..) => true,
         Command::Form(..) | Command::Barrier | Command::BeginEpoch => false,

@@ -47,6 +47,10 @@ pub enum Command {
     Overwrite(MapUpdate, BTreeSet<Member>),
     /// As `ChangeVoters`, which earlier releases wrote, with the runs that are to found the set.
     HandOver(VoterSet, BTreeSet<u64>),
+    /// A `Propose` from a file of format 2, which keeps the rules of that time.
+    EarlierPropose(Vec<Proposal>),
+    /// The same for a `DeclareLostAndBar`. Other orders do as they did.
+    EarlierExecute(Order),
 }
 
 impl Command {
@@ -59,7 +63,9 @@ impl fmt::Display for Stamped {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.command {
             Command::Form(_, map) => write!(f, "Form({} shards)", map.shards.len()),
-            Command::Propose(proposals) => write!(f, "Propose({})", proposals.len()),
+            Command::Propose(proposals) | Command::EarlierPropose(proposals) => {
+                write!(f, "Propose({})", proposals.len())
+            }
             Command::Overwrite(update, _) => write!(f, "Overwrite({})", update.shards.len()),
             short => write!(f, "{short:?}"),
         }
@@ -201,6 +207,16 @@ impl Ledger {
                 self.note_changes(&update);
             }
             Command::Execute(order) => return Some(self.execute(&order, unix_seconds)),
+            Command::EarlierPropose(proposals) => {
+                self.unserved_after = None;
+                let update = self.state.propose_as_earlier(&proposals, unix_seconds);
+                self.note_changes(&update);
+            }
+            Command::EarlierExecute(order) => {
+                let result = self.execute(&order, unix_seconds);
+                self.state.unbar_placeholders();
+                return Some(result);
+            }
         }
         None
     }

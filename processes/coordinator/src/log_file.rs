@@ -9,6 +9,8 @@
 //! file, which bounds it. Any run of whole records from the start is a state that the coordinator
 //! once had, so a torn or corrupt record only makes the disk old, which recovery allows for.
 
+mod earlier;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -30,7 +32,7 @@ use crate::{Error, format1};
 
 pub const NAME: &str = "map.log";
 const MAGIC: &[u8; 8] = b"onecopyC";
-/// Format 2 has fewer kinds of entry, and is otherwise the same.
+/// Format 2 has the same layout, with fewer kinds of entry, and other rules for some.
 const FORMAT: u32 = 3;
 const HEADER: usize = 16;
 /// Format 1's has no checksum.
@@ -68,11 +70,18 @@ pub fn parse(bytes: &[u8], path: &Path) -> Result<Found, Error> {
     if image.is_some() && take_body(&mut &*rest).is_some() {
         return Err(Error::UnknownRecord { path: path.into() });
     }
+    // Where one half of the header is damaged, the other tells the format.
+    let has_checksum_of = |format| start[OLD_HEADER..] == header(format)[OLD_HEADER..];
+    let is_earlier =
+        image.is_none() || has_checksum_of(2) || found == 2 && !has_checksum_of(FORMAT);
     let image = image.or_else(|| {
         rest = &bytes[OLD_HEADER..];
         format1::take_image(&mut rest)
     });
-    let Some(image) = image else { return Ok(Found::Damaged) };
+    let Some(mut image) = image else { return Ok(Found::Damaged) };
+    if is_earlier {
+        earlier::convert(&mut image);
+    }
     if rest.iter().any(|&byte| byte != 0) {
         tracing::warn!("ignoring {} torn or corrupt bytes at the end of {path:?}", rest.len());
     }

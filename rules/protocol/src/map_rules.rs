@@ -1,7 +1,9 @@
 //! How the cluster map changes: pure transitions that the coordinators and the simulator share.
 //!
 //! Every change is a compare-and-swap, so a command that is repeated or arrives late does nothing.
+//! Stored logs hold commands and not their results, so a changed rule needs a new kind of command.
 
+mod earlier;
 mod loss;
 mod members;
 mod moves;
@@ -56,8 +58,17 @@ impl MapState {
 
     /// Applies those of the servers' proposals that it may. Returns what watchers must hear of.
     pub fn propose(&mut self, proposals: &[Proposal], unix_seconds: u64) -> MapUpdate {
+        self.propose_by(Self::apply, proposals, unix_seconds)
+    }
+
+    fn propose_by(
+        &mut self,
+        apply: fn(&mut Self, &Proposal, u64, &mut MapUpdate),
+        proposals: &[Proposal],
+        unix_seconds: u64,
+    ) -> MapUpdate {
         let mut update = MapUpdate::default();
-        proposals.iter().for_each(|proposal| self.apply(proposal, unix_seconds, &mut update));
+        proposals.iter().for_each(|proposal| apply(self, proposal, unix_seconds, &mut update));
         if !update.shards.is_empty() {
             moves::plan(&mut self.map, &mut update);
         }
