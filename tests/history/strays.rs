@@ -1,12 +1,14 @@
-//! A block store's file that turns up in another directory than its own.
+//! A block store's file, or a disk tier, that turns up in another directory than its own.
 
 use std::fs;
 use std::path::Path;
 
 use onecopy_launch::Spec;
+use onecopy_store::{DISK_DIR, Target, offsets_of};
+use onecopy_wire::{BlockAddr, VolumeId};
 
-use crate::common::{TestCluster, server};
-use crate::{copy, expect, expect_exit, filled, kill_all, supervise, write};
+use crate::common::{TestCluster, eventually, server};
+use crate::{BLOCKS, copy, expect, expect_exit, filled, kill_all, supervise, swap_disk, write};
 
 /// Server 0 refuses `stray` in place of its `name`, and leaves it as it is.
 fn refuses(cluster: &mut TestCluster, stray: &Path, name: &str, words: &str) {
@@ -72,6 +74,25 @@ fn the_store_of_a_copy_of_the_cluster_is_refused_and_an_older_one_of_its_own_is_
     kill_all(&mut cluster);
     fs::copy(older, blocks).unwrap();
     supervise(&mut cluster);
+    cluster.kill(server(1));
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_disk_tier_with_a_volume_of_this_epoch_starts_beside_new_flash() {
+    let spec = Spec { servers: Some(2), flash_cache: Some(512 << 10), ..Spec::default() };
+    let mut cluster = filled(TestCluster::with(&spec));
+    let flash = cluster.data_dir(server(0)).to_owned();
+    let has_left_flash = |block| {
+        let target = Target::Block(BlockAddr::new(VolumeId(1), block));
+        offsets_of(&flash, target).is_ok_and(|found| found.is_empty())
+    };
+    eventually("blocks leave flash", || BLOCKS.into_iter().any(has_left_flash));
+    swap_disk(&mut cluster, server(0));
+    fs::rename(flash.with_extension("spare").join(DISK_DIR), flash.join(DISK_DIR)).unwrap();
+    write(&cluster, "v", 2);
+    cluster.restart(server(0)).unwrap();
+    cluster.settle();
     cluster.kill(server(1));
     expect(&cluster, "v", 2);
 }

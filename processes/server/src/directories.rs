@@ -72,9 +72,10 @@ impl Directories {
         }
     }
 
+    /// The disk tier notes the epoch too, as it may outlive its flash.
     pub fn bind(&self, mark: Mark) -> Result<(), DataDirError> {
-        self.disk.iter().try_for_each(|disk| disk.bind(mark.history, None))?;
-        self.data.bind(mark.history, Some(mark.epoch.id))
+        let mut disk_first = self.disk.iter().chain([&self.data]);
+        disk_first.try_for_each(|dir| dir.bind(mark.history, Some(mark.epoch.id)))
     }
 
     /// What the last check found missing. It never blocks.

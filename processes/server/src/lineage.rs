@@ -81,10 +81,14 @@ impl Lineage {
         let mut map = map.clone();
         let data = &self.directories.data;
         let mut is_unknown = false;
+        let has_shards = store.shards().next().is_some();
+        let disks_epoch = self.directories.disk.as_ref().and_then(|it| it.identity().epoch);
         match self.found {
             Found::Mark(mark) if mark.epoch != Epoch::default() => {}
             // No map is set back within an epoch.
             _ if data.identity().epoch == Some(epoch.id) => {}
+            // New flash. The disk tier cannot vouch for one that holds something.
+            Found::Nothing if !has_shards && disks_epoch == Some(epoch.id) => {}
             Found::Damaged => {
                 return Err(ServerError::BookmarkDamaged(data.path().join(bookmark::NAME)));
             }
@@ -92,7 +96,7 @@ impl Lineage {
             _ if Guard::UnmarkedServerPredatesEpoch.holds() => {
                 map.volumes.last_id = epoch.last_volume;
                 // A copy of the cluster gives the same terms and versions to other bytes.
-                is_unknown = self.found == Found::Nothing && store.shards().next().is_some();
+                is_unknown = self.found == Found::Nothing && has_shards;
             }
             _ => {}
         }
