@@ -59,8 +59,10 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     let kept = old.members.iter().filter(|it| !drain.contains(&it.id)).cloned();
     let mut next = VoterSet { generation: old.generation + 1, members: kept.collect() };
     let is_new = |address: &&Address| next.members.iter().all(|it| it.address != **address);
-    let drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
-    let newcomers = newcomers(&file, &old, &drafted, add.iter().filter(is_new))?;
+    let highest_id = control.highest_coordinator_id()?;
+    let mut drafted = ClusterFile::load(&draft).map(|it| it.coordinators).unwrap_or_default();
+    drafted.retain(|it| it.id > highest_id);
+    let newcomers = newcomers(&file, &old, highest_id, &drafted, add.iter().filter(is_new))?;
     next.members.extend(newcomers.iter().cloned());
     let is_change = next.members != old.members;
     ensure!(
@@ -94,10 +96,12 @@ fn change(add: &[Address], drain: &[u32], global: &Global) -> Result<()> {
     global.print(&json!({ "coordinators": next.ids() }), text)
 }
 
-/// Each gets an id that no credential has named, unless an interrupted run has given it one.
+/// Each gets an id that no coordinator has had and no credential has named, unless an interrupted run
+/// has given it one.
 fn newcomers<'a>(
     file: &ClusterFile,
     old: &VoterSet,
+    highest_id: u32,
     drafted: &[CoordinatorEntry],
     addresses: impl Iterator<Item = &'a Address>,
 ) -> Result<Vec<CoordinatorEntry>> {
@@ -115,7 +119,7 @@ fn newcomers<'a>(
             _ => None,
         });
         let taken =
-            issued.chain(old.ids()).chain(entries.iter().map(|it: &CoordinatorEntry| it.id));
+            issued.chain([highest_id]).chain(entries.iter().map(|it: &CoordinatorEntry| it.id));
         let id = taken.max().unwrap_or_default().saturating_add(1);
         let metrics = address.for_metrics_like(&old.members[0].address, &old.members[0].metrics);
         let earlier = drafted.iter().find(|it| it.address == *address).cloned();

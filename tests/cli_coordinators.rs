@@ -75,6 +75,28 @@ fn every_coordinator_moves_under_load_and_a_server_still_fails_over() {
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [3, 4, 5]);
 }
 
+#[test]
+fn a_newcomer_gets_a_fresh_id_though_the_credentials_and_a_draft_have_forgotten_the_drained() {
+    let (cluster, ports) = (TestCluster::start(2), Port::claim_any(2).unwrap());
+    let issued = cluster.file().credentials.join("issued.crt");
+    let backup = fs::read(&issued).unwrap();
+    let drained = add(&cluster, &[3, 4], &ports, "");
+    let of_five = fs::read(cluster.file_path()).unwrap();
+    cluster.onecopy("drain-coordinator 3 4").ok();
+    drop(drained);
+    let draft = cluster.file_path().with_added_extension("next");
+    fs::write(&issued, backup).unwrap();
+    fs::write(&draft, of_five).unwrap();
+
+    let line = format!("add-coordinator {} --replaces 0", ports[0].address());
+    let interrupted = Process(cluster.onecopy(&line).spawn());
+    let drafted = || ClusterFile::load(&draft).unwrap().coordinators;
+    eventually("there is a new draft", || drafted().len() == 3);
+    drop(interrupted);
+    assert_eq!(Vec::from_iter(drafted().iter().map(|it| it.id)), [1, 2, 5]);
+    add(&cluster, &[5], &ports[..1], "--replaces 0");
+}
+
 /// Every credential and its contents, and which processes keep notes beside them. Those change.
 fn credentials(file: &ClusterFile) -> BTreeMap<PathBuf, Vec<u8>> {
     let notes = file.credentials.join("state");

@@ -172,6 +172,14 @@ impl Control {
         self.racers.race(Call::Volumes, self.deadline()).map(|_| self.racers.roster.voter_set())
     }
 
+    /// The highest id that a coordinator has had. A new one's must be above it.
+    pub fn highest_coordinator_id(&self) -> Result<u32, ControlError> {
+        match self.racers.call(Call::HighestId, self.deadline())? {
+            Answer::HighestId(id) => Ok(id),
+            _ => Err(wrong_answer()),
+        }
+    }
+
     /// Hands the map to the next set of coordinators, which must all be running.
     pub fn change_coordinators(&self, next: VoterSet) -> Result<(), ControlError> {
         match self.racers.race(Call::ChangeVoters(next), self.deadline())? {

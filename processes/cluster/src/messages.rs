@@ -85,6 +85,7 @@ pub enum Call {
     ChangeVoters(VoterSet),
     LastHeard(ServerId),
     Refuse(Serial),
+    HighestId,
 }
 
 /// The answer to a [`Call`].
@@ -120,6 +121,8 @@ pub enum Answer {
         /// Whether its log has the revocation, so that a restart keeps it.
         is_logged: bool,
     },
+    /// The highest id that a coordinator has had.
+    HighestId(u32),
 }
 
 /// Names a coordinator's time as leader. A later one is greater.

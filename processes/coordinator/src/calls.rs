@@ -69,6 +69,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Basis(action) => {
             read(node, |ledger| Answer::Basis(ledger.state.basis(&action))).await
         }
+        Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
         Call::ChangeVoters(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
