@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control, LossReport};
 use onecopy_inspect::ServerState::{self, Behind, Down, Mismatch, Silent};
-use onecopy_inspect::{PartnerDisks, name_some, partner_disks, who_hears};
+use onecopy_inspect::{PartnerDisks, name_some, partner_disks, refusal_by, who_hears};
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
@@ -149,7 +149,13 @@ fn check_stopped(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Resu
 
 /// The cluster file may be out of date, so the map's address is tried too.
 fn is_out_of_reach(file: &ClusterFile, map: &ClusterMap, server: ServerId) -> Result<bool> {
-    let is_absent = |file| state(file, server).map(|it| matches!(it, Down | Silent | Mismatch));
+    let is_absent = |file: &ClusterFile| match state(file, server)? {
+        Mismatch if let Some(reason) = refusal_by(file, file.server(server)?) => bail!(
+            "server {server} is running, and refuses this command ({}); stop it before you declare it lost",
+            reason.escape_debug()
+        ),
+        state => Ok(matches!(state, Down | Silent | Mismatch)),
+    };
     let mut as_mapped = file.clone();
     as_mapped.servers.retain(|entry| entry.id != server);
     as_mapped.learn_servers(&map.servers);

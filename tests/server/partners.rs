@@ -1,6 +1,7 @@
 //! The link between two servers, with the test in the place of one.
 
 use std::net::TcpListener;
+use std::thread;
 
 use onecopy_auth::{Credential, Stream};
 use onecopy_wire::frame::{self, Caller, Greeting, Hello, PartnerHello};
@@ -82,4 +83,23 @@ fn a_new_link_replaces_the_old_but_a_late_hello_does_not() {
     let mut new = Wire::open(file, SECOND, caller());
     old.last_body();
     expect_heartbeat(&mut new);
+}
+
+#[test]
+fn a_server_of_another_release_is_not_taken_for_stopped() {
+    let mut cluster = TestCluster::start(2);
+    cluster.kill(server(1));
+    let (mut file, listener) = (cluster.file().clone(), TcpListener::bind("127.0.0.1:0").unwrap());
+    file.servers[1].address = listener.local_addr().unwrap().into();
+    let (path, key) = (cluster.dir().join("other.toml"), file.credential_of(server(1)).unwrap());
+    file.save(&path).unwrap();
+    let refusal = frame::framed(&Greeting::Refused("the caller speaks wire version 9".into()));
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut wire = Wire::new(Stream::accept(socket, &key).unwrap());
+            let _ = wire.next_body().and_then(|_| wire.stream.send(&refusal));
+        }
+    });
+    let declare = cluster.onecopy("declare-lost 1 --yes --cluster").arg(&path);
+    declare.fails("is running, and refuses this command (the caller speaks wire version 9)");
 }

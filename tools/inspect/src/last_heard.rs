@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ClusterFile, Control, ServerEntry};
+use onecopy_net::NetError;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::{NodeId, ServerId};
 
@@ -40,6 +41,15 @@ pub fn who_hears(file: &ClusterFile, server: ServerId) -> Option<String> {
             return names;
         }
         was_silent = names.is_none();
+    }
+}
+
+/// Why `server` turns the tool away, as one of another release does. Only a process that has shown
+/// its credential gets that far.
+pub fn refusal_by(file: &ClusterFile, server: &ServerEntry) -> Option<String> {
+    match dial(file, server, PATIENCE) {
+        Err(NetError::Refused(reason)) => Some(reason),
+        _ => None,
     }
 }
 

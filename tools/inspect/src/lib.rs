@@ -39,7 +39,7 @@ pub use self::deletion::{Uninformed, await_deletion};
 pub use self::discovery::discover_servers;
 pub use self::kept::{Keepers, Kept, KeptCopy, KeptKind};
 pub use self::last_copies::last_copies;
-pub use self::last_heard::who_hears;
+pub use self::last_heard::{refusal_by, who_hears};
 pub use self::lister::{ListError, Lister, Listing};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
 pub use self::lost_blocks::{LostBlocks, lost_blocks};
