@@ -1,5 +1,7 @@
 //! `restore`: going on from a backup of the coordinators, whatever the servers have done since.
 
+mod owner;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -81,6 +83,17 @@ pub struct Process {
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
+    let (Command::Survey { data, .. }
+    | Command::Plan(PlanOptions { backup: data, .. })
+    | Command::Apply { data, .. }) = &command;
+    let data = data.clone();
+    // A step that fails may have made files too.
+    let done = step(command, global);
+    let given = owner::give_back(&data);
+    done.and(given.with_context(|| format!("cannot give the files in {data:?} to its owner")))
+}
+
+fn step(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
     match command {
         Command::Survey { server, data, out } => {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -20,7 +22,7 @@ use onecopy_wire::{BlockAddr, Serial, ServerId, Version, VolumeId};
 use tempfile::TempDir;
 
 use crate::common::{
-    Onecopy, TestCluster, assert_holds, eventually, fill, pattern, scratch, server,
+    Onecopy, TestCluster, assert_holds, eventually, files, fill, pattern, scratch, server,
 };
 use crate::epochs::copy_of;
 use crate::restored::{back_up, restore};
@@ -433,6 +435,54 @@ fn a_plan_that_was_applied_in_part_can_be_made_again() {
     kill_all(&mut cluster);
     fs::write(cluster.dir().join("plan"), earlier).unwrap();
     apply(&cluster, server(1)).fails("not as any survey");
+}
+
+#[test]
+fn a_disk_that_has_not_run_since_one_restore_takes_part_in_the_next() {
+    let mut cluster = filled(TestCluster::start(3));
+    cluster.kill(server(1));
+    write(&cluster, "v", 2);
+    kill_all(&mut cluster);
+    let live = cluster.data_dir(COORDINATORS[0]).to_owned();
+    plan(&cluster, &live, &[0, 1, 2]).ok();
+    apply_all(&cluster);
+    let others = COORDINATORS.into_iter().chain([1, 2].map(server));
+    others.for_each(|role| cluster.restart(role).unwrap());
+    [1, 2].into_iter().for_each(|id| await_start(&cluster, id, 2));
+    kill_all(&mut cluster);
+
+    // A plan that reaches only that disk is replaced too.
+    plan(&cluster, &live, &[0, 1, 2]).ok();
+    apply(&cluster, server(0)).ok();
+    restore_from(&mut cluster, &live);
+    expect(&cluster, "v", 2);
+}
+
+#[test]
+fn a_restore_by_root_leaves_every_file_to_its_directorys_owner() {
+    const OWNER: u32 = 65_534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped, as only root can give files away");
+    }
+    let spec = Spec { servers: Some(2), flash_cache: Some(1 << 20), ..Spec::default() };
+    let mut cluster = filled(TestCluster::with(&spec));
+    back_up(&cluster);
+    lose_coordinators(&mut cluster);
+    fs::remove_dir_all(cluster.data_dir(server(1))).unwrap();
+    let dirs = Vec::from_iter(cluster.processes().into_iter().map(|it| cluster.data_dir(it)));
+    dirs.iter().for_each(|dir| fs::create_dir_all(dir).unwrap());
+    let chown = Command::new("chown").args(["-R", &OWNER.to_string()]).args(&dirs).status();
+    assert!(chown.unwrap().success());
+    let expect_owner = || {
+        let disk = cluster.data_dir(server(1)).join(DISK_DIR);
+        for path in dirs.iter().flat_map(|dir| files(dir)).chain([disk]) {
+            assert_eq!(path.metadata().unwrap().uid(), OWNER, "{path:?}");
+        }
+    };
+    plan(&cluster, &backup(&cluster), &[0, 1]).arg("--accept-data-loss").ok();
+    expect_owner();
+    apply_all(&cluster);
+    expect_owner();
 }
 
 #[test]

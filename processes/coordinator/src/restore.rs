@@ -80,7 +80,8 @@ pub fn plan(
 ) -> Result<Plan, RestoreError> {
     let (ledger, revoked) = read_backup(backup, &surveys)?;
     DataDir::open(backup, file.id, Role::Coordinator(id))?;
-    let kinship = Kinship::check(&ledger, &surveys, is_vouched)?;
+    let disks = Vec::from_iter(surveys.iter().map(|it| it.seen_from(ledger.history)));
+    let kinship = Kinship::check(&ledger, &disks, is_vouched)?;
     let (mut map, last_proven) = last_known_map(&ledger, &kinship);
     map.revoked = revoked;
     for Survey { server, .. } in surveys.iter().filter(|it| !it.shards.is_empty()) {
@@ -99,7 +100,7 @@ pub fn plan(
         superseded: kinship.superseded(),
         ..Findings::default()
     };
-    rebuild(&mut map, &surveys, last_proven, &mut findings);
+    rebuild(&mut map, &disks, last_proven, &mut findings);
 
     let author = random::number();
     let epoch = Epoch { id: author, last_volume: map.volumes.last_id };

@@ -37,6 +37,7 @@ use std::sync::Arc;
 
 pub use error::ServerError;
 use onecopy_cluster::ClusterFile;
+pub use onecopy_store::DISK_DIR;
 use onecopy_wire::ServerId;
 pub use places::{MAX_LISTERS, MAX_STRANGERS, MAX_TOOLS};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};

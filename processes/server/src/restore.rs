@@ -2,9 +2,10 @@
 //! its directory into the history that was planned from that.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_protocol::restore::{ShardCopy, Survey};
@@ -51,8 +52,9 @@ pub fn apply(
     if own.is_none() {
         // A volume with no block left counts until the journal is rewritten, as by the survey itself.
         let shows = |it: &Survey| {
-            found.last_volume <= it.last_volume
-                && *it == Survey { last_volume: it.last_volume, ..found.clone() }
+            let (last_volume, plans) = (it.last_volume, it.plans.clone());
+            found.last_volume <= last_volume
+                && *it == Survey { last_volume, plans, ..found.clone() }
         };
         if !surveys.iter().any(shows) {
             return Err(ServerError::NotSurveyed(data.into()));
@@ -73,7 +75,9 @@ fn open(file: &ClusterFile, id: ServerId, data: &Path) -> Result<Arc<Directories
 }
 
 fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, ServerError> {
-    let (history, epoch, mark) = origin_before_plan(dirs)?.map_or_else(|| origin(dirs), Ok)?;
+    let before = origin_before_plan(dirs)?;
+    let (history, epoch, mark) = before.map_or_else(|| origin(dirs), Ok)?;
+    let plans = before.map(|it| plans_from(dirs, it)).transpose()?.unwrap_or_default();
     let mut known = known::read(dirs.data.path())?.unwrap_or_default();
     // An earlier release has run here since, or the disk had no room.
     if known.epochs.last().is_none_or(|it| Some(it.epoch.id) != epoch) {
@@ -87,7 +91,17 @@ fn read(file: &ClusterFile, id: ServerId, dirs: &Directories) -> Result<Survey, 
     let has_only_blocks = !shards.is_empty() && store.shards().next().is_none();
     let last_volume = store.last_volume().unwrap_or_default();
     store.close()?;
-    Ok(Survey { server: id, history, epoch, mark, known, last_volume, shards, has_only_blocks })
+    Ok(Survey {
+        server: id,
+        history,
+        epoch,
+        mark,
+        known,
+        last_volume,
+        shards,
+        has_only_blocks,
+        plans,
+    })
 }
 
 fn mark_of(dirs: &Directories) -> Result<Option<Mark>, ServerError> {
@@ -111,12 +125,28 @@ fn origin(dirs: &Directories) -> Result<Origin, ServerError> {
 /// Until the server has run in a plan's history, its data is as before, and another plan may have it.
 fn origin_before_plan(dirs: &Directories) -> Result<Option<Origin>, ServerError> {
     let Some(mark) = mark_of(dirs)? else { return Ok(None) };
-    let bytes = fs::read(dirs.data.path().join(set_aside_for(mark.history))).unwrap_or_default();
-    let saved = record::parse::<(Mark, Origin)>(&bytes);
+    let saved = read_set_aside(&dirs.data.path().join(set_aside_for(mark.history)));
     Ok(saved.filter(|(applied, _)| *applied == mark).map(|(_, origin)| origin))
 }
 
-fn set_aside_for(history: HistoryId) -> String {
+/// The marks of the plans that took the directory as it was at `origin`.
+fn plans_from(dirs: &Directories, origin: Origin) -> io::Result<Vec<Mark>> {
+    let mut plans = Vec::new();
+    for entry in fs::read_dir(dirs.data.path())? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(&set_aside_for("")) {
+            let saved = read_set_aside(&entry.path()).filter(|(_, before)| *before == origin);
+            plans.extend(saved.map(|(applied, _)| applied));
+        }
+    }
+    Ok(plans)
+}
+
+fn read_set_aside(path: &Path) -> Option<(Mark, Origin)> {
+    record::parse(&fs::read(path).ok()?)
+}
+
+fn set_aside_for(history: impl Display) -> String {
     format!("{}.before-{history}", bookmark::NAME)
 }
 

@@ -37,6 +37,23 @@ pub struct Survey {
     /// It has lost every shard's state, as when a disk tier outlives its flash.
     #[serde(default)]
     pub has_only_blocks: bool,
+    /// Where the plans begin that were applied to it since it last ran.
+    #[serde(default)]
+    pub plans: Vec<Mark>,
+}
+
+impl Survey {
+    /// If `history` began with these blocks, it is as a disk that has been down since then.
+    pub fn seen_from(&self, history: Option<HistoryId>) -> Self {
+        let mark = self.plans.iter().copied().find(|it| Some(it.history) == history);
+        match mark.filter(|_| !self.shards.is_empty()) {
+            Some(Mark { epoch, .. }) => {
+                let (epoch, known) = (Some(epoch.id), self.known.lasting());
+                Self { history, epoch, mark, known, ..self.clone() }
+            }
+            None => self.clone(),
+        }
+    }
 }
 
 /// One disk's copy of a shard.
@@ -145,6 +162,40 @@ fn is_missing(map: &ClusterMap, surveys: &[Survey], id: ServerId) -> bool {
     let info = &map.servers.by_id[&id];
     let was_given_none =
         info.is_draining || info.is_absent() || survey.is_some_and(|it| it.known.volumes.is_some());
-    let is_needed = |it: &ShardEntry| it.involves(id) && (it.primary.is_some() || survey.is_none());
+    let is_needed = |it: &ShardEntry| match survey {
+        Some(_) => it.involves(id) && it.primary.is_some(),
+        // Until a former holder is released, it may have a block's only good copy.
+        None => it.may_be_on(id),
+    };
     !was_given_none || map.shards.iter().any(is_needed)
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::map::ServerInfo;
+
+    use super::*;
+
+    #[test]
+    fn a_drained_server_needs_a_survey_until_its_shards_have_released_it() {
+        let (holders, drained) = ([0, 1].map(ServerId), ServerId(2));
+        let missing = |is_released: bool, surveyed: u32| {
+            let mut entry = ShardEntry::unformed(ShardId(0), holders);
+            if !is_released {
+                entry.former.push_front(drained);
+            }
+            let mut map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
+            let info = |id| ServerInfo { is_draining: id == drained, ..ServerInfo::default() };
+            map.servers.by_id.extend((0..3).map(ServerId).map(|id| (id, info(id))));
+            let surveys = Vec::from_iter((0..surveyed).map(|id| {
+                let shards = [(entry.shard, ShardCopy::default())].into();
+                Survey { server: ServerId(id), shards, ..Survey::default() }
+            }));
+            let mut findings = Findings::default();
+            rebuild(&mut map, &surveys, VolumeId(0), &mut findings);
+            findings.missing
+        };
+        assert_eq!(missing(false, 2), [drained]);
+        assert_eq!([missing(true, 2), missing(false, 3)], [[], []]);
+    }
 }
