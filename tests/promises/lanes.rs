@@ -32,10 +32,10 @@ pub enum LaneFault {
 }
 
 impl LaneFault {
+    /// But for `CutSomeLinks`, which has a test of its own.
     #[rustfmt::skip]
-    pub const ALL: [Self; 8] = [
-        FreezeLane, KillAndRecut, CutSomeLinks, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader,
-        CutOpenLinks,
+    pub const ALL: [Self; 7] = [
+        FreezeLane, KillAndRecut, RecutAll, StallLanes, RecutAtOnce, FreezeLaneKillLeader, CutOpenLinks,
     ];
 
     pub fn inject(self, rig: &mut Rig, id: usize) -> Outage {

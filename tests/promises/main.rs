@@ -108,23 +108,29 @@ fn promises_hold_through_upkeep() {
 
 #[test]
 fn promises_hold_through_damage() {
-    succession::play_if_asked();
-    // The kinds of disk share the rounds.
-    for settings in damage::SETTINGS.into_iter().take(rounds()) {
-        let damage = Damage::ALL.repeat(rounds().div_ceil(2));
-        check(Rig::start_with(SERVERS, settings), damage, Damage::inflict);
-    }
+    check_damage(damage::SETTINGS[0]);
 }
 
 #[test]
-#[ignore = "takes minutes, and is meant for PROMISES_BUSY=1"]
+fn promises_hold_through_damage_to_the_other_kind_of_disk() {
+    check_damage(damage::SETTINGS[1]);
+}
+
+fn check_damage(settings: &'static str) {
+    succession::play_if_asked();
+    // The kinds of disk share the rounds.
+    let damage = Damage::ALL.repeat(rounds().div_ceil(2));
+    check(Rig::start_with(SERVERS, settings), damage, Damage::inflict);
+}
+
+#[test]
 fn promises_hold_through_faults_of_lanes() {
     succession::play_if_asked();
     check(Rig::start(SERVERS), LaneFault::ALL.repeat(rounds()), LaneFault::inject);
 }
 
 #[test]
-#[ignore = "fails by chance, on known issue 425"]
+#[ignore = "fails by chance on known issue 425, so tests/known_issues runs it"]
 fn promises_hold_while_some_links_stall() {
     succession::play_if_asked();
     check(Rig::start(SERVERS), vec![LaneFault::CutSomeLinks; 3], LaneFault::inject);
