@@ -26,11 +26,22 @@ So nothing was changed, and the manual says so.
 
 **Tests.** `a_transaction_that_has_lost_one_lock_takes_no_other_and_does_not_commit` and the three after it, in `tests/sqlite/attached.rs`.
 
-**Cost.** Each lock looks through the process's open databases, even that of a local file whose connection has no volume. A local file that has spilt pages
-and has no journal commits though the lock is lost. It had all its locks at one moment, and could not go back.
+**What the wrappers missed.** A tester of them got 7 of 15 setups to commit, all of which the first hook had refused. A file that is never unlocked, under `locking_mode = EXCLUSIVE`
+or `nolock`, was checked no more after one refusal. Now a refusal exempts only the rollback's own sync. The other setups make no call that can be refused, and neither does a database in memory.
 
-**Left.** A shared cache is read under another connection's lock, with no call to any VFS, as `a_transaction_that_has_lost_its_lock_reads_no_shared_cache` shows.
-A database in memory makes none either, and a VFS that is not built on `unix` is not wrapped, since it may know its files by their methods. The hook did stop
-commits to those two, unless the program had its own.
+**So there is a hook again,** for those alone, since its refusal is reported as a failed constraint. It is set while the connection opens, before any extension can set one. Its argument is null, and
+it knows its connection by being one of 512 functions. An empty collation named `onecopy` tells when that function is free again. 14 of the 15 setups are now refused.
+`a_file_that_is_never_unlocked_refuses_each_commit_after_a_lost_lock` and `a_commit_hook_stops_what_no_file_can` failed before.
 
-Found by: a tester of the clients.
+**Cost.** Each call to a wrapped file looks through the process's wrapped files. The wrappers also caused [346](346-sqlite-crashed-its-host.md) and [347](347-sqlite-hung-a-fork.md).
+
+**Left.**
+
+- A shared cache is read under another connection's lock, with no call to any VFS, as `a_transaction_that_has_lost_its_lock_reads_no_shared_cache` shows.
+- A database in memory makes none either, and a VFS that is not built on `unix` is not wrapped, since it may know its files by their methods. Both can be read.
+- A connection has no hook if the program sets its own, if 512 others have one, or if SQLite was built with `SQLITE_ENABLE_API_ARMOR`. It can then commit to those two, to a file
+  under a VFS on top of `unix` once it has spilt pages or has a WAL, and to one that has no journal and is never unlocked.
+- With `journal_mode = OFF`, a file that has spilt pages commits, as does one that is not wrapped. It had all its locks at one moment, and cannot go back: in plain SQLite 3.40, such a rollback left
+  invalid page numbers in the file.
+
+Found by: a tester of the clients, and what the wrappers missed by a tester of the fix.

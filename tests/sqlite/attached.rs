@@ -196,6 +196,79 @@ fn a_transaction_that_has_lost_its_lock_reads_no_local_file() {
     ]);
 }
 
+/// Attaches `uri` with `pragmas`, and `turns` times inserts `rows`, loses its lock and commits.
+/// Gives what each commit says, and then the count of rows and a check of the database.
+fn commit_without_the_read_lock(
+    uri: &str,
+    pragmas: &[&str],
+    rows: &str,
+    turns: u32,
+) -> Vec<String> {
+    let (cluster, mut frozen) = bank("");
+    let uri = uri.replace("DIR", &cluster.dir().display().to_string());
+    let pragmas = String::from_iter(pragmas.iter().map(|it| format!("PRAGMA local.{it}; ")));
+    frozen.run(&format!("ATTACH '{uri}' AS local; {pragmas} PRAGMA local.cache_size = 8;"));
+    assert_eq!(frozen.run("CREATE TABLE local.t (x);"), "");
+    let mut said = Vec::from_iter((0..turns).map(|turn| {
+        let begin = format!("BEGIN; SELECT count(*) FROM transfers; INSERT INTO t {rows};");
+        assert_eq!(frozen.run(&begin), turn.to_string());
+        signal(frozen.pid(), Signal::STOP);
+        let write = "INSERT INTO transfers VALUES (NULL);";
+        assert_eq!(Shell::open(cluster.file_path()).run(write), "");
+        signal(frozen.pid(), Signal::CONT);
+        frozen.run("COMMIT;")
+    }));
+    said.push(frozen.run("SELECT count(*) FROM t; PRAGMA local.integrity_check;"));
+    said
+}
+
+/// Each case is a URI, its pragmas and the rows.
+fn assert_refused(cases: &[(&str, &[&str], &str)], turns: u32, error: &str) {
+    thread::scope(|scope| {
+        for &(uri, pragmas, rows) in cases {
+            scope.spawn(move || {
+                let mut said = commit_without_the_read_lock(uri, pragmas, rows, turns);
+                assert_eq!(said.pop().unwrap(), "0\nok", "{uri} {pragmas:?}");
+                let is_refusal = |it: &String| it.contains("took its lock") && it.contains(error);
+                assert!(said.iter().all(is_refusal), "{uri} {pragmas:?} {said:?}");
+            });
+        }
+    });
+}
+
+const FILE: &str = "file:DIR/local.db?vfs=unix";
+const EXCLUSIVE: &str = "locking_mode = EXCLUSIVE";
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_file_that_is_never_unlocked_refuses_each_commit_after_a_lost_lock() {
+    let cases: [(_, &[_], _); _] = [
+        (FILE, &[EXCLUSIVE], "VALUES (1)"),
+        (FILE, &[EXCLUSIVE, "journal_mode = WAL"], "VALUES (1)"),
+        ("file:DIR/local.db?vfs=unix&nolock=1", &[], "VALUES (1)"),
+    ];
+    assert_refused(&cases, 2, "I/O error");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_commit_hook_stops_what_no_file_can() {
+    let cases: [(_, &[_], _); _] = [
+        (":memory:", &[], "VALUES (1)"),
+        ("file:/local?vfs=memdb", &[], "VALUES (1)"),
+        (FILE, &[EXCLUSIVE, "journal_mode = OFF"], "VALUES (1)"),
+        ("file:DIR/local.db?vfs=apndvfs", &[], MANY_ROWS),
+    ];
+    assert_refused(&cases, 1, "constraint failed");
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn a_file_that_has_spilt_pages_without_a_journal_commits_rather_than_break() {
+    let said = commit_without_the_read_lock(FILE, &["journal_mode = OFF"], MANY_ROWS, 1);
+    assert_eq!(said, ["", "500\nok"]);
+}
+
 /// Runs `lost_lock.py`, and gives what it prints.
 fn lose_the_lock_in_python(case: &str) -> String {
     let (cluster, _shell) = bank("");
@@ -230,4 +303,14 @@ fn a_programs_first_commit_hook_displaces_no_argument() {
     let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(output.stdout, b"None\n", "it displaced an argument");
+}
+
+#[test]
+#[ignore = "needs python3"]
+fn a_commit_hook_that_an_earlier_extension_sets_is_not_displaced() {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("commit_hook.py"), &format!("{}.so", library()), "7"]);
+    let output = python.env("ONECOPY_CLUSTER", cluster.file_path()).output().unwrap();
+    assert_eq!(output.stdout, b"7\n", "{output:?}");
 }

@@ -15,6 +15,7 @@ mod common;
 mod detour;
 mod forks;
 mod holders;
+mod hosts;
 mod lossy;
 #[path = "../security/raw_node.rs"]
 #[allow(dead_code, reason = "these tests use a part of it")]

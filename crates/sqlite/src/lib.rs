@@ -17,4 +17,5 @@ mod lock_entry;
 mod lookout;
 mod ousted;
 mod shared;
+mod slots;
 mod vacancy;

@@ -79,11 +79,28 @@ pub unsafe fn vet_local_lock(db: *mut sqlite3, file: *mut sqlite3_file) -> Resul
 
 /// Whether a local `file` that is being synced may be committing, and has a journal.
 pub unsafe fn can_undo_commit(db: *mut sqlite3, file: *mut sqlite3_file) -> bool {
-    let has_journal = |name: &CString| {
-        file_of(db, name) == file
-            && journal_of(db, name).as_ref().is_some_and(|it| !it.pMethods.is_null())
-    };
-    may_commit(db) && names(db).is_some_and(|names| names.iter().any(has_journal))
+    let can_undo = |name: &CString| file_of(db, name) == file && has_journal(db, name);
+    may_commit(db) && names(db).is_some_and(|names| names.iter().any(can_undo))
+}
+
+/// Whether a commit writes a database that will not refuse it, and a rollback is known to ruin none.
+pub unsafe fn only_hook_can_refuse(db: *mut sqlite3) -> bool {
+    let Some(names) = names(db) else { return true };
+    let mut is_needed = false;
+    for name in names.iter().filter(|it| sqlite3_txn_state(db, it.as_ptr()) == SQLITE_TXN_WRITE) {
+        let file = file_of(db, name);
+        match (local::has_spilt(file), has_journal(db, name)) {
+            (Some(true), false) => return false,
+            (Some(false), false) | (None, true) => is_needed = true,
+            (Some(_), true) | (None, false) => {}
+        }
+    }
+    is_needed
+}
+
+/// A WAL counts as one.
+unsafe fn has_journal(db: *mut sqlite3, name: &CStr) -> bool {
+    journal_of(db, name).as_ref().is_some_and(|it| !it.pMethods.is_null())
 }
 
 /// What a rollback would change, other than volumes.
@@ -119,7 +136,7 @@ unsafe fn has_wal(file: *mut sqlite3_file) -> bool {
     formats == WAL_FORMATS
 }
 
-unsafe fn file_of(db: *mut sqlite3, name: &CStr) -> *mut sqlite3_file {
+pub unsafe fn file_of(db: *mut sqlite3, name: &CStr) -> *mut sqlite3_file {
     pointer(db, name, SQLITE_FCNTL_FILE_POINTER)
 }
 

@@ -10,20 +10,32 @@ use onecopy_os::thread::without_cancellation;
 
 use crate::error::Result;
 use crate::shared::SharedDatabase;
+use crate::slots::Slots;
 
 /// The open databases, by the address of their connection.
 static BY_CONNECTION: Mutex<Vec<(usize, SharedDatabase)>> = Mutex::new(Vec::new());
+/// The same addresses, so that a connection with no volume waits for no lock.
+static ADDRESSES: Slots<()> = Slots::new();
 
 pub fn add(db: *mut sqlite3, database: &SharedDatabase) {
     without_forks(|| BY_CONNECTION.lock().push((db.addr(), database.clone())));
+    ADDRESSES.take(db.addr());
 }
 
 pub fn forget(database: &SharedDatabase) {
-    without_forks(|| BY_CONNECTION.lock().retain(|(_, open)| !open.is(database)));
+    without_forks(|| {
+        for (db, _) in BY_CONNECTION.lock().extract_if(.., |(_, open)| open.is(database)) {
+            ADDRESSES.find(db).expect("`add` has taken one").free();
+        }
+    });
+}
+
+pub fn is_any_volume_open() -> bool {
+    ADDRESSES.taken().next().is_some()
 }
 
 pub fn has_volume(db: *mut sqlite3) -> bool {
-    !volumes(db).is_empty()
+    ADDRESSES.find(db.addr()).is_some()
 }
 
 pub fn has_changed_volume(db: *mut sqlite3) -> bool {
@@ -41,6 +53,9 @@ pub fn confirm_all(db: *mut sqlite3) -> Result<()> {
 }
 
 fn volumes(db: *mut sqlite3) -> Vec<SharedDatabase> {
+    if !has_volume(db) {
+        return Vec::new();
+    }
     without_forks(|| {
         BY_CONNECTION.lock().iter().filter(|it| it.0 == db.addr()).map(|it| it.1.clone()).collect()
     })

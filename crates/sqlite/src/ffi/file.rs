@@ -7,7 +7,7 @@ use libsqlite3_sys::*;
 use onecopy_client::{BLOCK_SIZE, Page};
 use onecopy_os::thread::without_cancellation;
 
-use super::{attached, closing_code, code, companions, forks, vfs};
+use super::{attached, closing_code, code, commit_hook, companions, forks, vfs};
 use crate::control::{File, Level};
 use crate::database::Database;
 use crate::error::{Error, Result};
@@ -194,6 +194,7 @@ unsafe extern "C" fn control(
             handle(file).connection = argument.cast();
             forks::watch(argument.cast());
             companions::add(*argument.cast(), &handle(file).database);
+            commit_hook::set(*argument.cast(), file);
             SQLITE_OK
         }
         // This comes before each commit, even with `synchronous = OFF`.

@@ -5,7 +5,9 @@
 #![allow(unsafe_op_in_unsafe_fn, reason = "these functions do little but follow SQLite's pointers")]
 
 mod attached;
+mod commit_hook;
 mod companions;
+mod copies;
 mod file;
 mod forks;
 mod inert;
@@ -26,10 +28,18 @@ type EntryPoint =
 /// Registers the VFS `onecopy`. SQLite finds this by the library's name.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sqlite3_onecopysqlite_init(
-    _: *mut sqlite3,
-    _: *mut *mut c_char,
+    db: *mut sqlite3,
+    message: *mut *mut c_char,
     api: *mut sqlite3_api_routines,
 ) -> c_int {
+    match copies::other_for(api) {
+        Some(Ok(other)) => return other(db, message, api),
+        Some(Err(cause)) => {
+            say(&format!("cannot copy the extension for this process's second SQLite: {cause}"));
+            return SQLITE_ERROR;
+        }
+        None => {}
+    }
     if rusqlite_extension_init2(api).is_err() {
         return SQLITE_ERROR;
     }
