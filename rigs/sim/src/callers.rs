@@ -333,7 +333,7 @@ impl Sim {
         let acceptable = match done {
             Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
             Done::Failed(Failure::Unavailable | Failure::OutcomeUnknown) if call.is_hurried => true,
-            Done::Failed(Failure::OutOfRange { .. }) if self.sweep.has_begun() => true,
+            Done::Failed(Failure::OutOfRange { .. }) => self.sweep.has_cut(call.addr),
             Done::Failed(Failure::Corrupt) if !self.was_ever_harmed(call.addr) => false,
             Done::Failed(failure) => excused.contains(&failure),
             _ => waited <= FAILOVER || !excused.is_empty(),

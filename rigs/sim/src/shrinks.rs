@@ -18,8 +18,10 @@ const MOST_CALLS: usize = 4;
 /// How far the discards of a shrink have got.
 #[derive(Default)]
 pub struct Sweep {
-    /// The revision of the volumes that it is for. `None` until there has been a shrink.
-    revision: Option<u64>,
+    /// The fewest blocks that the volume has had. `None` until there has been a shrink.
+    least: Option<u64>,
+    /// The revision of the volumes that it is for.
+    revision: u64,
     /// The terms whose primaries have listed nothing past the end.
     clear: Vec<(ShardId, Term)>,
     /// How far the next shard has listed nothing.
@@ -27,13 +29,15 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn has_begun(&self) -> bool {
-        self.revision.is_some()
+    /// Whether the block has ever been past the volume's end.
+    pub fn has_cut(&self, addr: BlockAddr) -> bool {
+        addr.volume() == VOLUME && self.least.is_some_and(|least| addr.block() >= least)
     }
 }
 
 impl Sim {
     pub(crate) fn shrink(&mut self, blocks: u64) -> Verdict {
+        self.sweep.least = Some(self.sweep.least.map_or(blocks, |least| least.min(blocks)));
         self.edit_first_volume(VolumeEdit::Resize(blocks))?;
         self.sweep_past_end()
     }
@@ -43,9 +47,9 @@ impl Sim {
         if !self.map().volumes.by_id[&VOLUME].shrinking {
             return Ok(());
         }
-        let revision = Some(self.map().volumes.revision);
+        let revision = self.map().volumes.revision;
         if self.sweep.revision != revision {
-            self.sweep = Sweep { revision, ..Sweep::default() };
+            self.sweep = Sweep { least: self.sweep.least, revision, ..Sweep::default() };
         }
         let is_left = |it: &&ShardEntry| !self.sweep.clear.contains(&(it.shard, it.term));
         let Some(&entry) = self.map().shards.iter().find(is_left) else {
@@ -75,7 +79,7 @@ impl Sim {
 
     /// Gives the volume its size back at once, so that a run can end with a read of every block.
     pub(crate) fn undo_shrink(&mut self) -> Verdict {
-        if !self.sweep.has_begun() {
+        if self.sweep.least.is_none() {
             return Ok(());
         }
         self.edit_first_volume(VolumeEdit::FinishShrink)?;

@@ -26,7 +26,8 @@ impl Sim {
                 false => {
                     // An interrupted resync can leave a hole over the copy that it keeps.
                     let mut kept = disk.durable.shard(entry.shard).replaced(addr, cell.version);
-                    self.is_harmed(addr, cell.version) || kept.any(|it| it.is_good() && is_seen(it))
+                    self.is_harmed(addr, cell.version)
+                        || cell.is_hole() && kept.any(|it| it.is_good() && is_seen(it))
                 }
                 true => is_seen(cell),
             };
