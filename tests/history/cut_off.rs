@@ -83,3 +83,22 @@ fn status_says_why_shards_stay_away_from_a_server_that_a_node_cannot_reach() {
     volume.read_many(BLOCKS).unwrap();
     expect_warning(&cluster, "node-cut-off", "server 0");
 }
+
+#[test]
+fn the_partner_of_a_server_that_a_node_cannot_reach_may_not_be_stopped() {
+    let cluster = filled(TestCluster::start(2));
+    let (route, mut file) = (Route::new(), cluster.file().clone());
+    file.servers[0].address = route.to(file.servers[0].address.clone());
+    let options = Options { cache: 0, ..Options::default() };
+    let volume = Client::connect(&file, options).unwrap().volume("v").unwrap();
+    volume.read_many(BLOCKS).unwrap();
+    route.cut();
+    volume.read_many(BLOCKS).unwrap();
+    let may_stop = |id| cluster.onecopy(&format!("ok-to-stop {id}")).output().status.success();
+    eventually("the pair is whole, and only server 0 may stop", || {
+        let status = status(cluster.file());
+        status.healthy && status.servers[0].leads == 0 && !may_stop(1) && may_stop(0)
+    });
+    drop(volume);
+    eventually("no node misses server 0", || may_stop(1));
+}

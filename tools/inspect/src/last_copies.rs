@@ -8,8 +8,8 @@ use onecopy_wire::{Member, ServerId, ShardId};
 use crate::census::Census;
 use crate::status::PATIENCE;
 
-/// The shards that rest on `stopping`: no other server that answers, and hears the coordinators,
-/// has them in sync and undamaged.
+/// The shards that rest on `stopping`: no other server that answers, hears the coordinators and is
+/// in the nodes' reach has them in sync and undamaged.
 ///
 /// It fails without a majority of the coordinators, as then no shard could be handed over.
 pub fn last_copies(
@@ -23,9 +23,11 @@ pub fn last_copies(
         // Going on alone takes the coordinators.
         let is_stuck =
             |it: &ServerStatus| it.member == member && (it.disk_hung || it.misses_coordinators);
+        // Only its partners know that.
+        let sees_it_missed = |it: &ServerStatus| it.unreached_partners.contains(&member.server);
         !stopping.contains(&member.server)
             && census.is_sound(member, shard)
-            && !census.present().any(is_stuck)
+            && !census.present().any(|it| is_stuck(it) || sees_it_missed(it))
     };
     // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {

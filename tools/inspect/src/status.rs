@@ -28,8 +28,9 @@ pub struct Status {
     pub verdict: Verdict,
     /// Every shard has both copies in sync, on servers that answered and know of no damage.
     pub healthy: bool,
-    /// It is healthy, every shard is in full service at its usual primary, none is moving, and the
-    /// coordinators have a leader that every server hears, and none that is catching up.
+    /// It is healthy, every shard is in full service at its usual primary, none is moving, no node
+    /// misses a server, and the coordinators have a leader that every server hears, and none that is
+    /// catching up.
     pub settled: bool,
     /// All that needs attention, the worst first.
     pub warnings: Vec<Warning>,
@@ -145,6 +146,7 @@ impl Status {
             healthy,
             settled: healthy
                 && coordinated
+                && census.present().all(|server| server.unreached_partners.is_empty())
                 && shards.not_serving.is_empty()
                 && shards.displaced + shards.moving == 0,
             warnings: Vec::new(),

@@ -205,11 +205,11 @@ fn long_queue(status: &Status) -> Option<Warning> {
     })
 }
 
-/// It says why shards do not return to their usual primary.
+/// It says why shards do not return to their usual primary, and why `ok-to-stop` refuses.
 fn unreached(status: &Status) -> Option<Warning> {
     let unreached =
         BTreeSet::from_iter(status.servers.iter().flat_map(|it| &it.unreached_partners));
-    let names = name_some("server", unreached).filter(|_| status.shards.displaced > 0)?;
+    let names = name_some("server", unreached)?;
     Some(Warning {
         code: "node-cut-off",
         cause: format!("{names}: out of some database node's reach, so partners lead instead"),
