@@ -6,8 +6,8 @@ use std::sync::Arc;
 use onecopy_copy_log::CopyLog;
 use onecopy_net::{LinkId, Links};
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::fate::Fate;
 use onecopy_protocol::lone_lease::LeaseRequest;
-use onecopy_protocol::parting::Parting;
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
@@ -103,8 +103,12 @@ impl ServerNet for Network {
         self.process.map_link.propose(proposals);
     }
 
-    fn parting(&self, shard: ShardId, revision: u64) -> Parting {
-        self.process.map_link.parting(shard, revision)
+    fn propose_move(&mut self, proposal: Proposal) {
+        self.process.map_link.propose_move(proposal);
+    }
+
+    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
+        self.process.map_link.fate(shard, revision, mirror)
     }
 
     fn majority_due(&self) -> Time {

@@ -7,13 +7,13 @@
 
 pub mod ahead;
 pub mod copies;
+pub mod fate;
 pub mod guard;
 pub mod known_map;
 pub mod last_known;
 pub mod lone_lease;
 pub mod map_rules;
 pub mod node;
-pub mod parting;
 pub mod places;
 pub mod restore;
 pub mod runs;

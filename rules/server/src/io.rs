@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::fate::Fate;
 use onecopy_protocol::lone_lease::LeaseRequest;
-use onecopy_protocol::parting::Parting;
 use onecopy_wire::lanes::{Route, ServerLane};
 use onecopy_wire::map::Proposal;
 use onecopy_wire::peer::PeerMessage;
@@ -51,9 +51,13 @@ pub trait ServerNet {
     /// Tries once to get these to the coordinators; the machine repeats what still matters. The
     /// shards' entries, changed or not, come back as a map update.
     fn propose(&mut self, proposals: &[Proposal]);
-    /// What has become of this lane's proposals to part at this revision of a shard's entry.
-    fn parting(&self, _shard: ShardId, _revision: u64) -> Parting {
-        Parting::Sent
+    /// The same, for one that puts a newcomer in the mirror's place.
+    fn propose_move(&mut self, proposal: Proposal) {
+        self.propose(&[proposal]);
+    }
+    /// What has become of this lane's proposals of this mirror, or of none, at this revision of a shard's entry.
+    fn fate(&self, _shard: ShardId, _revision: u64, _mirror: Option<ServerId>) -> Fate {
+        Fate::Sent
     }
     /// Tries once to get this to every coordinator. Each may answer this lane with a promise.
     fn ask_lease(&mut self, request: LeaseRequest);

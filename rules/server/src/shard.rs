@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::merge_entry;
-use onecopy_protocol::parting::{Parting, leaves_one};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{Change, Proposal, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, ReportedRole, ShardBeat, ToMirror};
@@ -203,7 +203,7 @@ impl Shard {
         if cx.host.device.is_hung {
             return None;
         }
-        if self.parting(cx) == Some(Parting::Dropped) {
+        if self.parting(cx) == Some(Fate::Dropped) {
             self.is_parting = false;
             self.note_pairing();
         }
@@ -243,16 +243,21 @@ impl Shard {
             }
             self.note_pairing();
         }
-        Some(Proposal { shard: self.entry.shard, revision: self.entry.revision, change })
+        let proposal = Proposal { shard: self.entry.shard, revision: self.entry.revision, change };
+        if self.replaces_mirror(change) {
+            cx.net.propose_move(proposal);
+            return None;
+        }
+        Some(proposal)
     }
 
     /// Whether the map may have it alone already, so that the pair's lease would prove nothing.
     pub fn may_have_parted(&self, cx: &Cx<'_>) -> bool {
-        self.parting(cx) == Some(Parting::Sent) && Guard::PartingIsWitnessed.holds()
+        self.parting(cx) == Some(Fate::Sent) && Guard::PartingIsWitnessed.holds()
     }
 
-    fn parting(&self, cx: &Cx<'_>) -> Option<Parting> {
-        self.is_parting.then(|| cx.net.parting(self.entry.shard, self.entry.revision))
+    fn parting(&self, cx: &Cx<'_>) -> Option<Fate> {
+        self.is_parting.then(|| cx.net.fate(self.entry.shard, self.entry.revision, None))
     }
 
     /// Takes back a proposal to part that is no longer `wanted`, or that it cannot see through.
@@ -275,6 +280,11 @@ impl Shard {
 
     fn parts(&self, change: Change) -> bool {
         self.entry.mirror.is_some() && leaves_one(change)
+    }
+
+    fn replaces_mirror(&self, change: Change) -> bool {
+        let ShardEntry { mirror, newcomer, .. } = self.entry;
+        mirror.is_some() && newcomer.is_some() && named_mirror(change) == Some(newcomer)
     }
 
     /// The floor that the map needs first, if one disk would be left with unwitnessed writes.

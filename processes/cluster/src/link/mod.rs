@@ -19,7 +19,7 @@ use onecopy_auth::Credential;
 use onecopy_net::Connection;
 use onecopy_os::clock;
 use onecopy_os::sync::{Condvar, Mutex};
-use onecopy_protocol::parting::Parting;
+use onecopy_protocol::fate::Fate;
 use onecopy_wire::map::{ClusterMap, MapUpdate, Proposal, ShardEntry};
 use onecopy_wire::{ServerId, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -210,8 +210,17 @@ impl MapLink {
     /// would otherwise take shards from healthy partners, and never learn that it must serve them.
     /// One to part also waits until a majority has confirmed that leader.
     pub fn propose(&self, proposals: &[Proposal]) {
+        self.hold(proposals, false);
+    }
+
+    /// The same, for one that puts a newcomer in the mirror's place. It too waits for that majority.
+    pub fn propose_move(&self, proposal: Proposal) {
+        self.hold(&[proposal], true);
+    }
+
+    fn hold(&self, proposals: &[Proposal], are_moves: bool) {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
-        state.proposals.hold(proposals, now);
+        state.proposals.hold(proposals, are_moves, now);
         if let Some(leader) = state.leader() {
             leader.send_or_hang_up(&FromLink::Ping);
             if state.proposals.need_majority(now) {
@@ -221,11 +230,11 @@ impl MapLink {
         state.review_stranding(now);
     }
 
-    /// What has become of its proposals to part at this revision of a shard's entry.
-    pub fn parting(&self, shard: ShardId, revision: u64) -> Parting {
+    /// What has become of its proposals of this mirror, or of none, at this revision of a shard's entry.
+    pub fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
         let state = self.0.state.lock();
         // Read under the lock, so that one that is called dropped can no longer leave.
-        state.proposals.parting(shard, revision, Instant::now())
+        state.proposals.fate(shard, revision, mirror, Instant::now())
     }
 
     /// By when a leader should next be heard. It is long past if there is none in reach.

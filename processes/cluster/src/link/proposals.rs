@@ -1,33 +1,48 @@
-//! Holds a server's proposals until the leader is heard, and knows which proposals to part have left.
+//! Holds a server's proposals until the leader is heard, and knows which changes of members have left.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use onecopy_protocol::parting::{Parting, leaves_one};
-use onecopy_wire::ShardId;
+use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
 use onecopy_wire::map::{Change, Proposal};
+use onecopy_wire::{ServerId, ShardId};
 
 /// A proposal that has waited this long for the leader's voice may no longer be wanted.
 pub(super) const PROPOSAL_LIFE: Duration = Duration::from_millis(500);
 
+struct Held {
+    proposal: Proposal,
+    made: Instant,
+    needs_majority: bool,
+}
+
+impl Held {
+    fn is_live(&self, now: Instant) -> bool {
+        now - self.made < PROPOSAL_LIFE
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Proposals {
-    /// Each shard's latest floor and latest other proposal, and when they were made. The floors
-    /// come last, as one may rule a new primary out.
-    held: BTreeMap<(bool, ShardId), (Proposal, Instant)>,
-    /// By shard, the last revision at which a proposal to part has left.
-    parted: BTreeMap<ShardId, u64>,
+    /// Each shard's latest floor and latest other proposal. The floors come last, as one may rule a
+    /// new primary out.
+    held: BTreeMap<(bool, ShardId), Held>,
+    /// By shard and mirror, the last revision at which a proposal of that has left.
+    left: BTreeMap<(ShardId, Option<ServerId>), u64>,
 }
 
 impl Proposals {
-    pub fn hold(&mut self, proposals: &[Proposal], now: Instant) {
-        let key = |it: &Proposal| (matches!(it.change, Change::Floor(_)), it.shard);
-        self.held.extend(proposals.iter().map(|it| (key(it), (*it, now))));
+    pub fn hold(&mut self, proposals: &[Proposal], are_moves: bool, now: Instant) {
+        for &proposal in proposals {
+            let key = (matches!(proposal.change, Change::Floor(_)), proposal.shard);
+            let needs_majority = are_moves || leaves_one(proposal.change);
+            self.held.insert(key, Held { proposal, made: now, needs_majority });
+        }
     }
 
     /// Whether they wait until a majority has confirmed the leader. They all do, to keep their order.
     pub fn need_majority(&self, now: Instant) -> bool {
-        self.held.values().any(|held| is_live_parting(held, now))
+        self.held.values().any(|it| it.needs_majority && it.is_live(now))
     }
 
     /// Gives those that are to leave now.
@@ -36,33 +51,38 @@ impl Proposals {
             return Vec::new();
         }
         let held = std::mem::take(&mut self.held).into_values();
-        let fresh = held.filter(|(_, made)| now - *made < PROPOSAL_LIFE);
-        let leaving = Vec::from_iter(fresh.map(|(it, _)| it));
-        for parting in leaving.iter().filter(|it| leaves_one(it.change)) {
-            let last = self.parted.entry(parting.shard).or_default();
-            *last = parting.revision.max(*last);
+        let leaving = Vec::from_iter(held.filter(|it| it.is_live(now)).map(|it| it.proposal));
+        for proposal in &leaving {
+            if let Some(mirror) = named_mirror(proposal.change) {
+                let last = self.left.entry((proposal.shard, mirror)).or_default();
+                *last = proposal.revision.max(*last);
+            }
         }
         leaving
     }
 
-    pub fn parting(&self, shard: ShardId, revision: u64, now: Instant) -> Parting {
-        if self.parted.get(&shard).is_some_and(|&last| last >= revision) {
-            Parting::Sent
-        } else if self.held.get(&(false, shard)).is_some_and(|held| is_live_parting(held, now)) {
-            Parting::Held
+    pub fn fate(
+        &self,
+        shard: ShardId,
+        revision: u64,
+        mirror: Option<ServerId>,
+        now: Instant,
+    ) -> Fate {
+        let may_leave =
+            |it: &Held| it.is_live(now) && named_mirror(it.proposal.change) == Some(mirror);
+        if self.left.get(&(shard, mirror)).is_some_and(|&last| last >= revision) {
+            Fate::Sent
+        } else if self.held.get(&(false, shard)).is_some_and(may_leave) {
+            Fate::Held
         } else {
-            Parting::Dropped
+            Fate::Dropped
         }
     }
 }
 
-fn is_live_parting((proposal, made): &(Proposal, Instant), now: Instant) -> bool {
-    leaves_one(proposal.change) && now - *made < PROPOSAL_LIFE
-}
-
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::{Incarnation, Member, ServerId, Version};
+    use onecopy_wire::{Incarnation, Member, Version};
 
     use super::*;
 
@@ -81,13 +101,13 @@ mod tests {
     #[test]
     fn one_to_part_leaves_only_for_a_confirmed_leader_and_counts_until_the_next_revision() {
         let (mut proposals, now) = (Proposals::default(), Instant::now());
-        proposals.hold(&parting_and_floor(), now);
+        proposals.hold(&parting_and_floor(), false, now);
         assert_eq!(proposals.release(false, now), []);
-        assert_eq!(proposals.parting(SHARD, 7, now), Parting::Held);
+        assert_eq!(proposals.fate(SHARD, 7, None, now), Fate::Held);
         assert_eq!(proposals.release(true, now), parting_and_floor());
         let later = now + 100 * PROPOSAL_LIFE;
-        let fates = [7, 8].map(|revision| proposals.parting(SHARD, revision, later));
-        assert_eq!(fates, [Parting::Sent, Parting::Dropped]);
+        let fates = [7, 8].map(|revision| proposals.fate(SHARD, revision, None, later));
+        assert_eq!(fates, [Fate::Sent, Fate::Dropped]);
     }
 
     #[test]
@@ -95,10 +115,33 @@ mod tests {
         for is_confirmed in [false, true] {
             let ([parting, floor], now) = (parting_and_floor(), Instant::now());
             let (mut proposals, later) = (Proposals::default(), now + PROPOSAL_LIFE);
-            proposals.hold(&[parting], now);
-            proposals.hold(&[floor], later);
-            assert_eq!(proposals.parting(SHARD, 7, later), Parting::Dropped);
+            proposals.hold(&[parting], false, now);
+            proposals.hold(&[floor], false, later);
+            assert_eq!(proposals.fate(SHARD, 7, None, later), Fate::Dropped);
             assert_eq!(proposals.release(is_confirmed, later), [floor]);
+        }
+    }
+
+    #[test]
+    fn a_move_waits_for_a_confirmed_leader_and_once_it_has_left_no_later_proposal_hides_it() {
+        let member = |id| Member { server: ServerId(id), incarnation: Incarnation(1) };
+        let [stays, moves] = [1, 2].map(|id| {
+            let (primary, mirror, position) = (member(0), Some(member(id)), Version::ZERO);
+            Proposal {
+                shard: SHARD,
+                revision: 7,
+                change: Change::Members { primary, mirror, position },
+            }
+        });
+        for (is_confirmed, fate) in [(false, Fate::Dropped), (true, Fate::Sent)] {
+            let (mut proposals, now) = (Proposals::default(), Instant::now());
+            proposals.hold(&[moves], true, now);
+            assert_eq!(proposals.fate(SHARD, 7, Some(ServerId(2)), now), Fate::Held);
+            assert_eq!(proposals.release(is_confirmed, now).contains(&moves), is_confirmed);
+            proposals.hold(&[stays], false, now);
+            assert_eq!(proposals.fate(SHARD, 7, Some(ServerId(2)), now), fate);
+            assert_eq!(proposals.release(false, now), [stays]);
+            assert_eq!(proposals.fate(SHARD, 7, Some(ServerId(2)), now), fate);
         }
     }
 }

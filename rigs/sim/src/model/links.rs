@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::fate::{Fate, leaves_one, named_mirror};
 use onecopy_protocol::lone_lease::LeaseRequest;
-use onecopy_protocol::parting::{Parting, leaves_one};
 use onecopy_server_rules::{ConnId, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::lanes::{Route, ServerLane};
@@ -38,8 +38,8 @@ pub struct Links {
     peers: BTreeMap<ServerLane, End>,
     /// The partners, and when and how this lane dials each. The lower id dials.
     dialled: BTreeMap<ServerLane, (Time, Route)>,
-    /// By shard, the last revision at which a proposal to part has left.
-    parted: BTreeMap<ShardId, u64>,
+    /// By shard and mirror, the last revision at which a proposal of that has left.
+    left: BTreeMap<(ShardId, Option<ServerId>), u64>,
 }
 
 impl Links {
@@ -167,14 +167,20 @@ impl ServerNet for ServerWires<'_> {
         let is_confirmed = self.world.is_awake(Host::Coordinators);
         let mut leaving = proposals.to_vec();
         leaving.retain(|it| is_confirmed || !leaves_one(it.change));
-        let partings = leaving.iter().filter(|it| leaves_one(it.change));
-        self.links.parted.extend(partings.map(|it| (it.shard, it.revision)));
+        let named = |it: &Proposal| Some(((it.shard, named_mirror(it.change)?), it.revision));
+        self.links.left.extend(leaving.iter().filter_map(named));
         self.world.propose(self.shared.host, &leaving);
     }
 
-    fn parting(&self, shard: ShardId, revision: u64) -> Parting {
-        let has_left = self.links.parted.get(&shard) == Some(&revision);
-        if has_left { Parting::Sent } else { Parting::Dropped }
+    fn propose_move(&mut self, proposal: Proposal) {
+        if self.world.is_awake(Host::Coordinators) {
+            self.propose(&[proposal]);
+        }
+    }
+
+    fn fate(&self, shard: ShardId, revision: u64, mirror: Option<ServerId>) -> Fate {
+        let has_left = self.links.left.get(&(shard, mirror)) == Some(&revision);
+        if has_left { Fate::Sent } else { Fate::Dropped }
     }
 
     fn is_silent_to_majority(&self, server: ServerId) -> bool {

@@ -112,17 +112,32 @@ fn a_server_stops_without_the_coordinators_too() -> Verdict {
     sim.finish()
 }
 
-// A known issue: the primary waits for a newcomer that it has proposed, even if that proposal never left.
+#[test]
+fn a_pair_writes_on_when_its_newcomer_dies_in_an_outage_of_the_coordinators() -> Verdict {
+    for end in [Crash(S2), Leave(2), Freeze(S2)] {
+        let mut sim = Sim::healthy(config_with_spare())?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        sim.inject(&[Drain(1)])?;
+        sim.run_to(|sim| sim.counters(0).resync_copies > 0)?;
+        sim.inject(&[Crash(Host::Coordinators)])?;
+        sim.run_for(ms(3000))?;
+        sim.inject(&[end])?;
+        sim.run_for(ms(500))?;
+        sim.write(0, BLOCK, Placement::Uncached)?;
+        assert_eq!(sim.in_sync(), [S0, S1]);
+        sim.finish()?;
+        assert_eq!(sim.in_sync(), [S0, S2]);
+    }
+    Ok(())
+}
+
+// A known issue: the pair cannot tell this from a move that has committed behind a cut.
 #[test]
 #[should_panic(expected = "promise: Progress")]
-fn a_pair_writes_on_when_its_newcomer_dies_in_an_outage_of_the_coordinators() {
+fn a_pair_writes_on_though_the_coordinators_fail_with_its_move_on_its_way() {
     let mut sim = Sim::healthy(config_with_spare()).unwrap();
-    sim.write(0, BLOCK, Placement::Uncached).unwrap();
-    sim.inject(&[Drain(1)]).unwrap();
-    sim.run_to(|sim| sim.counters(0).resync_copies > 0).unwrap();
-    sim.inject(&[Crash(Host::Coordinators)]).unwrap();
-    sim.run_for(ms(3000)).unwrap();
-    sim.inject(&[Crash(S2)]).unwrap();
-    assert_eq!(sim.in_sync(), [S0, S1]);
+    sim.inject(&[Detour(S0, 50), Drain(1)]).unwrap();
+    sim.run_to(|sim| sim.is_proposing(0)).unwrap();
+    sim.inject(&[Crash(Host::Coordinators), Crash(S2)]).unwrap();
     sim.write(0, BLOCK, Placement::Uncached).unwrap();
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::fate::Fate;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
@@ -19,7 +20,7 @@ const RESYNC_BACK_OFF: Duration = Duration::from_millis(500);
 
 pub(super) enum SyncState {
     Copying(Resync),
-    /// It may be in the map, or never get there. Only a new revision tells.
+    /// It may be in the map, or never get there. Once the proposal has left, only a new revision tells.
     Proposed,
     InSync,
 }
@@ -59,6 +60,13 @@ impl Follower {
     /// Whether it has no space for the writes that it takes.
     pub fn is_full(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
         self.takes_writes() && cx.host.partners.of(shard, self.member.server).disk_full
+    }
+
+    /// Whether it was to replace the mirror, but no proposal of that has left or still can.
+    fn is_unheard_of(&self, cx: &Cx<'_>, entry: &ShardEntry) -> bool {
+        !self.is_in_sync()
+            && entry.mirror.is_some()
+            && cx.net.fate(entry.shard, entry.revision, Some(self.member.server)) == Fate::Dropped
     }
 
     fn has_failed(&self, cx: &Cx<'_>, shard: ShardId) -> bool {
@@ -161,9 +169,16 @@ impl Primary {
     }
 
     /// Drops the followers that have failed, and says how the in-sync set should change.
-    pub(super) fn review_followers(&mut self, cx: &mut Cx<'_>) -> Option<Change> {
+    pub(super) fn review_followers(
+        &mut self,
+        cx: &mut Cx<'_>,
+        entry: &ShardEntry,
+    ) -> Option<Change> {
         while let Some(hopeless) = self.followers.iter().find(|it| match it.may_be_in_map() {
-            true => it.has_failed(cx, self.shard) && !Guard::DropMirrorInMap.holds(),
+            true => {
+                it.has_failed(cx, self.shard)
+                    && (it.is_unheard_of(cx, entry) || !Guard::DropMirrorInMap.holds())
+            }
             false => it.has_failed(cx, self.shard) || it.is_full(cx, self.shard),
         }) {
             self.give_up(cx, hopeless.member.server);

@@ -256,7 +256,7 @@ impl Primary {
         }
         self.review_hand_over(cx, entry);
         self.invite_followers(cx, entry, reported_roles);
-        self.review_followers(cx)
+        self.review_followers(cx, entry)
             .or_else(|| self.report_check(cx))
             .or_else(|| self.report_absence(cx, entry))
     }
