@@ -390,8 +390,8 @@ fn the_retry_of_a_write_that_was_undone_applies_it() -> Verdict {
 #[test]
 fn an_unreadable_write_is_not_undone_for_a_mirror_that_was_set_back() {
     for is_witnessed in [true, false] {
-        needs(Guard::UndoSparesAcknowledged, Promise::Saved, || {
-            let mut sim = Sim::healthy(config())?;
+        let scenario = |config| {
+            let mut sim = Sim::healthy(config)?;
             sim.excuse(&[Failure::Corrupt]);
             sim.write(0, BLOCK, Placement::Uncached)?;
             sim.inject(&[BackUp(1)])?;
@@ -404,9 +404,12 @@ fn an_unreadable_write_is_not_undone_for_a_mirror_that_was_set_back() {
             sim.inject(&[Wear(0, Tear), OldDisk(1)])?;
             sim.repair()?;
             sim.await_health()?;
+            // Its frame may have outlasted the restart, and would answer.
+            sim.inject(&[Crash(Host::Node(0))])?;
             assert_eq!(scan(&mut sim, BLOCK)?, Done::Failed(Failure::Corrupt));
             sim.finish()
-        });
+        };
+        needs(Guard::UndoSparesAcknowledged, Promise::Saved, || for_each_timing(12, scenario));
     }
 }
 

@@ -178,12 +178,14 @@ fn a_hand_over_ends_every_session_first() {
 #[test]
 fn after_both_restart_the_disk_that_is_further_ahead_leads() {
     let scenario = |meanwhile: &[Fault]| {
-        let mut sim = Sim::healthy(config())?;
-        sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[&[BackUp(0)], meanwhile].concat())?;
-        sim.write(0, BLOCK, Placement::Uncached)?;
-        sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;
-        sim.finish()
+        for_each_timing(12, |config| {
+            let mut sim = Sim::healthy(config)?;
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[&[BackUp(0)], meanwhile].concat())?;
+            sim.write(0, BLOCK, Placement::Uncached)?;
+            sim.inject(&[Crash(Host::Node(0)), OldDisk(0), PowerCut(S1)])?;
+            sim.finish()
+        })
     };
     // The floor keeps the older disk out, unless the pair went on without the coordinators.
     needs(Guard::FurthestDiskLeads, Progress, || scenario(&[]));
