@@ -7,7 +7,7 @@ The fixes for 430 and [431](431-queues-are-not-lag.md) brought it in: at 8f799b4
 **Cause.** A queue is excused unless a partner reads over three times as quickly, by the time for which its device is busy with each read. For a disk with few reads at a time, that is near its latency, however many it could do at once.
 For the slow disk it is the inverse of its throughput. So 5 ms stands against 6.7 ms. The disk does fail over when the partners' reads overlap more, or with 2% writes.
 
-**Fix.** A heartbeat says when reads have queued for 560 ms. For as long as it does, the partner reads its own blocks in batches, in turn, and so shows what its disk can do.
+**Fix.** A heartbeat says when reads have queued for 560 ms. For as long as it does, the partner reads its own blocks in batches, [scattered](441-trial-reads-of-neighbours.md), and so shows what its disk can do.
 A batch doubles up to 256 while it takes under 100 ms, and shrinks otherwise. The rule that compares the two is unchanged, so an equal disk still excuses the queue.
 
 **Options that lost**, on paper. Dropping a disk whenever its partner has no queue, or handing its shards over then, would bring 431 back for any burst that meets one server.

@@ -7,6 +7,7 @@ use onecopy_net::NetError;
 use onecopy_wire::ServerId;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::inspect::{Counters, Duty, LaneStatus, ServerStatus};
+use onecopy_wire::map::ShardEntry;
 use serde::Serialize;
 
 use crate::census::Silence;
@@ -167,6 +168,13 @@ impl ServerState {
     /// The state of a server that answered.
     pub fn of(status: &ServerStatus) -> Self {
         let has = |duty| status.shards.iter().any(|shard| shard.duty == duty);
+        // Only a shard's first server makes a move. That another leads says nothing of the newcomer.
+        let is_put_off = |entry: &ShardEntry| {
+            entry.newcomer == Some(status.member.server)
+                && entry.primary.is_some_and(|it| it.server != entry.home[0])
+        };
+        let waits =
+            status.shards.iter().any(|it| it.duty == Duty::Waiting && !is_put_off(&it.entry));
         let states = [
             (status.files_gone.is_some(), Self::FilesGone),
             (status.refused_map.is_some(), Self::OtherHistory),
@@ -176,7 +184,7 @@ impl ServerState {
             (status.fails_reads, Self::DiskFailing),
             (status.disk_full, Self::DiskFull),
             (has(Duty::CatchingUp), Self::Resyncing),
-            (has(Duty::Waiting), Self::Waiting),
+            (waits, Self::Waiting),
         ];
         states.into_iter().find_map(|(holds, state)| holds.then_some(state)).unwrap_or(Self::Up)
     }

@@ -157,3 +157,16 @@ fn blocks_that_are_yet_to_be_compared_are_no_sound_copy() {
     assert!(!status.healthy && status.damage.summary().unwrap().contains("comparing"));
     assert!(status.warnings.iter().any(|it| it.code == "blocks-uncompared"));
 }
+
+#[test]
+fn a_server_is_up_while_a_move_to_it_waits_for_the_shards_first_server_to_lead() {
+    let fake = Fake::start(3, 2, 0);
+    fake.change(|world| {
+        let entry = &mut world.map.shards[0];
+        entry.newcomer = (0..3).map(ServerId).find(|it| !entry.home.contains(it));
+        (entry.primary, entry.mirror) = (entry.mirror, entry.primary);
+    });
+    let status = status(&fake.file);
+    assert!(status.servers.iter().all(|it| it.state == ServerState::Up), "{:?}", status.warnings);
+    assert!(status.healthy && !status.settled);
+}

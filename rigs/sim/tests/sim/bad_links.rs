@@ -194,6 +194,17 @@ fn a_node_that_is_cut_from_the_primary_of_a_moving_shard_is_served_and_the_move_
     })
 }
 
+/// A known issue: only a shard's first server makes a move, and it must not lead.
+#[test]
+#[should_panic(expected = "the move waits")]
+fn a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it() {
+    let mut sim = busy(Config { servers: 3, ..config() }, Load::default()).unwrap();
+    outlast_cut(&mut sim, &[Cut(N0, S0), Cut(S0, N0)]).unwrap();
+    sim.inject(&[Drain(1)]).unwrap();
+    let has_moved = sim.run_until(ms(30_000), |sim| sim.in_sync().contains(&S2)).unwrap();
+    assert!(has_moved, "the move waits");
+}
+
 #[test]
 fn nodes_whose_own_links_drop_large_packets_change_nothing_in_the_map() -> Verdict {
     for_each_timing(TIMINGS, |config| {

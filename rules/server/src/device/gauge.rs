@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS, mix};
 use onecopy_wire::map::ShardEntry;
-use onecopy_wire::{ShardId, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time};
 
 use crate::cursor::Cursor;
 use crate::disk::Stored;
@@ -21,8 +22,10 @@ const BATCH_TIME: Duration = Duration::from_millis(100);
 pub(super) struct Gauge {
     batch: usize,
     began: Time,
-    /// It walks through all the blocks, or the device would answer from its cache.
-    place: (ShardId, Cursor),
+    /// It walks through all the stripes, or the device would answer from its cache.
+    shard: ShardId,
+    cursor: Cursor,
+    stripes_passed: u64,
 }
 
 impl Gauge {
@@ -35,6 +38,35 @@ impl Gauge {
         };
         (self.batch, self.began) = (size.clamp(1, LARGEST_BATCH), now);
         self.batch
+    }
+
+    /// Any one block of each of the shard's next stripes, until `left` or the shard has ended.
+    /// A stripe's blocks may lie side by side, and some disks read those far faster than callers'.
+    fn pick(
+        &mut self,
+        shard: ShardId,
+        left: &mut usize,
+        list: impl Fn(Cursor) -> Vec<Stored>,
+    ) -> Vec<Stored> {
+        let (mut cursor, mut picked) = (std::mem::take(&mut self.cursor), Vec::new());
+        while *left > 0 && cursor.region < REGIONS {
+            let next_region = Cursor { region: cursor.region + 1, ..Cursor::default() };
+            let mut blocks = list(cursor);
+            let Some(stripe) = blocks.first().map(|it| it.addr.stripe()) else {
+                cursor = next_region;
+                continue;
+            };
+            blocks.retain(|it| it.addr.stripe() == stripe && !it.discarded);
+            picked.extend(blocks.get(mix(self.stripes_passed) as usize % blocks.len().max(1)));
+            (*left, self.stripes_passed) = (*left - 1, self.stripes_passed + 1);
+            let next = (stripe + 1).checked_mul(STRIPE_BLOCKS);
+            cursor = next.map_or(next_region, |from| Cursor { from: BlockAddr(from), ..cursor });
+        }
+        (self.shard, self.cursor) = match cursor.region < REGIONS {
+            true => (shard, cursor),
+            false => (ShardId(shard.0 + 1), Cursor::default()),
+        };
+        picked
     }
 }
 
@@ -55,18 +87,16 @@ impl Cx<'_> {
             return;
         }
         let mut entries = Vec::from_iter(entries);
-        let (mut left, (first, mut cursor)) =
-            (device.gauge.next_batch(self.now), device.gauge.place);
+        let (mut left, first) = (device.gauge.next_batch(self.now), device.gauge.shard);
         entries.sort_by_key(|entry| (entry.shard < first, entry.shard));
         for &&ShardEntry { shard, term, .. } in &entries {
-            let (blocks, next) = cursor.take(self, shard, left);
-            left -= blocks.len();
-            for Stored { addr, version, .. } in blocks {
+            let list =
+                |at: Cursor| self.disk.list(shard, at.region, at.from, STRIPE_BLOCKS as usize);
+            for Stored { addr, version, .. } in self.host.device.gauge.pick(shard, &mut left, list)
+            {
                 self.load(shard, Load { addr, version, term, purpose: Purpose::Trial });
             }
-            cursor = next.unwrap_or_default();
-            self.host.device.gauge.place = (ShardId(shard.0 + u32::from(next.is_none())), cursor);
-            if next.is_some() || left == 0 {
+            if left == 0 {
                 return;
             }
         }
@@ -75,7 +105,10 @@ impl Cx<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use onecopy_protocol::timing::TICK;
+    use onecopy_wire::Version;
 
     use super::*;
 
@@ -93,5 +126,31 @@ mod tests {
     #[test]
     fn batches_grow_only_while_they_keep_no_caller_waiting_for_long() {
         assert_eq!([150, 25_000].map(largest_at), [16, LARGEST_BATCH]);
+    }
+
+    #[test]
+    fn a_walk_reads_one_block_of_each_stripe_and_the_next_walk_reads_others() {
+        const STRIPES: usize = 300;
+        let all = || (0..STRIPES as u64 * STRIPE_BLOCKS).map(BlockAddr);
+        let list = |at: Cursor| {
+            let rest = all().filter(|it| it.region() == at.region && *it >= at.from);
+            let stored = rest.map(|addr| Stored { addr, version: Version(1), discarded: false });
+            stored.take(STRIPE_BLOCKS as usize).collect()
+        };
+        let mut gauge = Gauge::default();
+        let mut walk = || {
+            let mut read = Vec::new();
+            gauge.shard = ShardId(0);
+            while gauge.shard == ShardId(0) {
+                read.extend(gauge.pick(ShardId(0), &mut 7, list).iter().map(|it| it.addr));
+            }
+            read
+        };
+        let (first, second) = (walk(), walk());
+        let stripes = BTreeSet::from_iter(first.iter().map(|it| it.stripe()));
+        assert_eq!((first.len(), stripes.len()), (STRIPES, STRIPES));
+        let neighbours = first.windows(2).filter(|it| it[0].stripe().abs_diff(it[1].stripe()) < 3);
+        assert!(neighbours.count() < STRIPES / 20);
+        assert!(first.iter().filter(|it| second.contains(it)).count() < STRIPES / 4);
     }
 }

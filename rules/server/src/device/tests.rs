@@ -96,6 +96,22 @@ fn a_queue_is_lag_only_beside_a_partner_that_reads_far_quicker() {
     }
 }
 
+/// A known issue: nothing shows how many writes an idle partner's disk could do.
+#[test]
+#[should_panic(expected = "load alone has it dropped")]
+fn a_queue_of_writes_does_not_have_a_disk_dropped_by_an_idle_equal() {
+    let (mut busy, mut idle) = (Watched::default(), Watched::default());
+    let per_tick = (TICK * 600).as_secs_f64().round() as u64;
+    busy.run(2 * DISK_PATIENCE, |device, now| {
+        device.note_durable(now, Ticket(device.durable.0 + per_tick));
+        device.staged = Ticket(device.durable.0 + 2048);
+    });
+    idle.read_at(600, 600, 2 * DISK_PATIENCE);
+    let is_dropped =
+        busy.device.speed(busy.now) == DiskSpeed::Crawling && idle.device.may_judge(at_rate(600));
+    assert!(!is_dropped, "load alone has it dropped");
+}
+
 #[test]
 fn a_disk_that_has_recovered_from_slow_reads_judges_only_one_that_is_far_slower() {
     let mut it = Watched::default();

@@ -213,9 +213,13 @@ impl World {
     }
 
     fn status(&self, server: ServerId) -> ServerStatus {
-        let stored = self.map.shards.iter().filter(|entry| entry.home.contains(&server));
+        let stored = self.map.shards.iter().filter(|entry| entry.involves(server));
         let shard = |&entry: &ShardEntry| {
-            let duty = if entry.home[0] == server { Duty::Serving } else { Duty::Mirroring };
+            let duty = match Some(member(server)) {
+                _ if entry.newcomer == Some(server) => Duty::Waiting,
+                me if me == entry.primary => Duty::Serving,
+                _ => Duty::Mirroring,
+            };
             ShardStatus {
                 entry,
                 duty,

@@ -1,0 +1,19 @@
+# One node's cut stalls a drain, and `status` blamed healthy servers
+
+**Shown by** four servers. One node was cut from server 3, and server 2 was drained. The drain ended only 5 s after the link was mended.
+Until then `status` counted one or two healthy servers as waiting, and pointed to `declare-lost`. No call failed. The fix for [423](423-one-node-cut-from-a-server.md) brought it in.
+
+**Cause.** Only a shard's first server makes a move, and it does not lead while a node misses it. The newcomer waited for that one shard, which `status` gave as the state of its whole server.
+
+**Fix.** A move that waits for the first server to lead no longer counts for the newcomer's state. The case then showed four servers up, with only `node-cut-off`, which says that moves wait, and `moving`.
+`a_server_is_up_while_a_move_to_it_waits_for_the_shards_first_server_to_lead` shows it. It costs nothing.
+
+**Left open.** The drain still waits. `a_shard_moves_while_a_node_is_cut_from_the_server_that_keeps_it` is expected to fail. These options lost, on paper.
+
+| option | why it lost |
+|---|---|
+| The first server leads during a move, as it did before | The node's calls would wait for the whole copy, and fail after 30 s. A drain that waits fails no call, and both copies stay in sync. |
+| It leads in short turns | Every node would lose its frames of the shard at each turn, and the cut node would wait for seconds each time. |
+| The leaver makes the move | It would have to hand the lead to a server that is not yet in sync in the map, which needs a new proof. |
+
+Found by: a tester of the fix.
