@@ -9,6 +9,6 @@ was refused too, and its error went to SQLite.
 
 **Test.** `a_commit_whose_credential_is_revoked_under_it_waits_for_the_next_one`, in `tests/sqlite`.
 
-**Cost.** Such a `COMMIT` does not return until the process has a new credential.
+**Cost.** Such a `COMMIT` does not return until the process has a new credential. If that one lacks the volume, it waits until that one ends too, even after a right one has come.
 
 Found by: a tester of the clients.

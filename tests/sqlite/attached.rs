@@ -258,6 +258,7 @@ fn a_commit_hook_stops_what_no_file_can() {
         ("file:/local?vfs=memdb", &[], "VALUES (1)"),
         (FILE, &[EXCLUSIVE, "journal_mode = OFF"], "VALUES (1)"),
         ("file:DIR/local.db?vfs=apndvfs", &[], MANY_ROWS),
+        ("file:DIR/local.db?vfs=apndvfs", &["journal_mode = WAL"], "VALUES (1)"),
     ];
     assert_refused(&cases, 1, "constraint failed");
 }
