@@ -13,7 +13,8 @@ A batch doubles up to 256 while it takes under 100 ms, and shrinks otherwise. Th
 **Options that lost**, on paper. Dropping a disk whenever its partner has no queue, or handing its shards over then, would bring 431 back for any burst that meets one server.
 Reading a few blocks over and over would measure the device's cache.
 
-**Tests.** `a_slow_disk_loses_its_shards_to_an_idle_partner`. In the case that showed the bug, the longest call took 3.1 s. The cases of 424, 430 and 431 still held, in one run each.
+**Tests.** `a_slow_disk_loses_its_shards_to_an_idle_partner` runs real processes. `a_disk_that_is_four_times_slower_than_a_partner_with_few_reads_is_dropped_in_time` has the rates of the case on a clock of its own, and limits the wait.
+In the case that showed the bug, the longest call took 3.1 s. The cases of 424, 430 and 431 still held, in one run each.
 
 **Cost.** Heartbeats have one more field. While a partner has such a queue, each lane reads up to 10,000 blocks a second that nobody wants, and its callers' reads may wait about 200 ms longer.
 A server with a disk behind flash does not do so, as those reads would fill its flash. The tester found that such a disk failed over before, too.

@@ -30,7 +30,7 @@ pub(super) struct Gauge {
 
 impl Gauge {
     /// The size of the next batch, once the last has ended.
-    fn next_batch(&mut self, now: Time) -> usize {
+    pub fn next_batch(&mut self, now: Time) -> usize {
         let size = match now - self.began {
             took if took < BATCH_TIME => 2 * self.batch,
             took if took < 4 * BATCH_TIME => self.batch / 2,

@@ -96,6 +96,55 @@ fn a_queue_is_lag_only_beside_a_partner_that_reads_far_quicker() {
     }
 }
 
+/// Callers read 250 blocks a second from each of two disks. One ends 150 a second, and the other up
+/// to `partners_rate`. Tells how long a read has waited when the first is dropped, if it is.
+fn wait_until_dropped(partners_rate: u32) -> Option<Duration> {
+    const DEVICE_DEPTH: u32 = 128;
+    let (mut slow, mut partner) = (Watched::default(), Watched::default());
+    let (mut trials_left, mut trials_ended) = (0.0, 0.0);
+    slow.begin_read();
+    while slow.now - Time::ZERO < Duration::from_secs(20) {
+        slow.run(TICK, |device, now| {
+            let busy = now - Time::ZERO;
+            device.loads.get_mut(&0).unwrap().1 = Time::ZERO + busy * 150 / 250;
+            let has_queue = busy * (250 - 150) > Duration::from_secs(DEVICE_DEPTH.into());
+            let service = Service { reads: (busy * 150).as_secs(), busy, has_queue };
+            let reads_until = Time::ZERO + busy.saturating_sub(Duration::from_secs(256) / 150);
+            let service = [service, Service::default()];
+            let queueing = Queueing { reads_until, writes_until: Time::ZERO, service };
+            device.compare_pace(now, queueing, [partner.device.read_times()].into_iter());
+        });
+        partner.run(TICK, |device, now| {
+            if slow.device.wants_comparing() && trials_left == 0.0 {
+                trials_left = device.gauge.next_batch(now) as f64;
+            }
+            let ended = (TICK * (partners_rate - 250)).as_secs_f64().min(trials_left);
+            (trials_left, trials_ended) = (trials_left - ended, trials_ended + ended);
+            // At 5 ms for a read, its callers alone keep it busy.
+            let busy = now - Time::ZERO;
+            let reads = (busy * 250).as_secs() + trials_ended as u64;
+            let service = [Service { reads, busy, has_queue: false }, Service::default()];
+            device.compare_pace(now, Queueing { service, ..Queueing::default() }, [].into_iter());
+        });
+        if slow.device.speed(slow.now) == DiskSpeed::Crawling
+            && partner.device.may_judge(slow.device.read_times())
+        {
+            return Some(slow.device.wait);
+        }
+    }
+    None
+}
+
+#[test]
+fn a_disk_that_is_four_times_slower_than_a_partner_with_few_reads_is_dropped_in_time() {
+    for partners_rate in [25_600, 600] {
+        let waited = wait_until_dropped(partners_rate).expect("the slow disk stays");
+        // That leaves 2 s of a call's 5 for the failover.
+        assert!(waited < Duration::from_secs(3), "{waited:?} beside {partners_rate} a second");
+    }
+    assert_eq!(wait_until_dropped(400), None);
+}
+
 /// A known issue: nothing shows how many writes an idle partner's disk could do.
 #[test]
 #[should_panic(expected = "load alone has it dropped")]
