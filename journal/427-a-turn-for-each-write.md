@@ -9,6 +9,9 @@
 
 **Tests.** `a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn` and `nor_do_they_with_reads_between_them`.
 
+**Still open** where many nodes queue writes. Whole turns for all of them [made a hot block far slower](445-a-turn-for-each-batch.md), so a batch now needs 25 ms as its share of the updates' time.
+`the_queued_writes_of_many_nodes_do_not_each_wait_for_a_turn` is expected to fail. The longest wait in seed 129701 is now 4.3 s.
+
 **What lost.** Marking only the writes of one pipeline: a read between two writes ends that, so each would again wait for a turn.
 
 **Cost.** A new kind of write on the wire. Other nodes wait up to 100 ms for a batch, and for all of that if its last caller gives up.

@@ -262,3 +262,52 @@ fn a_nodes_queued_writes_of_a_contended_block_do_not_each_wait_for_a_turn() -> V
 fn nor_do_they_with_reads_between_them() -> Verdict {
     queue_behind_updates(&[Op::Write(Keep), Op::Read].repeat(50))
 }
+
+/// Each of `writers` queues `ops` while one more node updates the block in a loop. Gives the time
+/// until all have ended, and the longest that an update took.
+fn crowd(writers: usize, ops: &[Op], update: Op) -> Verdict<(Duration, Duration)> {
+    let config = Config { nodes: writers + 1, sync_delay: ms(10), ..config() };
+    let mut sim = calm(with_near_witness(config))?;
+    let mut updating = sim.call(writers, BLOCK, update)?;
+    sim.run_to(|sim| sim.function_runs() == 1)?;
+    let calls = (0..writers).flat_map(|node| ops.iter().map(move |&op| (node, op)));
+    let calls = calls.map(|(node, op)| sim.call(node, BLOCK, op)).collect::<Verdict<Vec<_>>>()?;
+    let (began, mut longest) = (sim.now(), Duration::ZERO);
+    while calls.iter().any(|&call| sim.result(call).is_none()) {
+        let called = sim.now();
+        assert!(matches!(sim.wait(updating)?, Done::Written(_)));
+        longest = longest.max(sim.now() - called);
+        updating = sim.call(writers, BLOCK, update)?;
+    }
+    Ok((sim.now() - began, longest))
+}
+
+#[test]
+fn the_batches_of_many_nodes_do_not_each_take_a_whole_turn() -> Verdict {
+    for update in [QUICK, update(ms(80), Ending::Write)] {
+        let (all, longest_update) = crowd(24, &[Op::Write(Keep), Op::Scan].repeat(16), update)?;
+        assert!(longest_update < ms(500) && all < ms(5000), "{longest_update:?}, {all:?}");
+    }
+    Ok(())
+}
+
+/// A known issue: each node's share of the updates' time is too short for a batch.
+#[test]
+#[should_panic(expected = "ends with Written")]
+fn the_queued_writes_of_many_nodes_do_not_each_wait_for_a_turn() {
+    let (all, _) = crowd(8, &[Op::Write(Keep); 100], update(ms(80), Ending::Write)).unwrap();
+    assert!(all < ms(5000));
+}
+
+/// A known issue: a read ends the pipeline, so each write has a commit of its own.
+#[test]
+#[should_panic(expected = "ends with Written")]
+fn a_nodes_writes_of_a_block_share_commits_with_reads_between_them() {
+    let mut sim = calm(Config { sync_delay: ms(100), ..config() }).unwrap();
+    let began = sim.now();
+    let ops = [Op::Write(Keep), Op::Read].repeat(80);
+    for call in Vec::from_iter(ops.into_iter().map(|op| sim.call(0, BLOCK, op).unwrap())) {
+        assert!(matches!(sim.wait(call).unwrap(), Done::Written(_) | Done::Read(..)));
+    }
+    assert!(sim.now() - began < ms(5000));
+}

@@ -4,10 +4,11 @@
 //! no promise rests on a turn, and one that lasts too long is simply taken away. Reads ignore turns.
 
 use std::collections::VecDeque;
-use std::mem::discriminant;
+use std::mem::{discriminant, take};
 use std::time::Duration;
 
 use onecopy_protocol::known_map::is_deleted;
+use onecopy_protocol::timing::TICK;
 use onecopy_wire::sequence::{LONGEST_TURN, TURN, WriteKind};
 use onecopy_wire::session::{Reply, Source, Write};
 use onecopy_wire::{BlockAddr, Time, Version};
@@ -32,14 +33,23 @@ enum Want {
     Write(Option<Version>, WriteKind),
 }
 
+#[derive(Clone, Copy)]
+struct Waiter {
+    caller: Caller,
+    want: Want,
+    /// A write's share of the time that updates have kept the line waiting.
+    credit: Duration,
+}
+
 #[derive(Default)]
 struct Turn {
     /// Who has it, and until when.
     holder: Option<(ConnId, Time)>,
     is_for_update: bool,
-    /// It is extended while its holder's updates go on, up to then.
-    longest_until: Time,
-    line: VecDeque<(Caller, Want)>,
+    given: Time,
+    /// How long its holder may keep it for a batch of plain writes.
+    credit: Duration,
+    line: VecDeque<Waiter>,
 }
 
 /// The blocks whose turn a node has or waits for.
@@ -48,7 +58,7 @@ pub(super) struct Turns(FxHashMap<BlockAddr, Turn>);
 
 impl Turns {
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.0.values().flat_map(|turn| &turn.line).map(|&(caller, _)| caller)
+        self.0.values().flat_map(|turn| &turn.line).map(|waiter| waiter.caller)
     }
 
     /// Whether the block's next write is to be another connection's.
@@ -65,14 +75,32 @@ impl Turn {
     /// A narrow link may carry a batch's writes only one at a time.
     fn extend(&mut self, now: Time) {
         if let Some((_, until)) = &mut self.holder {
-            *until = (now + TURN).min(self.longest_until).max(*until);
+            *until = (now + TURN).min(self.given + LONGEST_TURN).max(*until);
         }
+    }
+
+    /// Divides the time that an update's turn took among the writes in line. A batch shares no
+    /// commit with other nodes, so without this limit a round would take a turn for each of them.
+    fn credit_writes(&mut self, now: Time) {
+        let is_write = |waiter: &Waiter| matches!(waiter.want, Want::Write(..));
+        let writes = self.line.iter().filter(|it| is_write(it)).count() as u32;
+        for waiter in self.line.iter_mut().filter(|it| is_write(it)) {
+            waiter.credit += (now - self.given) / writes;
+        }
+    }
+
+    /// Cuts the turn to its holder's credit, and tells whether a batch may go on.
+    fn admits_batch(&mut self, now: Time) -> bool {
+        let Some((_, until)) = &mut self.holder else { return false };
+        *until = (now + self.credit).min(*until);
+        // Turns expire at ticks, so no shorter limit could be kept.
+        self.credit >= TICK && now < *until
     }
 
     /// Whether the connection waits for the same kind of thing already.
     fn has_in_line(&self, conn: ConnId, want: Want) -> bool {
         let is_same = |other: &Want| discriminant(other) == discriminant(&want);
-        self.line.iter().any(|(caller, other)| caller.sender.conn == conn && is_same(other))
+        self.line.iter().any(|it| it.caller.sender.conn == conn && is_same(&it.want))
     }
 }
 
@@ -86,7 +114,7 @@ impl Primary {
         // A turn that it got for a write serves, and one that it had for updates is over.
         let turn = self.turns.0.get_mut(&caller.addr).filter(|turn| turn.is_held_by(conn));
         if let Some(turn) = turn.filter(|it| !it.is_for_update && !it.has_in_line(conn, want)) {
-            turn.line.push_front((caller, want));
+            turn.line.push_front(Waiter { caller, want, credit: Duration::ZERO });
             return self.end_turn(cx, conn, caller.addr);
         }
         self.end_turn(cx, conn, caller.addr);
@@ -120,14 +148,13 @@ impl Primary {
     /// A write has been ordered, or has failed for another reason than its condition.
     pub(super) fn note_turn_used(&mut self, cx: &mut Cx<'_>, caller: Caller, kind: WriteKind) {
         let Caller { sender, addr, .. } = caller;
+        let Some(turn) = self.turns.0.get_mut(&addr).filter(|it| it.is_held_by(sender.conn)) else {
+            return;
+        };
         match kind {
-            WriteKind::Plain | WriteKind::Contender => self.end_turn(cx, sender.conn, addr),
-            // It gains no time, so a deep queue costs the others one turn's length at most.
-            WriteKind::Batched => {}
-            WriteKind::Update => {
-                let turn = self.turns.0.get_mut(&addr).filter(|it| it.is_held_by(sender.conn));
-                turn.into_iter().for_each(|it| it.extend(cx.now));
-            }
+            WriteKind::Update => turn.extend(cx.now),
+            WriteKind::Batched if turn.admits_batch(cx.now) => {}
+            _ => self.end_turn(cx, sender.conn, addr),
         }
     }
 
@@ -153,7 +180,7 @@ impl Primary {
 
     pub fn drop_turns_of(&mut self, cx: &mut Cx<'_>, conn: ConnId) {
         self.change_turns(cx, |turn| {
-            turn.line.retain(|(caller, _)| caller.sender.conn != conn);
+            turn.line.retain(|waiter| waiter.caller.sender.conn != conn);
             turn.holder.take_if(|(holder, _)| *holder == conn);
             turn.holder.is_none()
         });
@@ -176,14 +203,19 @@ impl Primary {
         if turn.has_in_line(caller.sender.conn, want) {
             return cx.turn_away(caller, Reply::Busy);
         }
-        turn.line.push_back((caller, want));
+        turn.line.push_back(Waiter { caller, want, credit: Duration::ZERO });
         self.give_turn(cx, caller.addr);
     }
 
     /// Serves the line until someone has the turn, or must wait for a write under way.
     pub(super) fn give_turn(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
+        if let Some(turn) = self.turns.0.get_mut(&addr).filter(|turn| turn.holder.is_none())
+            && take(&mut turn.is_for_update)
+        {
+            turn.credit_writes(cx.now);
+        }
         while let Some(turn) = self.turns.0.get(&addr).filter(|turn| turn.holder.is_none()) {
-            let Some(&(caller, want)) = turn.line.front() else {
+            let Some(&Waiter { caller, want, credit }) = turn.line.front() else {
                 self.turns.0.remove(&addr);
                 return;
             };
@@ -208,7 +240,7 @@ impl Primary {
             };
             let turn = self.turns.0.get_mut(&addr).expect("it was just found");
             turn.line.pop_front();
-            turn.longest_until = cx.now + LONGEST_TURN;
+            (turn.given, turn.credit) = (cx.now, credit);
             turn.is_for_update = matches!(want, Want::Bytes(_));
             turn.holder = length.map(|length| (caller.sender.conn, cx.now + length));
             match want {
