@@ -12,4 +12,8 @@ It names none while there is no leader or one of their shards does not serve, as
 
 **Cost.** One more warning code.
 
-Found by: a tester of 107's fix.
+**A partner that cannot take over.** At first the warning named a server whose partner was cut from the coordinators. After that restart 64 of 64 reads failed, until the cut healed.
+It now shares the test of `ok-to-stop`, so the other copy counts only if its server can go on alone.
+`of_two_partners_without_files_status_names_the_one_that_is_cut_from_the_coordinators` shows it.
+
+Found by: a tester of 107's fix, and the wrong name by a tester of the fix.

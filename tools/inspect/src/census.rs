@@ -150,6 +150,15 @@ impl Census {
             && self.servers[&member.server].as_ref().is_ok_and(|it| it.files_gone.is_none())
     }
 
+    /// Whether nothing is known to keep `member` from serving every node without its partner.
+    pub fn can_go_on_alone(&self, member: Member) -> bool {
+        let is_stuck =
+            |it: &ServerStatus| it.member == member && (it.disk_hung || it.misses_coordinators);
+        // Only its partners know that.
+        let sees_it_missed = |it: &ServerStatus| it.unreached_partners.contains(&member.server);
+        !self.present().any(|it| is_stuck(it) || sees_it_missed(it))
+    }
+
     /// The primary and the mirror of a shard, if it has both, and both answered and have their files.
     pub fn pair(&self, entry: &ShardEntry) -> Option<[ServerId; 2]> {
         let has_files =

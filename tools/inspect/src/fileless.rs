@@ -21,7 +21,8 @@ pub(crate) fn warning(status: &Status, census: &Census) -> Option<Warning> {
 
     let shards_of = |server| census.map.shards.iter().filter(move |it| it.may_be_on(server));
     let is_elsewhere = |entry: &ShardEntry, server: ServerId| {
-        entry.in_sync().any(|it| it.server != server && census.can_supply(it, entry.shard))
+        let mut others = entry.in_sync().filter(|it| it.server != server);
+        others.any(|it| census.can_supply(it, entry.shard) && census.can_go_on_alone(it))
     };
     let spare = partners.iter().find(|&&id| shards_of(id).all(|entry| is_elsewhere(entry, id)));
     // A hand-over that is under way may yet leave any of them with a last copy.

@@ -1,7 +1,6 @@
 //! What would be left if some servers stopped now.
 
 use onecopy_cluster::{ClusterFile, Control, ControlError};
-use onecopy_wire::inspect::ServerStatus;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{Member, ServerId, ShardId};
 
@@ -20,14 +19,9 @@ pub fn last_copies(
     let mut census = Census::take(&file.as_of(&map), PATIENCE);
     census.learn(map.shards);
     let remains = |member: Member, shard| {
-        // Going on alone takes the coordinators.
-        let is_stuck =
-            |it: &ServerStatus| it.member == member && (it.disk_hung || it.misses_coordinators);
-        // Only its partners know that.
-        let sees_it_missed = |it: &ServerStatus| it.unreached_partners.contains(&member.server);
         !stopping.contains(&member.server)
             && census.is_sound(member, shard)
-            && !census.present().any(|it| is_stuck(it) || sees_it_missed(it))
+            && census.can_go_on_alone(member)
     };
     // Without a sound copy in sync, one that is outdated, joining or has left may be the best.
     let rests_on_them = |entry: &&ShardEntry| {
