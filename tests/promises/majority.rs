@@ -1,6 +1,7 @@
 //! Servers hear the leading coordinator, or fail to, while a majority would say otherwise.
 
-use std::thread::sleep;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use onecopy_client::{Options, Volume};
@@ -9,7 +10,7 @@ use rustix::process::Signal;
 use crate::callers::{block, bytes_of, decode, open_with};
 use crate::judge::Outcome;
 use crate::refusals::{BLOCKS, write_all};
-use crate::rig::Process::{self, Coordinator, Heir, Library, Server};
+use crate::rig::Process::{self, Coordinator, Doomed, Heir, Library, Server};
 use crate::rig::{Rig, within_a_minute};
 use crate::switch::Harm;
 
@@ -68,6 +69,33 @@ fn a_pair_serves_on_after_one_nodes_cut_under_a_leader_with_no_majority() {
     assert!(cut_off.read_many(BLOCKS).is_err(), "server 0 leads none of the blocks");
     rig.switch.heal();
     assert_serves(&volume);
+}
+
+#[test]
+fn a_node_writes_on_in_an_outage_while_most_nodes_stay_cut_from_one_server() {
+    let (mut rig, leader) = written_pair();
+    let volume = open_uncached(&rig, Library, PATIENCE);
+    let cut_off = [Heir, Doomed].map(|it| open_uncached(&rig, it, Duration::from_secs(4)));
+    assert!(within_a_minute(|| cut_off.iter().all(|it| it.read_many(BLOCKS).is_ok())));
+    rig.kill(&followers(leader));
+    cut(&rig, |one, other| [Heir, Doomed].contains(&one) && other == Server(0));
+    let (has_failed, is_done) = (AtomicBool::new(false), AtomicBool::new(false));
+    scope(|scope| {
+        for volume in &cut_off {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::SeqCst) {
+                    has_failed.fetch_or(volume.read_many(BLOCKS).is_err(), Ordering::SeqCst);
+                }
+            });
+        }
+        let writer = scope.spawn(|| {
+            assert!(within_a_minute(|| has_failed.load(Ordering::SeqCst)));
+            assert_serves(&volume);
+        });
+        let outcome = writer.join();
+        is_done.store(true, Ordering::SeqCst);
+        outcome.unwrap();
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! to. Its fence then counts from the last lease, so a proposal's unknown outcome is never a risk.
 
 mod inherited;
+mod shunning;
 
 use std::collections::VecDeque;
 
@@ -14,6 +15,7 @@ use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, SyncReply, ToMirror, ToPrimary};
 use onecopy_wire::{BlockAddr, Content, ServerId, ShardId, Term, Time, Version, block::REGIONS};
 
+use self::shunning::Shunning;
 use crate::disk::{Loaded, Ticket};
 use crate::fence::PreviousTerm;
 use crate::host::Cx;
@@ -65,6 +67,7 @@ pub(crate) struct Mirror {
     warm: Vec<(BlockAddr, u8)>,
     /// Its position when it began to ask for the lead.
     first_claim: Option<Version>,
+    shunning: Shunning,
 }
 
 impl Mirror {
@@ -87,6 +90,7 @@ impl Mirror {
             attempt: 0,
             warm: Vec::new(),
             first_claim: None,
+            shunning: Shunning::default(),
         }
     }
 
@@ -109,8 +113,9 @@ impl Mirror {
     ) -> Option<Change> {
         let primary = entry.primary.filter(|_| entry.mirror == Some(cx.host.me))?;
         assert_eq!(entry.term, self.term, "a mirror lasts one term");
-        let has_failed = cx.host.has_failed(self.shard, primary)
-            || cx.host.partners.of(self.shard, self.primary).is_shunned();
+        let is_shunned = cx.host.partners.of(self.shard, self.primary).is_shunned();
+        let has_failed =
+            self.shunning.review(cx, entry, is_shunned) || cx.host.has_failed(self.shard, primary);
         if !has_failed && primary_reported_role != Some(ReportedRole::Yielded) {
             self.first_claim = None;
             return None;
