@@ -5,7 +5,7 @@ With a round trip of 600 to 900 ms to its followers, the leader never had Raft's
 The leader now probes each follower, with a request that waits for no disk. It passes the lead on once so many have taken over 300 ms, three times in a row, that no prompt majority is left.
 Judging by Raft's own acknowledgements was not chosen, as slow disks would count too.
 
-Test: `a_leader_on_a_slow_link_makes_way_for_a_sound_majority`. Cost: three small requests a second to each follower. If every link is that slow, each leader passes the lead on once in 30 s.
+Test: `a_leader_on_a_slow_link_makes_way_for_a_sound_majority`. Cost: three small requests a second to each follower. If every link is that slow, see [447](447-every-link-is-slow.md).
 
 ## After the next leader's crash
 
@@ -13,7 +13,7 @@ With 400 ms each way, the next leader was killed and restarted. Over 500 writes 
 
 - **The pause of 30 s also held when the lead came back.** Every voter now probes all the time, and a probe's answer says whether a majority answers that coordinator promptly.
   Such an heir gets the lead at once. The pause is left for when none is prompt.
-- **The restarted coordinator could not dial the slow one.** The four round trips of a dial and a request shared one limit of 2 s. Each step now has its own, so a dead peer costs no more than before.
+- **The restarted coordinator could not dial the slow one.** The four round trips of a dial and a request shared one limit of 2 s. Each step now has its own, so a dead peer costs no more than before (`a_dial_does_not_use_up_the_time_of_the_first_request`).
 - **It waited for a leader's commit**, as the other two were a majority, and they could commit nothing. After 5 s it now takes the most advanced log of all, as it does when no majority votes.
   Every other coordinator must first have turned from its earlier process, or that one could commit on after the logs were compared.
 

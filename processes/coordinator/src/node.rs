@@ -24,7 +24,7 @@ use crate::lineage::Lineage;
 use crate::links::{Heartbeats, Refusers};
 use crate::machine::Machine;
 use crate::peers::{Dialler, Peer, Sender};
-use crate::probes::{self, Lapses};
+use crate::probes::{self, RoundTrips};
 use crate::runs::Runs;
 use crate::store::Store;
 use crate::vetting::Vetted;
@@ -55,7 +55,7 @@ pub struct Node {
     pub deposits: Deposits,
     pub refusers: Refusers,
     pub heartbeats: Heartbeats,
-    pub lapses: Lapses,
+    pub round_trips: RoundTrips,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
     /// Whether a request has come from a later set.
@@ -99,7 +99,7 @@ impl Node {
             deposits: Deposits::default(),
             refusers: Refusers::default(),
             heartbeats: Heartbeats::default(),
-            lapses: Lapses::default(),
+            round_trips: RoundTrips::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
             raft: OnceLock::new(),

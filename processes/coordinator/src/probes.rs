@@ -19,23 +19,29 @@ use crate::peers::{Peer, Request};
 
 /// A longer round trip to a majority leaves little of Raft's lease, without which nothing commits.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
-const SLOW_PROBES: u32 = 3;
+const SLOW_PROBES: usize = 3;
 /// If every link is slow, the lead must not go round all the time.
 const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
 
-/// By voter, how many probes in a row were slow or failed.
+/// By voter, how long its last probes took, the latest first. One that failed took for ever.
 #[derive(Default)]
-pub struct Lapses(Mutex<BTreeMap<u32, u32>>);
+pub struct RoundTrips(Mutex<BTreeMap<u32, [Duration; SLOW_PROBES]>>);
 
-impl Lapses {
-    fn note(&self, voter: u32, is_prompt: bool) {
-        let mut lapses = self.0.lock();
-        let count = lapses.entry(voter).or_default();
-        *count = if is_prompt { 0 } else { count.saturating_add(1) };
+impl RoundTrips {
+    fn note(&self, voter: u32, took: Duration) {
+        let mut by_voter = self.0.lock();
+        let last = by_voter.entry(voter).or_default();
+        last.rotate_right(1);
+        last[0] = took;
     }
 
-    fn count(&self, matches: impl Fn(u32) -> bool) -> usize {
-        self.0.lock().values().filter(|&&lapses| matches(lapses)).count()
+    /// How soon this many voters answer, itself included, each at its best of the last `probes`.
+    fn to_reach(&self, voters: usize, probes: usize) -> Duration {
+        let best = |last: &[Duration; SLOW_PROBES]| last[..probes].iter().min().copied();
+        let mut times = Vec::from_iter(self.0.lock().values().filter_map(best));
+        times.push(Duration::ZERO);
+        times.sort_unstable();
+        times.get(voters - 1).copied().unwrap_or(Duration::MAX)
     }
 }
 
@@ -43,20 +49,27 @@ impl Lapses {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fitness {
     NoVoter,
-    Slow,
-    /// A majority answers it promptly.
-    Prompt,
+    /// A majority answers it in this time.
+    Voter(Duration),
 }
 
 impl Fitness {
     pub fn of(node: &Node) -> Self {
-        let voters = node.machine.ledger.borrow().voters.len();
+        let majority = node.machine.ledger.borrow().voters.len() / 2 + 1;
         match node.raft() {
             Err(_) => Self::NoVoter,
-            Ok(_) if node.lapses.count(|it| it == 0) >= voters / 2 => Self::Prompt,
-            Ok(_) => Self::Slow,
+            Ok(_) => Self::Voter(node.round_trips.to_reach(majority, 1)),
         }
     }
+}
+
+/// If the lead is to go to an heir, how long after it was last passed on. Each has its round trip to
+/// a majority. On slow links a transfer leaves no leader for seconds, so it must gain much.
+fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
+    if own <= SLOW_ROUND_TRIP || heirs >= own / 4 * 3 {
+        return None;
+    }
+    Some(if heirs <= SLOW_ROUND_TRIP { PATIENCE } else { AFTER_SLOW_LINKS })
 }
 
 /// Passes the lead on while a majority is slow to answer.
@@ -70,12 +83,12 @@ pub async fn resign_if_links_lag(node: &Node, raft: &Raft) -> Infallible {
             let began = Instant::now();
             let fitness = peer.ask(Request::Probe).await.unwrap_or(Fitness::NoVoter);
             let is_voter = fitness != Fitness::NoVoter;
-            node.lapses.note(id, is_voter && began.elapsed() <= SLOW_ROUND_TRIP);
-            let pause = if fitness == Fitness::Prompt { PATIENCE } else { AFTER_SLOW_LINKS };
+            node.round_trips.note(id, if is_voter { began.elapsed() } else { Duration::MAX });
+            let own = node.round_trips.to_reach(voters.len() / 2 + 1, SLOW_PROBES);
             // A first answer includes the dial.
             if std::mem::replace(&mut was_voter, is_voter)
-                && is_voter
-                && node.lapses.count(|it| it >= SLOW_PROBES) > voters.len() / 2
+                && let Fitness::Voter(heirs) = fitness
+                && let Some(pause) = pause_before_resigning(own, heirs)
                 && raft.metrics().borrow_watched().state.is_leader()
                 && last_resignation.lock().is_none_or(|last| last.elapsed() >= pause)
             {

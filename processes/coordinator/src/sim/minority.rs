@@ -15,8 +15,13 @@ use super::restarts::{calm, cut};
 use super::scheduler::{self, Owner};
 use super::world::with;
 use super::{any_size, machine, operators, start};
-use crate::consensus::LEADER_SILENCE;
+use crate::consensus::{LEADER_SILENCE, PATIENCE};
 use crate::leading;
+use crate::peers::Request;
+use crate::probes::Fitness;
+
+/// Between two such machines, a round trip takes 340 ms.
+const SLIGHT_DISTANCE: Duration = Duration::from_millis(85);
 
 pub async fn scenario() {
     with(|world| world.pace.1 = 0.0);
@@ -86,6 +91,47 @@ pub async fn distant_leader_and_a_crash() {
     sleep(Duration::from_secs(22)).await;
     if timeout(Duration::from_secs(1), operators::create_volume()).await.is_err() {
         with(|world| world.broken(format!("slow: no prompt leader returns at {distance:?}")));
+    }
+    pass();
+}
+
+/// A dial and a request each fit into the time limit, but not both together.
+pub async fn distant_dial() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let mut peer = leader.peers().remove(0);
+    with(|world| world.machine(peer.entry.id).distance = PATIENCE / 3);
+    if peer.ask::<Fitness>(Request::Probe).await.is_err() {
+        with(|world| world.broken("slow: it cannot be dialled".into()));
+    }
+    pass();
+}
+
+/// Every link is as slow as the next, and one follower may be dead. No other would lead better.
+pub async fn all_distant() {
+    let ids = calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader");
+    let reign = *leader.reign.borrow();
+    with(|world| world.machines.values_mut().for_each(|it| it.distance = SLIGHT_DISTANCE));
+    if with(|world| world.rng.random_bool(0.5)) {
+        machine::crash(ids[usize::from(ids[0] == leader.id)]);
+    }
+    sleep(Duration::from_secs(40)).await;
+    if *leader.reign.borrow() != reign {
+        with(|world| world.broken("slow: the lead has moved for nothing".into()));
+    }
+    pass();
+}
+
+/// Every link is slow, and the leader's is too slow for any commit.
+pub async fn all_distant_and_the_leader_most() {
+    calm(3).await;
+    let leader = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    with(|world| world.machines.values_mut().for_each(|it| it.distance = SLIGHT_DISTANCE));
+    with(|world| world.machine(leader).distance = 4 * SLIGHT_DISTANCE);
+    sleep(Duration::from_secs(25)).await;
+    if with(|world| world.leader()).is_none_or(|it| it.id == leader) {
+        with(|world| world.broken("slow: no nearer coordinator leads".into()));
     }
     pass();
 }

@@ -238,6 +238,21 @@ fn a_sound_majority_leads_again_after_a_crash_beside_a_slow_link() {
 }
 
 #[test]
+fn a_dial_does_not_use_up_the_time_of_the_first_request() {
+    always(minority::distant_dial);
+}
+
+#[test]
+fn a_leader_stays_when_every_link_is_as_slow_as_its_own() {
+    always(minority::all_distant);
+}
+
+#[test]
+fn a_leader_makes_way_for_a_slow_heir_that_is_much_nearer_to_a_majority() {
+    always(minority::all_distant_and_the_leader_most);
+}
+
+#[test]
 fn on_slow_disks_neither_a_repeat_nor_the_rest_of_a_burst_takes_another_sync() {
     always(minority::repeats_on_slow_disks);
 }
