@@ -23,6 +23,10 @@ one for the new primary's first mark and one for the first writes. Each burst's 
 That is 1.2 s and five syncs, so slower disks or a split vote still take over 5 s. With 1 s syncs `slow_coordinator_disks_delay_failover.py` is expected to fail.
 The cost is one more report for each that takes over 30 ms, and 70 ms for each commit on such disks.
 
+Under steady writes a server's death alone is as slow. With 32 writers the longest write took 3.1 to 3.9 s at 700 ms a sync, 7 to 9 s at 900 ms, and 16 s at 1.2 s.
+`slow_coordinator_disks_under_steady_writes.py` is expected to fail. It was not traced, and no fix was tried. Once a write has waited 2 s its pair gives the witness up, so a takeover first needs a commit for the floor, and each step waits behind the commit in flight.
+Those are the likely causes, and the first is what keeps [106](106-a-late-proposal-to-part.md) fixed.
+
 **501.** A coordinator whose disk has held a write for 4 s shows as `no-majority`, with that cause. The first test above checks it.
 
-Found by: fault tests with slowed syncs.
+Found by: fault tests with slowed syncs, and the case of steady writes by a tester of the fix.
